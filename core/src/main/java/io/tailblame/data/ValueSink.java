@@ -1,0 +1,26 @@
+package io.tailblame.data;
+
+import java.nio.ByteBuffer;
+
+/**
+ * Takes a copy of a cached value, straight from the store's memory, on the thread that looks it up.
+ *
+ * <p>The store copies first and validates afterwards, so a sink may be given torn or expired bytes,
+ * and may be started several times for one lookup. What it holds is an answer only once the lookup
+ * has reported a hit.
+ */
+public interface ValueSink {
+  /**
+   * Starts a value, dropping anything given earlier in the same lookup.
+   *
+   * @param lengthBytes how many bytes will be appended
+   * @param sizeBytes the value's {@link Value#sizeBytes()}, which differs only for a stand-in
+   */
+  void begin(int lengthBytes, int sizeBytes);
+
+  /** Copies the next part of the value. It must not keep {@code source} or move its position. */
+  void append(ByteBuffer source, int offset, int length);
+
+  /** Takes "not found" as the value, dropping anything given earlier in the same lookup. */
+  void notFound();
+}

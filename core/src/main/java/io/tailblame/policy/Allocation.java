@@ -1,0 +1,38 @@
+package io.tailblame.policy;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A split of capacity. One whose shares sum to more than the whole cannot be constructed.
+ *
+ * @param shares by backend name. A backend that is not named has a share of nothing.
+ */
+public record Allocation(Mode mode, Map<String, Share> shares) {
+  /** No split at all. */
+  public static final Allocation SHARED = new Allocation(Mode.SHARED, Map.of());
+
+  /** How a store holds backends to their shares. */
+  public enum Mode {
+    /**
+     * A share is a target, reached lazily: a donor gives up space only when a receiver has
+     * something to put in it, and idle space is lent.
+     */
+    LENDING,
+
+    /** A share is a limit. A backend over it is cut down at once, and idle space stays idle. */
+    HARD,
+
+    /** Shares are ignored: all entries compete for one space, of which copies may claim a tenth. */
+    SHARED
+  }
+
+  public Allocation {
+    shares = Collections.unmodifiableMap(new TreeMap<>(shares));
+    long sum = shares.values().stream().mapToLong(Share::millionths).sum();
+    if (sum > Share.WHOLE) {
+      throw new IllegalArgumentException("shares sum to " + sum + " millionths of the capacity");
+    }
+  }
+}

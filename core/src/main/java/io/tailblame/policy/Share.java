@@ -1,0 +1,26 @@
+package io.tailblame.policy;
+
+/**
+ * One backend's part of each server's capacity, in millionths, so that one policy fits servers of
+ * any size.
+ *
+ * @param millionths all the space that the backend may hold
+ * @param copyMillionths how much of that space is for local copies of keys whose home is elsewhere
+ * @param pooled whether a local miss should ask the key's home before the backend
+ */
+public record Share(int millionths, int copyMillionths, boolean pooled) {
+  /** The whole of a server's capacity. */
+  public static final int WHOLE = 1_000_000;
+
+  public Share {
+    if (copyMillionths < 0 || copyMillionths > millionths || millionths > WHOLE) {
+      throw new IllegalArgumentException(
+          "a share of " + millionths + " millionths cannot keep " + copyMillionths + " for copies");
+    }
+  }
+
+  /** Returns {@code millionths} of {@code capacityBytes}, rounded down. */
+  public static long bytes(int millionths, long capacityBytes) {
+    return capacityBytes / WHOLE * millionths + capacityBytes % WHOLE * millionths / WHOLE;
+  }
+}

@@ -1,0 +1,48 @@
+package io.tailblame.source;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Distinct keys to fetch from one backend, and the place to put the answers.
+ *
+ * <p>Any thread may answer, key by key and in any order. Only the first answer for a key counts. A
+ * key stays outstanding, and is not fetched again, until it is answered or the lifetime ends.
+ * Reasons are shown to clients and logged, so they must hold no value and no secret.
+ */
+public interface Batch {
+  List<Key> keys();
+
+  /** Returns how long the backend may work on this batch. Pass it on if the backend can be told. */
+  long lifetimeNanos();
+
+  /**
+   * Returns the feed position that this server has reached, if any. A source that can tell that its
+   * answer is from an earlier position must fail the fetch.
+   */
+  @Nullable Position notBefore();
+
+  /** Gives the value for the key at {@code index}. */
+  void answer(int index, Value value);
+
+  /** Fails one key that the backend refused or was never sent. It may be fetched again at once. */
+  void fail(int index, String reason);
+
+  /** Calls {@link #fail} for every key that has no answer yet. */
+  default void failAll(String reason) {
+    for (int index = 0; index < keys().size(); index++) {
+      fail(index, reason);
+    }
+  }
+
+  /**
+   * Says that no more answers will come although the backend may still be at work, as when a
+   * connection breaks. Lookups of the unanswered keys fail until the lifetime ends.
+   */
+  void lose(String reason);
+
+  /** Sets what to run if the lifetime ends with keys unanswered, to free what the fetch holds. */
+  void onExpiry(Runnable cancel);
+}

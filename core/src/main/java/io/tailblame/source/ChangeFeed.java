@@ -1,0 +1,16 @@
+package io.tailblame.source;
+
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Tells which of a backend's keys have changed. A change is published only once reads see it. */
+@FunctionalInterface
+public interface ChangeFeed {
+  /**
+   * Asks for the changes after a position. Any thread may call this, so it must not block. The
+   * caller may ask again before it has an answer, and cancels a future that it has given up on.
+   *
+   * @param since where the caller is, or null if it has no position yet
+   */
+  CompletableFuture<Changes> changesSince(@Nullable Position since);
+}

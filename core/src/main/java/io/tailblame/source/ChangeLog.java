@@ -1,0 +1,163 @@
+package io.tailblame.source;
+
+import io.tailblame.data.Key;
+import io.tailblame.time.Clock;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A bounded log of a backend's latest changes, which serves as its feed. Any thread may call it.
+ *
+ * <p>A log is either the {@linkplain #origin origin}, which the backend appends to before it
+ * acknowledges each write, or a {@linkplain #mirror mirror} of a history kept elsewhere, which
+ * vouches only for as much as it has been told to {@linkplain #confirm confirm}.
+ */
+public final class ChangeLog implements ChangeFeed {
+  private static final long NEVER = Long.MIN_VALUE;
+  private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+  private record Entry(long offset, Key key) {}
+
+  private final @Nullable Clock mirrorClock;
+  private final long capacityBytes;
+  private final List<Entry> entries = new ArrayList<>();
+  private long heldBytes;
+  private @Nullable Position head;
+  private long oldestOffset;
+  private long confirmedNanos = NEVER;
+
+  private ChangeLog(@Nullable Clock mirrorClock, long capacityBytes) {
+    this.mirrorClock = mirrorClock;
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Returns a log that sees every write. The epoch must differ each time the backend starts. */
+  public static ChangeLog origin(long epoch, long capacityBytes) {
+    ChangeLog log = new ChangeLog(null, capacityBytes);
+    log.restartAt(new Position(epoch, 0));
+    return log;
+  }
+
+  /** Returns a log that follows another history. It fails its readers until {@link #restartAt}. */
+  public static ChangeLog mirror(Clock clock, long capacityBytes) {
+    return new ChangeLog(clock, capacityBytes);
+  }
+
+  /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
+  public synchronized void restartAt(Position position) {
+    entries.clear();
+    heldBytes = 0;
+    head = position;
+    oldestOffset = position.offset();
+    confirmedNanos = NEVER;
+  }
+
+  /** Returns the latest position, or null for a mirror that has not started. */
+  public synchronized @Nullable Position head() {
+    return head;
+  }
+
+  /** Adds one change at the next offset, and returns its position. */
+  public synchronized Position append(Key key) {
+    return append(started().offset() + 1, List.of(key));
+  }
+
+  /** Adds the keys that changed after the head, up to {@code offset}, and returns the new head. */
+  public synchronized Position append(long offset, Collection<Key> keys) {
+    Position before = started();
+    if (offset < before.offset() || (offset == before.offset() && !keys.isEmpty())) {
+      throw new IllegalArgumentException("offset " + offset + " is not after " + before.offset());
+    }
+    for (Key key : keys) {
+      entries.add(new Entry(offset, key));
+      heldBytes += key.length() + ENTRY_OVERHEAD_BYTES;
+    }
+    if (heldBytes > capacityBytes) {
+      dropOldest();
+    }
+    head = new Position(before.epoch(), offset);
+    return head;
+  }
+
+  /** Says that a mirror holds every write acknowledged before this reading of its clock. */
+  public synchronized void confirm(long asOfNanos) {
+    confirmedNanos = Math.max(confirmedNanos, asOfNanos);
+  }
+
+  @Override
+  public synchronized CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    return head == null
+        ? CompletableFuture.failedFuture(new IllegalStateException("the feed has not started"))
+        : CompletableFuture.completedFuture(read(since));
+  }
+
+  /** Answers as {@link #changesSince} does, for a log that has started. */
+  public synchronized Changes read(@Nullable Position since) {
+    Position latest = started();
+    if (since == null || since.epoch() != latest.epoch() || since.offset() < oldestOffset) {
+      return Changes.startAt(latest);
+    }
+    if (since.offset() > latest.offset()) {
+      // A reader may be ahead of a mirror, having come from another. None can be ahead of an
+      // origin.
+      return mirrorClock == null
+          ? Changes.startAt(latest)
+          : new Changes(since, since, List.of(), ageNanos(), false);
+    }
+    List<Key> keys = new ArrayList<>();
+    for (int i = firstAfter(since.offset()); i < entries.size(); i++) {
+      Entry entry = entries.get(i);
+      keys.add(entry.key());
+      boolean canStop = i + 1 < entries.size() && entries.get(i + 1).offset() > entry.offset();
+      if (keys.size() >= Changes.MAX_KEYS && canStop) {
+        Position to = new Position(latest.epoch(), entry.offset());
+        return new Changes(since, to, keys, Changes.NO_EVIDENCE, true);
+      }
+    }
+    return new Changes(since, latest, keys, ageNanos(), false);
+  }
+
+  private long ageNanos() {
+    if (mirrorClock == null) {
+      return 0;
+    }
+    return confirmedNanos == NEVER
+        ? Changes.NO_EVIDENCE
+        : Math.max(0, mirrorClock.nanos() - confirmedNanos);
+  }
+
+  private int firstAfter(long offset) {
+    int low = 0;
+    int high = entries.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (entries.get(middle).offset() <= offset) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** Frees a quarter of the log at once, so that the cost of shifting the rest is spread thin. */
+  private void dropOldest() {
+    int count = 0;
+    while (heldBytes > capacityBytes - capacityBytes / 4) {
+      Entry entry = entries.get(count++);
+      heldBytes -= entry.key().length() + ENTRY_OVERHEAD_BYTES;
+      oldestOffset = entry.offset();
+    }
+    entries.subList(0, count).clear();
+  }
+
+  private Position started() {
+    if (head == null) {
+      throw new IllegalStateException("the feed has not started");
+    }
+    return head;
+  }
+}

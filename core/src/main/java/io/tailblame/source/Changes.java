@@ -1,0 +1,38 @@
+package io.tailblame.source;
+
+import io.tailblame.data.Key;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A feed's answer.
+ *
+ * @param from the position that was asked for, or null if the feed cannot go on from there. Then
+ *     anything may have changed, and the reader starts afresh at {@code to}.
+ * @param to the position to ask for next
+ * @param keys every key that changed after {@code from}, up to and including {@code to}. Repeats
+ *     and extra keys are harmless.
+ * @param ageNanos the evidence: every write acknowledged this long before the request arrived is at
+ *     or before {@code to}. It is 0 from the backend itself, more from a relay, and {@link
+ *     #NO_EVIDENCE} if the feed cannot say.
+ * @param more whether further changes are waiting, so that the reader should ask again at once
+ */
+public record Changes(
+    @Nullable Position from, Position to, List<Key> keys, long ageNanos, boolean more) {
+  /** The age of an answer that renews nothing. */
+  public static final long NO_EVIDENCE = Long.MAX_VALUE;
+
+  /** The most keys that one answer should hold. */
+  public static final int MAX_KEYS = 8192;
+
+  public Changes {
+    if (ageNanos < 0) {
+      throw new IllegalArgumentException("a feed's age cannot be negative");
+    }
+  }
+
+  /** Returns the answer for a reader whose position is missing, too old or in another epoch. */
+  public static Changes startAt(Position position) {
+    return new Changes(null, position, List.of(), NO_EVIDENCE, true);
+  }
+}

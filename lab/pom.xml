@@ -1,0 +1,31 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+    xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.tailblame</groupId>
+    <artifactId>tailblame-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+
+  <artifactId>tailblame-lab</artifactId>
+  <description>Scenarios, simulated backends, load, the promise checker, virtual time and baselines.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.github.ben-manes.caffeine</groupId>
+      <artifactId>caffeine</artifactId>
+    </dependency>
+  </dependencies>
+</project>
