@@ -1,0 +1,36 @@
+package io.tailblame.lab.fleet;
+
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * A running cluster. Any thread may call it. A call that makes no sense in the node's present
+ * state, such as killing a dead one, does nothing.
+ */
+public interface Fleet {
+  List<Node> nodes(Role role);
+
+  /** Ends the process with SIGKILL, and waits until it has gone. */
+  void kill(Node node);
+
+  /** Starts a dead node on its old ports and disk, without waiting for it to be ready. */
+  void start(Node node);
+
+  /** Freezes the process with SIGSTOP. */
+  void pause(Node node);
+
+  void resume(Node node);
+
+  /** Returns whether the node has a process, which may be paused or still starting. */
+  boolean isRunning(Node node);
+
+  /** Returns the directory that outlives the node's process. */
+  Path dataDirectory(Node node);
+
+  /** Returns where a server speaks the Redis protocol, with no proxy in between. */
+  InetSocketAddress clientAddress(Node server);
+
+  /** Returns where a server, controller or relay serves its status, with no proxy in between. */
+  InetSocketAddress adminAddress(Node node);
+}
