@@ -16,8 +16,8 @@ import java.util.stream.Stream;
  * <p>It is told only what can be seen from outside a server: what clients sent and got, which
  * writes were acknowledged, which fetches reached a backend, and what each server says of its
  * policy and shares. A read can be judged as soon as it arrives, since only writes from 2 s earlier
- * can make it stale. So reads are never stored, and the history holds just the writes, the fetches
- * in flight and the faults.
+ * can make it stale. So reads are never stored, and the history holds just the writes and the
+ * faults.
  *
  * <p>All times are nanoseconds on one clock, real or virtual, best counted from the start of the
  * run. Servers and backends go by their index. A key is any number that names it within its
@@ -27,31 +27,10 @@ public final class Checker {
   /** How long a replaced value may still be served. */
   public static final long FRESHNESS_NANOS = 2_000_000_000L;
 
-  private record FetchKey(int server, int backend, long key) {}
-
-  /** A fetch that has reached a backend. */
-  public final class Fetch {
-    private final FetchKey key;
-    private final long arrivedNanos;
-    private final long lifetimeNanos;
-
-    private Fetch(FetchKey key, long arrivedNanos, long lifetimeNanos) {
-      this.key = key;
-      this.arrivedNanos = arrivedNanos;
-      this.lifetimeNanos = lifetimeNanos;
-    }
-
-    /** Call this before the backend sends its answer or refusal, or when it forgets the fetch. */
-    public void end() {
-      fetches.remove(key, this);
-    }
-  }
-
   private final List<String> backends;
   private final long deadlineNanos;
   private final long slackNanos;
   private final List<WriteHistory> writes;
-  private final Map<FetchKey, Fetch> fetches = new ConcurrentHashMap<>();
   private final Map<Integer, PolicyVersion> policies = new ConcurrentHashMap<>();
   private final FaultLog faults = new FaultLog();
   private final Findings findings = new Findings();
@@ -61,9 +40,9 @@ public final class Checker {
   /**
    * Starts an empty history.
    *
-   * @param slackNanos the most that a message may take there and back with no fault in its way. A
-   *     server times deadlines and lifetimes from its own end, and they are watched from the other.
-   *     It plays no part in judging values.
+   * @param slackNanos how long after its deadline a page may reach its client. A server times the
+   *     deadline from when it reads the request, and the error still has to travel back. It plays
+   *     no part in judging values.
    */
   public Checker(List<String> backends, long deadlineNanos, long slackNanos) {
     this.backends = List.copyOf(backends);
@@ -145,30 +124,9 @@ public final class Checker {
     }
   }
 
-  /**
-   * Judges a fetch of one key as it reaches a backend. It is outstanding until it is {@linkplain
-   * Fetch#end ended} or the lifetime that its server stated has passed.
-   */
-  public Fetch fetchArrived(int server, int backend, long key, long lifetimeNanos, long nanos) {
-    Fetch fetch = new Fetch(new FetchKey(server, backend, key), nanos, lifetimeNanos);
-    Fetch other = fetches.put(fetch.key, fetch);
-    if (other != null) {
-      long sentNanos = faults.earliestSent(server, other.arrivedNanos) - slackNanos;
-      if (nanos < sentNanos + other.lifetimeNanos && !faults.wasKilled(server, sentNanos, nanos)) {
-        findings.add(
-            Violation.DUPLICATE_FETCH,
-            () ->
-                "server %d fetched %s at %s, while its fetch of %s, with a lifetime of %s, had no answer%s"
-                    .formatted(
-                        server,
-                        name(backend, key),
-                        seconds(nanos),
-                        seconds(other.arrivedNanos),
-                        seconds(other.lifetimeNanos),
-                        faults.near(other.arrivedNanos, nanos)));
-      }
-    }
-    return fetch;
+  /** Counts what a backend's {@link FetchWatch} found. */
+  public void duplicateFetch(String account, long nanos) {
+    findings.add(Violation.DUPLICATE_FETCH, () -> account + faults.near(nanos, nanos));
   }
 
   /** Judges the policy that a server is running. Call it in order for each server. */
