@@ -1,0 +1,54 @@
+package io.tailblame.server;
+
+import io.tailblame.server.config.Address;
+import io.tailblame.server.config.ConfigException;
+import java.net.InetSocketAddress;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.TypeConversionException;
+
+/** The entry point of the commands that an operator runs. */
+@Command(name = "tailblame", mixinStandardHelpOptions = true)
+public final class Main {
+  private Main() {}
+
+  public static void main(String[] args) {
+    System.exit(run(new CommandLine(new Main()), args));
+  }
+
+  /**
+   * Adds the operator's commands to those of {@code commands}, runs the one named, and returns its
+   * exit code. A {@link ConfigException} is printed as one line, and gives 2.
+   */
+  public static int run(CommandLine commands, String... args) {
+    commands.getCommandSpec().version("tailblame " + version());
+    return commands
+        .registerConverter(InetSocketAddress.class, converter(Address::parse))
+        .setExecutionExceptionHandler(
+            (failure, command, parsed) -> {
+              if (!(failure instanceof ConfigException)) {
+                throw failure;
+              }
+              command.getErr().println("tailblame: " + failure.getMessage());
+              return CommandLine.ExitCode.USAGE;
+            })
+        .execute(args);
+  }
+
+  static String version() {
+    String version = Main.class.getPackage().getImplementationVersion();
+    return version == null ? "dev" : version;
+  }
+
+  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+    return text -> {
+      try {
+        return parser.apply(text);
+      } catch (IllegalArgumentException e) {
+        throw new TypeConversionException("cannot use '" + text + "'; " + e.getMessage());
+      }
+    };
+  }
+}

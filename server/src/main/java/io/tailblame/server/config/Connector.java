@@ -1,0 +1,19 @@
+package io.tailblame.server.config;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+
+/** Opens one configured backend. Neither method waits for it, or fails because it is down. */
+public interface Connector {
+  /**
+   * Returns the most that the backend offers, which is also the default: no feed, one that only a
+   * relay may read, or one that any server may read.
+   */
+  FeedRoute feed();
+
+  /** Opens the path for fetches. Servers call this. */
+  Source openSource(Wiring wiring);
+
+  /** Opens the backend's own feed. A relay calls this, or a server if the route is direct. */
+  ChangeFeed openFeed(Wiring wiring);
+}

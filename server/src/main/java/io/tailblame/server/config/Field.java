@@ -1,0 +1,286 @@
+package io.tailblame.server.config;
+
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One place in a YAML file, which may be absent. For one thread at a time.
+ *
+ * <pre>{@code
+ * long goalNanos = top.get("goal").durationNanos();           // required
+ * long windowNanos = top.get("window").or("5s").durationNanos();
+ * }</pre>
+ *
+ * <p>Asking for a field is what makes it known, so there is no schema to keep in step. Names and
+ * choices ignore case, and treat {@code -} and {@code _} alike.
+ */
+public final class Field {
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\$\\{|\\$\\{(\\w+)}");
+  private static final Pattern NUMBER =
+      Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
+
+  record Origin(String file, @Nullable Map<String, String> environment) {
+    ConfigException error(int line, String path, String problem) {
+      return new ConfigException(
+          file + ":" + line + ": " + (path.isEmpty() ? "" : path + ": ") + problem);
+    }
+  }
+
+  record Mapping(Map<String, Field> fields) {}
+
+  record Sequence(List<Field> items) {}
+
+  private final Origin origin;
+  private final String path;
+  private final int line;
+  private final @Nullable Object content;
+  private final Set<String> asked = new LinkedHashSet<>();
+  private String name = "";
+  private String hint = "";
+  private boolean deferred;
+
+  Field(Origin origin, String path, int line, @Nullable Object content) {
+    this.origin = origin;
+    this.path = path;
+    this.line = line;
+    this.content = content;
+  }
+
+  /** Returns a field of this mapping. Every field of an absent mapping is absent. */
+  public Field get(String field) {
+    asked.add(fold(field));
+    Field found = fields().get(fold(field));
+    if (found != null) {
+      return found;
+    }
+    Field absent = new Field(origin, childPath(path, field), line, null);
+    for (Field other : fields().values()) {
+      if (!asked.contains(fold(other.name)) && Spelling.close(fold(field), fold(other.name))) {
+        absent.hint = " (is '" + other.name + "' a misspelling of it?)";
+      }
+    }
+    return absent;
+  }
+
+  /** Returns whether the file gives this field a value. */
+  public boolean present() {
+    return content != null;
+  }
+
+  /** Returns this field or, if it is absent, one that holds {@code fallback} as if typed there. */
+  public Field or(String fallback) {
+    return present() ? this : new Field(origin, path, line, fallback);
+  }
+
+  /** Returns what {@code reader} makes of this field, or null if it is absent. */
+  public <T> @Nullable T ifPresent(Function<Field, T> reader) {
+    return present() ? reader.apply(this) : null;
+  }
+
+  /** Returns this field, which must be present. */
+  public Field required() {
+    if (!present()) {
+      throw error("missing; add it" + hint);
+    }
+    return this;
+  }
+
+  /** Returns the items of this list, or none if it is absent. */
+  public List<Field> list() {
+    if (content instanceof Sequence sequence) {
+      return sequence.items();
+    }
+    if (present()) {
+      throw error("expected a list, such as [a, b]");
+    }
+    return List.of();
+  }
+
+  /** Returns the fields of a mapping whose names are the user's own, or none if it is absent. */
+  public Map<String, Field> entries() {
+    Map<String, Field> entries = new LinkedHashMap<>();
+    fields().values().forEach(field -> entries.put(field.name, get(field.name)));
+    return entries;
+  }
+
+  /** Returns the text, with variables filled in. No message of this class repeats what they hold. */
+  public String text() {
+    if (!(required().content instanceof String typed)) {
+      throw error("expected a single value, not a list or mapping");
+    }
+    Map<String, String> environment = origin.environment();
+    if (environment == null) {
+      return typed;
+    }
+    return VARIABLE
+        .matcher(typed)
+        .replaceAll(
+            match -> {
+              String value = match.group(1) == null ? "${" : environment.get(match.group(1));
+              if (value == null) {
+                throw error("the environment variable " + match.group(1) + " is not set; set it");
+              }
+              return Matcher.quoteReplacement(value);
+            });
+  }
+
+  /** Parses the text with a function whose {@link IllegalArgumentException} states the fix. */
+  public <T> T parse(Function<String, T> parser) {
+    try {
+      return parser.apply(text().strip());
+    } catch (IllegalArgumentException e) {
+      throw invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  public long durationNanos() {
+    return parse(Units::durationNanos);
+  }
+
+  public long sizeBytes() {
+    return parse(Units::sizeBytes);
+  }
+
+  /** Returns a whole number from {@code min} to {@code max}. */
+  public long integer(long min, long max) {
+    BigDecimal value = decimal(BigDecimal.valueOf(min), BigDecimal.valueOf(max), "a whole number");
+    if (value.stripTrailingZeros().scale() > 0) {
+      throw invalid("write a whole number");
+    }
+    return value.longValueExact();
+  }
+
+  /** Returns a number from {@code min} to {@code max}, both finite. */
+  public double number(double min, double max) {
+    return decimal(BigDecimal.valueOf(min), BigDecimal.valueOf(max), "a number").doubleValue();
+  }
+
+  public boolean flag() {
+    return switch (fold(text())) {
+      case "true", "yes", "on" -> true;
+      case "false", "no", "off" -> false;
+      default -> throw invalid("write true or false");
+    };
+  }
+
+  /** Returns the one of {@code choices} that the text names. */
+  public String choice(Collection<String> choices) {
+    String folded = fold(text());
+    return choices.stream()
+        .filter(choice -> fold(choice).equals(folded))
+        .findFirst()
+        .orElseThrow(() -> invalid("write one of " + String.join(", ", choices)));
+  }
+
+  /** Returns the constant that the text names. */
+  public <E extends Enum<E>> E choice(Class<E> type) {
+    Map<String, E> constants = new LinkedHashMap<>();
+    for (E constant : type.getEnumConstants()) {
+      constants.put(fold(constant.name()), constant);
+    }
+    return Enum.valueOf(type, choice(constants.keySet()).toUpperCase(Locale.ROOT));
+  }
+
+  /** Returns an error, to throw, that names this place. Say what is wrong, and then the fix. */
+  public ConfigException error(String problem) {
+    return origin.error(line, path, problem);
+  }
+
+  /** Runs {@code reader}, then refuses any field in or under this one that it did not ask for. */
+  <T> T read(Function<Field, T> reader) {
+    T result = reader.apply(this);
+    refuseUnknown();
+    return result;
+  }
+
+  /** Leaves this field's check to a later {@link #read} of its own. */
+  Field defer() {
+    deferred = true;
+    return this;
+  }
+
+  /** Returns the content as plain lists, maps and strings, to tell whether an edit changed it. */
+  Object plain() {
+    if (content instanceof Mapping mapping) {
+      Map<String, Object> plain = new LinkedHashMap<>();
+      mapping.fields().forEach((key, field) -> plain.put(key, field.plain()));
+      return plain;
+    }
+    if (content instanceof Sequence sequence) {
+      return sequence.items().stream().map(Field::plain).toList();
+    }
+    return String.valueOf(content);
+  }
+
+  Field named(String typedName) {
+    name = typedName;
+    return this;
+  }
+
+  static String fold(String name) {
+    return name.strip().toLowerCase(Locale.ROOT).replace('-', '_');
+  }
+
+  static String childPath(String path, String name) {
+    return path.isEmpty() ? name : path + "." + name;
+  }
+
+  private void refuseUnknown() {
+    List<Field> children = new ArrayList<>();
+    if (content instanceof Sequence sequence) {
+      children.addAll(sequence.items());
+    } else if (content instanceof Mapping mapping) {
+      for (Field field : mapping.fields().values()) {
+        if (!asked.contains(fold(field.name))) {
+          throw field.error("unknown field; " + Spelling.advice(fold(field.name), asked));
+        }
+        children.add(field);
+      }
+    }
+    children.stream().filter(child -> !child.deferred).forEach(Field::refuseUnknown);
+  }
+
+  private Map<String, Field> fields() {
+    if (content instanceof Mapping mapping) {
+      return mapping.fields();
+    }
+    if (present()) {
+      throw error("expected fields, each written as name: value");
+    }
+    return Map.of();
+  }
+
+  private BigDecimal decimal(BigDecimal min, BigDecimal max, String kind) {
+    String text = text().strip();
+    if (!NUMBER.matcher(text).matches()) {
+      throw invalid("write " + kind + " in digits, with no commas");
+    }
+    BigDecimal value = new BigDecimal(text.replace("_", ""));
+    if (value.compareTo(min) < 0 || value.compareTo(max) > 0) {
+      throw invalid("write " + kind + " from " + print(min) + " to " + print(max));
+    }
+    return value;
+  }
+
+  private static String print(BigDecimal number) {
+    return number.precision() - number.scale() > 20
+        ? number.toString()
+        : number.stripTrailingZeros().toPlainString();
+  }
+
+  private ConfigException invalid(String fix) {
+    String typed = String.valueOf(content);
+    return error("cannot use '" + typed.substring(0, Math.min(60, typed.length())) + "'; " + fix);
+  }
+}

@@ -1,0 +1,13 @@
+package io.tailblame.server.config;
+
+/** A kind of backend, found by {@link java.util.ServiceLoader}. */
+public interface SourceType {
+  /** Returns what a backend's {@code type} field says to choose this kind. */
+  String name();
+
+  /**
+   * Reads and checks a backend's {@code source} section, and opens nothing. A field that this does
+   * not ask for is refused. Read a secret with {@link Field#text()}, which never quotes it.
+   */
+  Connector configure(Field source);
+}

@@ -1,0 +1,146 @@
+package io.tailblame.server.config;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
+import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.CharacterCodingException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.error.MarkedYAMLException;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/**
+ * The one reader of YAML files. It is strict: a field that is repeated, or that nothing asks for,
+ * is an error. Every failure is a {@link ConfigException} that names the file, line, field and fix.
+ *
+ * <p>Scalars are kept as they were typed, and the {@link Field} accessor decides their type, so
+ * YAML's guesses (that {@code no} is a boolean, or {@code 010} octal) never apply.
+ */
+public final class Yaml {
+  static final int MAX_FILE_BYTES = 1 << 20;
+  static final int MAX_DEPTH = 16;
+
+  private static final YAMLFactory FACTORY = new YAMLFactory();
+
+  private final Field.Origin origin;
+  private final YAMLParser parser;
+
+  private Yaml(Field.Origin origin, YAMLParser parser) {
+    this.origin = origin;
+    this.parser = parser;
+  }
+
+  /** Gives the file's top level to {@code reader}, then refuses any field that it did not read. */
+  public static <T> T read(Path file, Function<Field, T> reader) {
+    return parse(file.toString(), load(file), null).read(reader);
+  }
+
+  /** Does as {@link #read(Path, Function)} does, for text that {@code name} stands for. */
+  public static <T> T read(String name, byte[] content, Function<Field, T> reader) {
+    return parse(name, content, null).read(reader);
+  }
+
+  static byte[] load(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return in.readNBytes(MAX_FILE_BYTES + 1);
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file + ": there is no such file");
+    } catch (IOException e) {
+      throw new ConfigException(file + ": cannot read it (" + e + ")");
+    }
+  }
+
+  /** Parses a file. With an environment, {@code ${NAME}} in a value stands for that variable. */
+  static Field parse(String name, byte[] content, @Nullable Map<String, String> environment) {
+    if (content.length > MAX_FILE_BYTES) {
+      throw new ConfigException(name + ": the file is over the limit of 1MB");
+    }
+    try (YAMLParser parser =
+        FACTORY.createParser(new UnicodeReader(new ByteArrayInputStream(content)))) {
+      return new Yaml(new Field.Origin(name, environment), parser).document();
+    } catch (IOException e) {
+      throw new ConfigException(name + explain(e));
+    }
+  }
+
+  /** Leaves out the parser's quotation of the line, which could hold a secret. */
+  private static String explain(IOException failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof MarkedYAMLException marked) {
+        int line = marked.getProblemMark().getLine() + 1;
+        return ":" + line + ": this is not valid YAML: " + marked.getProblem();
+      }
+      if (cause instanceof CharacterCodingException) {
+        return ": the file is not valid UTF-8; save it as UTF-8";
+      }
+    }
+    String problem =
+        failure instanceof JsonProcessingException e ? e.getOriginalMessage() : failure.toString();
+    return ": this is not YAML text (" + problem + "); save it as UTF-8";
+  }
+
+  private Field document() throws IOException {
+    if (parser.nextToken() == null) {
+      throw new ConfigException(origin.file() + ": the file is empty");
+    }
+    Field top = value("", line(), 0);
+    if (parser.nextToken() != null) {
+      throw origin.error(line(), "", "a second document starts here; keep only one");
+    }
+    return top;
+  }
+
+  private Field value(String path, int line, int depth) throws IOException {
+    if (depth > MAX_DEPTH) {
+      throw origin.error(line, path, "nested over the limit of " + MAX_DEPTH + " levels");
+    }
+    if (parser.isCurrentAlias()) {
+      throw origin.error(line, path, "aliases are not supported; write the value out");
+    }
+    Object content =
+        switch (parser.currentToken()) {
+          case START_OBJECT -> mapping(path, depth);
+          case START_ARRAY -> list(path, depth);
+          case VALUE_NULL -> null;
+          default -> parser.getText();
+        };
+    return new Field(origin, path, line, content);
+  }
+
+  private Field.Mapping mapping(String path, int depth) throws IOException {
+    Map<String, Field> fields = new LinkedHashMap<>();
+    while (parser.nextToken() == JsonToken.FIELD_NAME) {
+      String name = parser.currentName();
+      int line = line();
+      String childPath = Field.childPath(path, name);
+      parser.nextToken();
+      if (fields.put(Field.fold(name), value(childPath, line, depth + 1).named(name)) != null) {
+        throw origin.error(line, childPath, "given twice; keep one");
+      }
+    }
+    return new Field.Mapping(fields);
+  }
+
+  private Field.Sequence list(String path, int depth) throws IOException {
+    List<Field> items = new ArrayList<>();
+    while (parser.nextToken() != JsonToken.END_ARRAY) {
+      items.add(value(path + "[" + items.size() + "]", line(), depth + 1));
+    }
+    return new Field.Sequence(items);
+  }
+
+  private int line() {
+    return parser.currentTokenLocation().getLineNr();
+  }
+}
