@@ -235,5 +235,13 @@
         </plugins>
       </build>
     </profile>
+
+    <!-- For ./tailblame, which builds apart so that it never hides a file from the linters. -->
+    <profile>
+      <id>launcher</id>
+      <build>
+        <directory>${project.basedir}/target/launcher</directory>
+      </build>
+    </profile>
   </profiles>
 </project>

@@ -114,7 +114,9 @@ public final class Field {
     return entries;
   }
 
-  /** Returns the text, with variables filled in. No message of this class repeats what they hold. */
+  /**
+   * Returns the text, with variables filled in. No message of this class repeats what they hold.
+   */
   public String text() {
     if (!(required().content instanceof String typed)) {
       throw error("expected a single value, not a list or mapping");
