@@ -1,0 +1,36 @@
+package io.tailblame.lab.chaos;
+
+/**
+ * What is wrong with a link.
+ *
+ * @param delayNanos for {@link Effect#DELAY}
+ * @param share the share of the link's connections that suffer, from 0 to 1
+ */
+record Impairment(Effect effect, Direction direction, long delayNanos, double share) {
+  enum Effect {
+    /** Bytes arrive late, in order. */
+    DELAY,
+
+    /** Nothing arrives, not even a close, until the link heals. Then it all does, as with TCP. */
+    CUT,
+
+    /**
+     * Nothing ever arrives again on the connections it touches, as when a firewall forgets them.
+     */
+    BLACK_HOLE,
+
+    /** Connections are closed, and whatever they were carrying is lost. */
+    RESET
+  }
+
+  enum Direction {
+    /** From the end that dialled. */
+    OUT,
+    BACK,
+    BOTH;
+
+    boolean includes(Direction way) {
+      return this == BOTH || this == way;
+    }
+  }
+}
