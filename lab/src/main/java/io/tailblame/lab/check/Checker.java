@@ -27,11 +27,14 @@ public final class Checker {
   /** How long a replaced value may still be served. */
   public static final long FRESHNESS_NANOS = 2_000_000_000L;
 
+  private record Sighting(PolicyVersion version, long askedNanos) {}
+
   private final List<String> backends;
   private final long deadlineNanos;
   private final long slackNanos;
   private final List<WriteHistory> writes;
-  private final Map<Integer, PolicyVersion> policies = new ConcurrentHashMap<>();
+  private final Map<Integer, Sighting> policies = new ConcurrentHashMap<>();
+  private final Map<Integer, Long> diskLostNanos = new ConcurrentHashMap<>();
   private final FaultLog faults = new FaultLog();
   private final Findings findings = new Findings();
   private final LongAdder checkedReads = new LongAdder();
@@ -129,21 +132,29 @@ public final class Checker {
     findings.add(Violation.DUPLICATE_FETCH, () -> account + faults.near(nanos, nanos));
   }
 
-  /** Judges the policy that a server is running. Call it in order for each server. */
-  public void policySeen(int server, PolicyVersion version, long nanos) {
-    PolicyVersion before = policies.put(server, version);
-    if (before != null && before.isAfter(version)) {
+  /** Judges the policy that a server ran when it was asked. Call it in order for each server. */
+  public void policySeen(int server, PolicyVersion version, long askedNanos) {
+    Sighting before = policies.put(server, new Sighting(version, askedNanos));
+    if (before != null
+        && before.version().isAfter(version)
+        && before.askedNanos() > diskLostNanos.getOrDefault(server, Long.MIN_VALUE)) {
       findings.add(
           Violation.POLICY_ORDER,
           () ->
-              "server %d went from %s to %s at %s%s"
-                  .formatted(server, before, version, seconds(nanos), faults.near(nanos, nanos)));
+              "server %d went from %s at %s to %s at %s%s"
+                  .formatted(
+                      server,
+                      before.version(),
+                      seconds(before.askedNanos()),
+                      version,
+                      seconds(askedNanos),
+                      faults.near(before.askedNanos(), askedNanos)));
     }
   }
 
   /** Notes that a dead server's saved policy was lost or replaced, which makes it a new server. */
-  public void diskLost(int server) {
-    policies.remove(server);
+  public void diskLost(int server, long nanos) {
+    diskLostNanos.put(server, nanos);
   }
 
   /** Judges the sums, over all backends at one instant, of a server's targets and bytes held. */

@@ -83,12 +83,14 @@ class CheckerTest {
     checker.policySeen(0, new PolicyVersion(5, "a", 1), 0);
     checker.policySeen(0, new PolicyVersion(5, "a", 1), 1);
     checker.policySeen(1, new PolicyVersion(4, "a", 1), 2);
-    checker.diskLost(0);
+    checker.diskLost(0, 2);
     checker.policySeen(0, PolicyVersion.NONE, 3);
     assertThat(checker.verdict().clean()).isTrue();
 
     checker.policySeen(1, new PolicyVersion(3, "b", 1), 4);
-    assertThat(count(Violation.POLICY_ORDER)).isEqualTo(1);
+    checker.policySeen(0, new PolicyVersion(6, "a", 1), 5);
+    checker.policySeen(0, new PolicyVersion(5, "a", 1), 6);
+    assertThat(count(Violation.POLICY_ORDER)).isEqualTo(2);
   }
 
   @Test
