@@ -1,0 +1,133 @@
+package io.tailblame.lab;
+
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.score.Summary;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Units;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags of every command that runs a scenario. A bad one is a {@link ConfigException}. */
+public final class RunFlags {
+  /** The policies that a controller can run. */
+  public static final List<String> POLICIES =
+      List.of("tail-blame", "robinhood", "static", "shared-lru");
+
+  /** The value of a flag that switches something. */
+  public enum Switch {
+    ON,
+    OFF
+  }
+
+  @Option(
+      names = "--policy",
+      paramLabel = "NAME",
+      description = "tail-blame (the default), robinhood, static or shared-lru.")
+  private String policy = "tail-blame";
+
+  @Option(
+      names = "--pool",
+      paramLabel = "on|off",
+      description = "Whether servers read from each other. Default: on.")
+  private Switch pool = Switch.ON;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Replaces the scenario's seed.")
+  private @Nullable Long seed;
+
+  @Option(names = "--warmup", paramLabel = "T", description = "Replaces its warm-up, such as 30s.")
+  private @Nullable String warmup;
+
+  @Option(names = "--duration", paramLabel = "T", description = "Replaces its scored duration.")
+  private @Nullable String duration;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Writes the scores to this file.")
+  private @Nullable Path json;
+
+  /** Returns the policy's name, which must be one of {@code known}. */
+  public String policy(List<String> known) {
+    if (!known.contains(policyName())) {
+      throw new ConfigException(
+          "--policy: cannot use '" + policy + "'; write one of " + String.join(", ", known));
+    }
+    return policyName();
+  }
+
+  private String policyName() {
+    return policy.toLowerCase(Locale.ROOT);
+  }
+
+  public boolean pooled() {
+    return pool == Switch.ON;
+  }
+
+  /** Returns the scenario as the flags change it. Call it before the run, since it checks them. */
+  public Scenario applyTo(Scenario scenario) {
+    if (json != null) {
+      checkWritable("--json", json);
+    }
+    Scenario changed =
+        scenario.withRun(
+            seed == null ? scenario.seed() : seed,
+            warmup == null ? scenario.warmupNanos() : nanos("--warmup", warmup),
+            duration == null ? scenario.durationNanos() : nanos("--duration", duration));
+    if (changed.durationNanos() == 0) {
+      throw new ConfigException("--duration: nothing would be scored; make it longer than 0");
+    }
+    if (changed.endNanos() / changed.windowNanos() > ScenarioReader.MAX_WINDOWS) {
+      throw new ConfigException(
+          "--duration: the run has over " + ScenarioReader.MAX_WINDOWS + " windows; shorten it");
+    }
+    return changed;
+  }
+
+  /** Refuses an output file now, rather than at the end of a long run. */
+  public static void checkWritable(String flag, Path file) {
+    Path folder = file.toAbsolutePath().getParent();
+    Path existing = Files.exists(file) || folder == null ? file : folder;
+    if (Files.isDirectory(file) || !Files.isWritable(existing)) {
+      throw new ConfigException(
+          flag + ": cannot write " + file + "; name a file in a folder that you can write to");
+    }
+  }
+
+  /** Parses the duration that a flag was given. */
+  public static long nanos(String flag, String text) {
+    try {
+      long nanos = Units.durationNanos(text);
+      if (nanos > ScenarioReader.MAX_RUN_NANOS) {
+        throw new IllegalArgumentException("the limit is 48h");
+      }
+      return nanos;
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(flag + ": cannot use '" + text + "'; " + e.getMessage());
+    }
+  }
+
+  /**
+   * Prints the final table, writes the JSON file if one was asked for, and returns the exit code.
+   *
+   * @param extra further fields for the file
+   */
+  public int finish(Scenario scenario, Summary summary, Map<String, ?> extra) throws IOException {
+    System.out.println();
+    System.out.print(summary.table());
+    if (json != null) {
+      Map<String, Object> about = new LinkedHashMap<>();
+      about.put("scenario", scenario.name());
+      about.put("policy", policyName());
+      about.put("pool", pooled() ? "on" : "off");
+      about.put("seed", scenario.seed());
+      about.putAll(extra);
+      summary.writeJson(json, about);
+    }
+    return summary.exitCode();
+  }
+}

@@ -1,0 +1,49 @@
+package io.tailblame.lab.scenario;
+
+/**
+ * The truth about one backend. Servers and controllers are told only its name and whether it has a
+ * feed.
+ *
+ * @param onPages the share of pages that call it
+ * @param lookups how many lookups such a page makes
+ * @param byProduct whether the first of them uses the page's product
+ * @param valueBytes the median size of a value
+ * @param serviceNanos the median time for which a fetch holds a worker
+ */
+public record BackendSpec(
+    String name,
+    double onPages,
+    int lookups,
+    long keys,
+    double zipf,
+    boolean byProduct,
+    int valueBytes,
+    double valueSigma,
+    double writesPerSecond,
+    double writeZipf,
+    boolean feed,
+    int workers,
+    long serviceNanos,
+    double serviceSigma) {
+
+  /** No simulated value is larger. */
+  public static final int MAX_VALUE_BYTES = 1 << 20;
+
+  BackendSpec scaled(double workersFactor, double valueFactor) {
+    return new BackendSpec(
+        name,
+        onPages,
+        lookups,
+        keys,
+        zipf,
+        byProduct,
+        (int) Math.max(1, Math.round(valueBytes * valueFactor)),
+        valueSigma,
+        writesPerSecond,
+        writeZipf,
+        feed,
+        (int) Math.max(1, Math.round(workers * workersFactor)),
+        serviceNanos,
+        serviceSigma);
+  }
+}

@@ -1,0 +1,114 @@
+package io.tailblame.lab.scenario;
+
+import static io.tailblame.lab.scenario.ScenarioReader.duration;
+
+import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.server.config.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** Reads the {@code events} of a scenario. */
+final class EventReader {
+  private static final long MAX_REPETITIONS = 10_000;
+  private static final String LONGEST = "96h";
+
+  private final int servers;
+  private final List<String> backends;
+  private final long endNanos;
+
+  EventReader(int servers, List<BackendSpec> backends, long endNanos) {
+    this.servers = servers;
+    this.backends = backends.stream().map(BackendSpec::name).toList();
+    this.endNanos = endNanos;
+  }
+
+  List<Event> read(Field field) {
+    List<Event> events = new ArrayList<>();
+    long repetitions = 0;
+    for (Field item : field.list()) {
+      for (Effect effect : effects(item)) {
+        Event event = event(item, effect);
+        repetitions += 1 + Math.max(0, endNanos - event.atNanos()) / event.everyNanos();
+        if (repetitions > MAX_REPETITIONS) {
+          throw item.error("events happen over " + MAX_REPETITIONS + " times; lengthen 'every'");
+        }
+        if (event.amount() > 0) {
+          events.add(event);
+        }
+      }
+    }
+    return events;
+  }
+
+  private static List<Effect> effects(Field item) {
+    List<Effect> given =
+        Arrays.stream(Effect.values()).filter(effect -> item.get(name(effect)).present()).toList();
+    if (given.isEmpty()) {
+      List<String> names = Arrays.stream(Effect.values()).map(EventReader::name).toList();
+      throw item.error("it has no effect; add one of " + String.join(", ", names));
+    }
+    if (given.size() > 1 && !given.equals(List.of(Effect.REPORT_LOSS, Effect.REPORT_DELAY))) {
+      throw item.get(name(given.get(1)))
+          .error("this event already has " + name(given.get(0)) + "; write two events");
+    }
+    return given;
+  }
+
+  private static String name(Effect effect) {
+    return effect.name().toLowerCase(Locale.ROOT);
+  }
+
+  private Event event(Field item, Effect effect) {
+    boolean onReports = effect == Effect.REPORT_LOSS || effect == Effect.REPORT_DELAY;
+    refuseUnless(effect != Effect.NEW_KEYS, item.get("for"), effect);
+    refuseUnless(effect == Effect.SLOWDOWN, item.get("ramp"), effect);
+    refuseUnless(effect.hitsBackends(), item.get("backends"), effect);
+    refuseUnless(onReports, item.get("servers"), effect);
+    boolean onServers = effect == Effect.RESTART_SERVERS || effect == Effect.PAUSE_SERVERS;
+    Field length = onServers ? item.get("for").or("0s") : item.get("for");
+    Field every = item.get("every");
+    long forNanos = length.present() ? duration(length, "0s", LONGEST) : Event.FOREVER;
+    long rampNanos = duration(item.get("ramp").or("0s"), "0s", LONGEST);
+    if (rampNanos > forNanos) {
+      throw item.get("ramp").error("the ramp is part of 'for'; make it no longer than that");
+    }
+    return new Event(
+        duration(item.get("at"), "0s", LONGEST),
+        forNanos,
+        every.present() ? duration(every, "1ms", LONGEST) : Event.FOREVER,
+        effect.hitsBackends() ? targets(item.get("backends")) : List.of(),
+        effect,
+        amount(item.get(name(effect)), effect),
+        rampNanos,
+        onReports && item.get("servers").present()
+            ? (int) item.get("servers").integer(1, servers)
+            : Integer.MAX_VALUE);
+  }
+
+  private static void refuseUnless(boolean allowed, Field field, Effect effect) {
+    if (field.present() && !allowed) {
+      throw field.error(name(effect) + " does not take this field; remove it");
+    }
+  }
+
+  private List<Integer> targets(Field field) {
+    if (field.required().list().isEmpty()) {
+      throw field.error("the list is empty; name a backend");
+    }
+    return field.list().stream().map(name -> backends.indexOf(name.choice(backends))).toList();
+  }
+
+  /** Returns 0 for an effect that is switched off. A factor of 0 is kept just above that. */
+  private double amount(Field field, Effect effect) {
+    return switch (effect) {
+      case SLOWDOWN, TRAFFIC -> Math.max(Double.MIN_NORMAL, field.number(0, 1000));
+      case WRITES -> Math.max(Double.MIN_NORMAL, field.number(0, 1_000_000));
+      case NEW_KEYS, REPORT_LOSS -> field.number(0, 1);
+      case DOWN, CONTROLLER_DOWN -> field.flag() ? 1 : 0;
+      case RESTART_SERVERS, PAUSE_SERVERS -> (double) field.integer(1, servers);
+      case REPORT_DELAY -> (double) duration(field, "0s", "1h");
+    };
+  }
+}

@@ -1,0 +1,95 @@
+package io.tailblame.lab.scenario;
+
+import java.util.List;
+
+/**
+ * The world that a run takes place in. Every time counts from the start of the run, warm-up
+ * included. Servers and backends are numbered from 0.
+ *
+ * @param cacheBytes the capacity of each server
+ */
+public record Scenario(
+    String name,
+    long seed,
+    int servers,
+    long cacheBytes,
+    long goalNanos,
+    long deadlineNanos,
+    long windowNanos,
+    long warmupNanos,
+    long durationNanos,
+    Pages pages,
+    List<BackendSpec> backends,
+    List<Event> events) {
+
+  public Scenario {
+    backends = List.copyOf(backends);
+    events = List.copyOf(events);
+  }
+
+  /** Returns when the last page may arrive. */
+  public long endNanos() {
+    return warmupNanos + durationNanos;
+  }
+
+  /** Returns the number of the backend with this name, or -1. */
+  public int backendIndex(String backend) {
+    return backends.stream().map(BackendSpec::name).toList().indexOf(backend);
+  }
+
+  /** Returns the same world with another seed and length. Events keep their times. */
+  public Scenario withRun(long newSeed, long newWarmupNanos, long newDurationNanos) {
+    return new Scenario(
+        name,
+        newSeed,
+        servers,
+        cacheBytes,
+        goalNanos,
+        deadlineNanos,
+        windowNanos,
+        newWarmupNanos,
+        newDurationNanos,
+        pages,
+        backends,
+        events);
+  }
+
+  /** Returns the same world with another capacity on each server. */
+  public Scenario withCache(long newCacheBytes) {
+    return withFleet(servers, newCacheBytes, pages, backends);
+  }
+
+  /**
+   * Returns a fleet of another size in which each server sees the same traffic and each backend the
+   * same utilisation, so that turnover without pooling is unchanged. Writes are not scaled, since
+   * every server sees all of them.
+   */
+  public Scenario scaledTo(int newServers) {
+    double factor = newServers / (double) servers;
+    List<BackendSpec> scaled = backends.stream().map(b -> b.scaled(factor, 1)).toList();
+    return withFleet(newServers, cacheBytes, pages.withRateTimes(factor), scaled);
+  }
+
+  /** Returns the same world with caches and values both this many times smaller. */
+  public Scenario shrunk(double factor) {
+    List<BackendSpec> smaller = backends.stream().map(b -> b.scaled(1, 1 / factor)).toList();
+    return withFleet(servers, (long) (cacheBytes / factor), pages, smaller);
+  }
+
+  private Scenario withFleet(
+      int newServers, long newCacheBytes, Pages newPages, List<BackendSpec> newBackends) {
+    return new Scenario(
+        name,
+        seed,
+        newServers,
+        newCacheBytes,
+        goalNanos,
+        deadlineNanos,
+        windowNanos,
+        warmupNanos,
+        durationNanos,
+        newPages,
+        newBackends,
+        events);
+  }
+}

@@ -1,0 +1,147 @@
+package io.tailblame.lab.scenario;
+
+import io.tailblame.server.config.Field;
+import io.tailblame.server.config.Units;
+import io.tailblame.server.config.Yaml;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Reads scenario files. A mistake is a {@code ConfigException} naming the file, field and fix. */
+public final class ScenarioReader {
+  /** The longest warm-up, and the longest scored part. */
+  public static final long MAX_RUN_NANOS = Units.durationNanos("48h");
+
+  /** The most windows in a run, those of the warm-up included. */
+  public static final long MAX_WINDOWS = 100_000;
+
+  /** The most servers in a fleet. */
+  public static final int MAX_SERVERS = 1000;
+
+  private static final int MAX_BACKENDS = 100;
+  private static final long MAX_KEYS = 1_000_000_000_000L;
+  private static final double MAX_ZIPF = 10;
+  private static final double MAX_SIGMA = 4;
+
+  private ScenarioReader() {}
+
+  public static Scenario read(Path file) {
+    return Yaml.read(file, ScenarioReader::scenario);
+  }
+
+  /** Reads the content of a file, which errors call {@code name}. */
+  public static Scenario read(String name, byte[] content) {
+    return Yaml.read(name, content, ScenarioReader::scenario);
+  }
+
+  private static Scenario scenario(Field top) {
+    int servers = (int) top.get("servers").integer(1, MAX_SERVERS);
+    long windowNanos = duration(top.get("window").or("5s"), "1ms", "1h");
+    long warmupNanos = duration(top.get("warmup").or("0s"), "0s", "48h");
+    long durationNanos = duration(top.get("duration"), "1ms", "48h");
+    long endNanos = warmupNanos + durationNanos;
+    if (endNanos / windowNanos > MAX_WINDOWS) {
+      throw top.get("window").error("the run has over " + MAX_WINDOWS + " windows; lengthen them");
+    }
+    List<BackendSpec> backends = backends(top.get("backends"));
+    return new Scenario(
+        top.get("name").or("unnamed").text(),
+        top.get("seed").or("1").integer(Long.MIN_VALUE, Long.MAX_VALUE),
+        servers,
+        size(top.get("cache"), "1MB", "1024GB"),
+        duration(top.get("goal"), "1ms", "1m"),
+        duration(top.get("deadline"), "1ms", "1s"),
+        windowNanos,
+        warmupNanos,
+        durationNanos,
+        pages(top),
+        backends,
+        new EventReader(servers, backends, endNanos).read(top.get("events")));
+  }
+
+  private static Pages pages(Field top) {
+    Field products = top.get("products").required();
+    return new Pages(
+        rate(top.get("pages_per_second").required()),
+        products.get("count").integer(1, MAX_KEYS),
+        products.get("zipf").number(0, MAX_ZIPF),
+        !top.get("routing").or("random").choice(List.of("random", "by_product")).equals("random"),
+        top.get("server_skew").or("0").number(0, MAX_ZIPF));
+  }
+
+  private static List<Pages.Point> rate(Field field) {
+    List<Pages.Point> points = new ArrayList<>();
+    for (Field point : field.list()) {
+      List<Field> pair = point.list();
+      if (pair.size() != 2) {
+        throw point.error("write a point as [time, rate], such as [0s, 5000]");
+      }
+      long atNanos = pair.get(0).durationNanos();
+      if (!points.isEmpty() && atNanos < points.get(points.size() - 1).atNanos()) {
+        throw point.error("this point is earlier than the one before; put them in order of time");
+      }
+      points.add(new Pages.Point(atNanos, pair.get(1).number(0, 1_000_000)));
+    }
+    if (points.stream().allMatch(point -> point.perSecond() == 0)) {
+      throw field.error("no page would arrive; give a rate above 0, such as [[0s, 5000]]");
+    }
+    return points;
+  }
+
+  private static List<BackendSpec> backends(Field field) {
+    List<Field> items = field.required().list();
+    if (items.isEmpty() || items.size() > MAX_BACKENDS) {
+      throw field.error("list from 1 to " + MAX_BACKENDS + " backends");
+    }
+    List<BackendSpec> backends = new ArrayList<>();
+    for (Field item : items) {
+      BackendSpec backend = backend(item);
+      if (backends.stream().anyMatch(other -> other.name().equalsIgnoreCase(backend.name()))) {
+        throw item.get("name").error("another backend has this name; rename one");
+      }
+      backends.add(backend);
+    }
+    return backends;
+  }
+
+  private static BackendSpec backend(Field field) {
+    return new BackendSpec(
+        field.get("name").parse(ScenarioReader::backendName),
+        field.get("on_pages").or("1").number(0, 1),
+        (int) field.get("lookups").integer(0, 1000),
+        field.get("keys").integer(1, MAX_KEYS),
+        field.get("zipf").number(0, MAX_ZIPF),
+        field.get("by_product").or("false").flag(),
+        (int) size(field.get("value"), "1B", "1MB"),
+        field.get("value_sigma").or("0").number(0, MAX_SIGMA),
+        field.get("writes_per_second").or("0").number(0, 1_000_000),
+        field.get("write_zipf").or("0.5").number(0, MAX_ZIPF),
+        field.get("feed").or("true").flag(),
+        (int) field.get("workers").integer(1, 1_000_000),
+        duration(field.get("service"), "0.001ms", "1m"),
+        field.get("service_sigma").or("0.5").number(0, MAX_SIGMA));
+  }
+
+  private static String backendName(String text) {
+    if (!text.matches("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}")) {
+      throw new IllegalArgumentException("use up to 64 letters, digits, '-', '_' and '.'");
+    }
+    return text;
+  }
+
+  static long duration(Field field, String min, String max) {
+    long nanos = field.durationNanos();
+    if (nanos < Units.durationNanos(min) || nanos > Units.durationNanos(max)) {
+      throw field.error("out of range; write a duration from " + min + " to " + max);
+    }
+    return nanos;
+  }
+
+  private static long size(Field field, String min, String max) {
+    long bytes = field.sizeBytes();
+    if (bytes < Units.sizeBytes(min) || bytes > Units.sizeBytes(max)) {
+      throw field.error("out of range; write a size from " + min + " to " + max);
+    }
+    return bytes;
+  }
+}

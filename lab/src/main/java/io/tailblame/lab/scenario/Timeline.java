@@ -1,0 +1,152 @@
+package io.tailblame.lab.scenario;
+
+import io.tailblame.lab.scenario.Event.Effect;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** Says what a scenario's events do at any time. It never changes, so any thread may call it. */
+@SuppressWarnings("EnumOrdinal") // The ordinals index a private table and never leave it.
+public final class Timeline {
+  private final List<Spell> spells = new ArrayList<>();
+  private final Track[][] tracks = new Track[Effect.values().length][];
+
+  public Timeline(Scenario scenario) {
+    for (Event event : scenario.events()) {
+      long repetition = 0;
+      for (long at = event.atNanos(); at < scenario.endNanos(); at += event.everyNanos()) {
+        for (int target : targets(event, repetition++, scenario.servers())) {
+          spells.add(new Spell(event, target, at, at + event.forNanos()));
+        }
+      }
+    }
+    spells.sort(Comparator.comparingLong(Spell::startNanos));
+    int targets = Math.max(scenario.servers(), scenario.backends().size());
+    for (Effect effect : Effect.values()) {
+      tracks[effect.ordinal()] = new Track[targets];
+      Arrays.setAll(tracks[effect.ordinal()], target -> new Track(spells(effect, target)));
+    }
+  }
+
+  private static int[] targets(Event event, long repetition, int servers) {
+    if (event.effect().hitsBackends()) {
+      return new int[] {event.backends().get((int) (repetition % event.backends().size()))};
+    }
+    if (event.effect() != Effect.RESTART_SERVERS && event.effect() != Effect.PAUSE_SERVERS) {
+      return new int[] {0};
+    }
+    long count = (long) event.amount();
+    return LongStream.range(repetition * count, (repetition + 1) * count)
+        .mapToInt(server -> (int) (server % servers))
+        .distinct()
+        .toArray();
+  }
+
+  /** Returns every spell of one effect, in order of start. Spells on one target may overlap. */
+  public List<Spell> spells(Effect effect) {
+    return spells.stream().filter(spell -> spell.event().effect() == effect).toList();
+  }
+
+  /** Returns those of {@link #spells(Effect)} that hit one backend or server. */
+  public List<Spell> spells(Effect effect, int target) {
+    return spells(effect).stream().filter(spell -> spell.target() == target).toList();
+  }
+
+  /** Returns the factor on a backend's service times. */
+  public double slowdown(int backend, long nanos) {
+    return product(Effect.SLOWDOWN, backend, nanos);
+  }
+
+  /** Returns the factor on a backend's lookups per page. */
+  public double traffic(int backend, long nanos) {
+    return product(Effect.TRAFFIC, backend, nanos);
+  }
+
+  /** Returns the factor on a backend's write rate. */
+  public double writes(int backend, long nanos) {
+    return product(Effect.WRITES, backend, nanos);
+  }
+
+  public boolean backendDown(int backend, long nanos) {
+    return active(Effect.DOWN, backend, nanos).length > 0;
+  }
+
+  /** Returns whether a server has been killed and not yet started again. */
+  public boolean serverDown(int server, long nanos) {
+    return active(Effect.RESTART_SERVERS, server, nanos).length > 0;
+  }
+
+  public boolean serverPaused(int server, long nanos) {
+    return active(Effect.PAUSE_SERVERS, server, nanos).length > 0;
+  }
+
+  public boolean controllerDown(long nanos) {
+    return active(Effect.CONTROLLER_DOWN, 0, nanos).length > 0;
+  }
+
+  /** Returns the chance that a report which a server sends at this time is lost. */
+  public double reportLoss(int server, long nanos) {
+    double kept = 1;
+    for (Spell spell : active(Effect.REPORT_LOSS, 0, nanos)) {
+      kept *= server < spell.event().servers() ? 1 - spell.event().amount() : 1;
+    }
+    return 1 - kept;
+  }
+
+  /** Returns how late a report which a server sends at this time arrives. */
+  public long reportDelayNanos(int server, long nanos) {
+    long delayNanos = 0;
+    for (Spell spell : active(Effect.REPORT_DELAY, 0, nanos)) {
+      delayNanos += server < spell.event().servers() ? (long) spell.event().amount() : 0;
+    }
+    return delayNanos;
+  }
+
+  private double product(Effect effect, int backend, long nanos) {
+    double factor = 1;
+    for (Spell spell : active(effect, backend, nanos)) {
+      factor *= spell.amountAt(nanos);
+    }
+    return factor;
+  }
+
+  private Spell[] active(Effect effect, int target, long nanos) {
+    return tracks[effect.ordinal()][target].at(nanos);
+  }
+
+  /** The spells of one effect on one target, cut into stretches in which none starts or ends. */
+  private static final class Track {
+    private static final Spell[] NONE = {};
+
+    private final long[] edgeNanos;
+    private final Spell[][] active;
+
+    Track(List<Spell> byStart) {
+      edgeNanos =
+          byStart.stream()
+              .flatMapToLong(spell -> LongStream.of(spell.startNanos(), spell.endNanos()))
+              .sorted()
+              .distinct()
+              .toArray();
+      active = new Spell[edgeNanos.length][];
+      List<Spell> current = new ArrayList<>();
+      int next = 0;
+      for (int edge = 0; edge < edgeNanos.length; edge++) {
+        long nanos = edgeNanos[edge];
+        while (next < byStart.size() && byStart.get(next).startNanos() <= nanos) {
+          current.add(byStart.get(next++));
+        }
+        current.removeIf(spell -> spell.endNanos() <= nanos);
+        active[edge] = current.toArray(NONE);
+      }
+    }
+
+    Spell[] at(long nanos) {
+      int found = Arrays.binarySearch(edgeNanos, nanos);
+      int edge = found >= 0 ? found : -found - 2;
+      return edge < 0 ? NONE : active[edge];
+    }
+  }
+}

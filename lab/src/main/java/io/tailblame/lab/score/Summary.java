@@ -1,0 +1,106 @@
+package io.tailblame.lab.score;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tailblame.lab.check.Verdict;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The scores and guards of a whole run. Shares are from 0 to 1.
+ *
+ * @param turnoverSeconds null if nothing was fetched
+ */
+public record Summary(
+    double windowsOverGoal,
+    double slowPages,
+    double p99Ms,
+    double missRatio,
+    @Nullable Double turnoverSeconds,
+    double p50Ms,
+    double p999Ms,
+    double worstServerP99Ms,
+    double failedPages,
+    double longestBreachSeconds,
+    double lookupsPerSecond,
+    double peerBytesPerLookup,
+    Verdict verdict) {
+
+  private static final int FORMAT_VERSION = 1;
+  private static final Set<String> SHARES =
+      Set.of("windows_over_goal", "slow_pages", "miss_ratio", "failed_pages");
+
+  /** Returns 0 if no promise was broken, whatever the latency, and otherwise 1. */
+  public int exitCode() {
+    return verdict.clean() ? 0 : 1;
+  }
+
+  private Map<String, @Nullable Number> figures() {
+    Map<String, @Nullable Number> figures = new LinkedHashMap<>();
+    figures.put("windows_over_goal", windowsOverGoal);
+    figures.put("slow_pages", slowPages);
+    figures.put("p99_ms", p99Ms);
+    figures.put("miss_ratio", missRatio);
+    figures.put("turnover_s", turnoverSeconds);
+    figures.put("p50_ms", p50Ms);
+    figures.put("p999_ms", p999Ms);
+    figures.put("worst_server_p99_ms", worstServerP99Ms);
+    figures.put("failed_pages", failedPages);
+    figures.put("longest_breach_s", longestBreachSeconds);
+    figures.put("lookups_per_second", lookupsPerSecond);
+    figures.put("peer_bytes_per_lookup", peerBytesPerLookup);
+    figures.put("checked_reads", verdict.checkedReads());
+    figures.put("max_staleness_ms", verdict.maxStalenessNanos() / 1e6);
+    return figures;
+  }
+
+  /** Writes one JSON object: the fields of {@code about}, and then every score and guard. */
+  public void writeJson(Path file, Map<String, ?> about) throws IOException {
+    Map<String, @Nullable Object> object = new LinkedHashMap<>();
+    object.put("format", FORMAT_VERSION);
+    object.putAll(about);
+    object.putAll(figures());
+    Map<String, Long> counts = new LinkedHashMap<>();
+    verdict.violations().forEach((kind, count) -> counts.put(kind.label(), count));
+    object.put("violations", counts);
+    String json = new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(object);
+    Files.writeString(file, json + "\n");
+  }
+
+  /** Returns the figures as lines for a terminal. */
+  public String table() {
+    StringBuilder table = new StringBuilder();
+    figures().forEach((name, figure) -> table.append(row(name, text(name, figure))));
+    String counts =
+        verdict.violations().entrySet().stream()
+            .map(count -> count.getKey().label() + " " + count.getValue())
+            .collect(Collectors.joining(", "));
+    table.append(row("violations", counts));
+    verdict.evidence().forEach(account -> table.append("  ").append(account).append('\n'));
+    return table.toString();
+  }
+
+  private static String row(String name, String text) {
+    return String.format(Locale.ROOT, "%-22s %s%n", name, text);
+  }
+
+  private static String text(String name, @Nullable Number figure) {
+    if (figure instanceof Double real) {
+      return SHARES.contains(name) ? rounded(100 * real) + "%" : rounded(real);
+    }
+    return figure == null ? "none" : figure.toString();
+  }
+
+  /** Writes a figure with three significant digits. */
+  public static String rounded(double figure) {
+    return new BigDecimal(figure, new MathContext(3)).stripTrailingZeros().toPlainString();
+  }
+}

@@ -1,0 +1,84 @@
+package io.tailblame.lab.traffic;
+
+import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.scenario.Pages;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.Timeline;
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a scenario's pages, in order of arrival. For one thread at a time.
+ *
+ * <p>Poisson processes add up, so traffic can be split among threads or processes: each takes one
+ * part, which has its own stream of randomness and its share of the rate.
+ */
+public final class PageGenerator {
+  private final Timeline timeline;
+  private final SplittableRandom random;
+  private final Arrivals arrivals;
+  private final Router router;
+  private final Zipf products;
+  private final BackendSpec[] specs;
+  private final Zipf[] ranks;
+  private final Keyspace[] keyspaces;
+  private int[] backends = new int[64];
+  private long[] ids = new long[64];
+  private int lookups;
+
+  /** Makes the part numbered {@code part}, from 0, of {@code parts}. */
+  public PageGenerator(Scenario scenario, Timeline timeline, int part, int parts) {
+    this.timeline = timeline;
+    Pages pages = scenario.pages();
+    random = Seeds.random(scenario.seed(), "pages", part);
+    arrivals =
+        new Arrivals(
+            nanos -> pages.perSecondAt(nanos) / parts,
+            pages.peakPerSecond() / parts,
+            scenario.endNanos(),
+            random);
+    router = new Router(scenario, timeline);
+    products = new Zipf(pages.products(), pages.productZipf());
+    specs = scenario.backends().toArray(BackendSpec[]::new);
+    ranks = new Zipf[specs.length];
+    Arrays.setAll(ranks, backend -> new Zipf(specs[backend].keys(), specs[backend].zipf()));
+    keyspaces = new Keyspace[specs.length];
+    Arrays.setAll(keyspaces, backend -> new Keyspace(scenario, timeline, backend));
+  }
+
+  /** Returns the next page, or null once the scenario has ended. */
+  public @Nullable PageRequest next() {
+    long nanos = arrivals.next();
+    if (nanos == Arrivals.ENDED) {
+      return null;
+    }
+    long product = products.draw(random);
+    lookups = 0;
+    for (int backend = 0; backend < specs.length; backend++) {
+      if (random.nextDouble() < specs[backend].onPages()) {
+        addLookups(backend, product, nanos);
+      }
+    }
+    int server = router.route(product, nanos, random);
+    return new PageRequest(
+        nanos, server, Arrays.copyOf(backends, lookups), Arrays.copyOf(ids, lookups));
+  }
+
+  private void addLookups(int backend, long product, long nanos) {
+    BackendSpec spec = specs[backend];
+    int count = (int) (spec.lookups() * timeline.traffic(backend, nanos) + random.nextDouble());
+    if (lookups + count > ids.length) {
+      backends = Arrays.copyOf(backends, 2 * (lookups + count));
+      ids = Arrays.copyOf(ids, backends.length);
+    }
+    for (int i = 0; i < count; i++) {
+      long rank =
+          i == 0 && spec.byProduct()
+              ? (product - 1) % spec.keys() + 1
+              : ranks[backend].draw(random);
+      backends[lookups] = backend;
+      ids[lookups++] = keyspaces[backend].idOf(rank, nanos);
+    }
+  }
+}
