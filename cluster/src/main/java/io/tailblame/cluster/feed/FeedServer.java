@@ -1,0 +1,123 @@
+package io.tailblame.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.feed.FeedCodec.Answer;
+import io.tailblame.cluster.feed.FeedCodec.Poll;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.Listener;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Offers change feeds to {@link FeedClient}s, by backend name. Any thread may call it.
+ *
+ * <p>Every poll is answered, if only with a failure. The answers that are ready at once go back
+ * together, and the rest as they come, so a slow feed holds up no other.
+ */
+public final class FeedServer implements AutoCloseable {
+  private static final int MAX_WAITING_A_FEED = 8192;
+  private static final long MAX_WAIT_SECONDS = 3;
+  private static final int FULL_FRAME_BYTES = 1 << 20;
+
+  private record Offer(ChangeFeed feed, Semaphore room) {}
+
+  private final Map<String, Offer> offers = new ConcurrentHashMap<>();
+  private final Listener listener;
+
+  public FeedServer(Network network, Address address) {
+    listener = network.listen(address, FeedCodec.PROTOCOL, "feed", this::received);
+  }
+
+  /** Serves {@code feed} under a backend's name, in place of any other. */
+  public void offer(String backend, ChangeFeed feed) {
+    offers.put(backend, new Offer(feed, new Semaphore(MAX_WAITING_A_FEED)));
+  }
+
+  public void withdraw(String backend) {
+    offers.remove(backend);
+  }
+
+  public Address address() {
+    return listener.address();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // An answer's future never fails.
+  private void received(Link link, ByteBuf frame) {
+    List<Answer> ready = new ArrayList<>();
+    long readyBytes = 0;
+    for (Poll poll : FeedCodec.readPolls(frame)) {
+      CompletableFuture<Answer> answer = ask(poll);
+      if (answer.isDone()) {
+        ready.add(answer.join());
+        readyBytes += answer.join().maxBytes();
+      } else {
+        answer.thenAccept(late -> send(link, List.of(late), late.maxBytes()));
+      }
+      if (readyBytes >= FULL_FRAME_BYTES) {
+        if (!send(link, ready, readyBytes)) {
+          return;
+        }
+        ready.clear();
+        readyBytes = 0;
+      }
+    }
+    if (!ready.isEmpty()) {
+      send(link, ready, readyBytes);
+    }
+  }
+
+  private static boolean send(Link link, List<Answer> answers, long bytes) {
+    return link.send((int) bytes, out -> FeedCodec.writeAnswers(out, answers));
+  }
+
+  private CompletableFuture<Answer> ask(Poll poll) {
+    Offer offer = offers.get(poll.backend());
+    if (offer == null || !offer.room().tryAcquire()) {
+      String reason = offer == null ? "no feed is offered for " : "too many polls wait for ";
+      return CompletableFuture.completedFuture(Answer.failed(poll.id(), reason + poll.backend()));
+    }
+    CompletableFuture<Changes> asked = changesSince(offer.feed(), poll);
+    return (asked.isDone() ? asked : asked.copy().orTimeout(MAX_WAIT_SECONDS, SECONDS))
+        .handle(
+            (changes, failure) -> {
+              offer.room().release();
+              asked.cancel(false);
+              return failure == null
+                  ? Answer.of(poll.id(), changes)
+                  : Answer.failed(poll.id(), reason(failure));
+            });
+  }
+
+  private static CompletableFuture<Changes> changesSince(ChangeFeed feed, Poll poll) {
+    try {
+      return feed.changesSince(poll.since());
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private static String reason(Throwable failure) {
+    @Nullable Throwable cause =
+        failure instanceof CompletionException ? failure.getCause() : failure;
+    return cause == null || cause.getMessage() == null
+        ? "the feed did not answer"
+        : cause.getMessage();
+  }
+
+  @Override
+  public void close() {
+    listener.close();
+  }
+}

@@ -1,0 +1,129 @@
+package io.tailblame.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.time.Scheduler;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one feed and answers for it, so that its backend has one reader instead of a fleet. A
+ * relay is a {@link FeedServer} that offers mirrors. Any thread may call it.
+ *
+ * <p>It passes on the upstream's positions, so a reader can move between relays, and the age of its
+ * own evidence, counted from when it sent its last answered poll. Cut off, it goes on answering,
+ * but with an age that grows and soon renews nothing.
+ *
+ * <p>A reader from before the log's start is referred upstream rather than told to start afresh.
+ * Otherwise restarting a relay would empty every cache behind it.
+ */
+public final class Mirror implements ChangeFeed, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
+  private static final long POLL_EVERY_NANOS = MILLISECONDS.toNanos(100);
+  private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long LOG_BYTES = 16 << 20;
+
+  private final String backend;
+  private final ChangeFeed upstream;
+  private final Scheduler scheduler;
+  private final ChangeLog log;
+  private volatile boolean closed;
+  private volatile boolean failing;
+
+  private Mirror(String backend, ChangeFeed upstream, Scheduler scheduler) {
+    this.backend = backend;
+    this.upstream = upstream;
+    this.scheduler = scheduler;
+    this.log = ChangeLog.mirror(scheduler, LOG_BYTES);
+  }
+
+  /** Starts to poll {@code upstream}, one request at a time. */
+  public static Mirror follow(String backend, ChangeFeed upstream, Scheduler scheduler) {
+    Mirror mirror = new Mirror(backend, upstream, scheduler);
+    scheduler.schedule(0, mirror::poll);
+    return mirror;
+  }
+
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    if (log.head() == null) {
+      return askUpstream(since);
+    }
+    Changes changes = log.read(since);
+    return changes.from() == null && since != null
+        ? askUpstream(since)
+        : CompletableFuture.completedFuture(changes);
+  }
+
+  private CompletableFuture<Changes> askUpstream(@Nullable Position since) {
+    try {
+      return upstream.changesSince(since);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void poll() {
+    if (closed) {
+      return;
+    }
+    long sentNanos = scheduler.nanos();
+    Position since = log.head();
+    CompletableFuture<Changes> asked = askUpstream(since);
+    CompletableFuture<Boolean> more = asked.thenApply(changes -> take(since, changes, sentNanos));
+    Scheduler.Timer giveUp = scheduler.schedule(GIVE_UP_NANOS, () -> asked.cancel(false));
+    more.whenComplete(
+        (again, failure) -> {
+          giveUp.cancel();
+          note(failure, sentNanos);
+          // Polls fall on a grid, so that those of mirrors on one upstream link share a frame.
+          long pauseNanos = POLL_EVERY_NANOS - scheduler.nanos() % POLL_EVERY_NANOS;
+          scheduler.schedule(failure == null && again ? 0 : pauseNanos, this::poll);
+        });
+  }
+
+  /** Applies an answer, and returns whether to ask again at once. */
+  private boolean take(@Nullable Position since, Changes changes, long sentNanos) {
+    Position to = changes.to();
+    if (changes.from() == null) {
+      log.restartAt(to);
+      return since == null;
+    }
+    if (since == null || !since.equals(changes.from()) || !to.covers(since)) {
+      throw new IllegalStateException("the feed answered a request that was not made");
+    }
+    if (!to.equals(since)) {
+      log.append(to.offset(), changes.keys());
+    }
+    if (changes.ageNanos() != Changes.NO_EVIDENCE) {
+      log.confirm(sentNanos - Math.min(changes.ageNanos(), Long.MAX_VALUE / 2));
+    }
+    return changes.more() && !to.equals(since);
+  }
+
+  private void note(@Nullable Throwable failure, long sentNanos) {
+    if (failure != null && !failing && !closed) {
+      LOG.warn(
+          "The feed of {} failed after {} ms: {}",
+          backend,
+          NANOSECONDS.toMillis(scheduler.nanos() - sentNanos),
+          String.valueOf(failure.getCause()));
+    } else if (failure == null && failing) {
+      LOG.info("The feed of {} is back", backend);
+    }
+    failing = failure != null;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

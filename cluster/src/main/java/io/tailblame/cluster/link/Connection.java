@@ -1,0 +1,237 @@
+package io.tailblame.cluster.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.security.cert.CertificateEncodingException;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLSession;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A link on one socket: framing, the handshake and heartbeats. The methods of {@link Link} are for
+ * any thread, and the rest for the socket's event loop.
+ *
+ * <p>A frame is its length (4 bytes), its format version (1) and its body. An empty one is a
+ * heartbeat, sent after a beat with no other traffic. Silence is counted in beats that this process
+ * lived through, not in time, so waking from a pause does not close links that are sound.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in exceptionCaught.
+final class Connection extends ByteToMessageDecoder implements Link {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final int HEADER_BYTES = 5;
+  private static final long BEAT_MILLIS = 1000;
+  private static final int MAX_SILENT_BEATS = 4;
+  private static final int MAX_HANDSHAKE_BEATS = 8;
+  private static final int MAX_FRAMES_A_FLUSH = 256;
+
+  private final Channel channel;
+  private final Protocol protocol;
+  private final LinkHandler handler;
+  private final Handshake handshake;
+  private final boolean dialling;
+  private volatile boolean sentThisBeat;
+  private volatile @Nullable String failure;
+  private @Nullable Future<?> beats;
+  private boolean opened;
+  private boolean broken;
+  private int silentBeats;
+
+  /** Takes over a channel that is not yet active. */
+  Connection(
+      Channel channel,
+      Protocol protocol,
+      String name,
+      Security security,
+      boolean dialling,
+      LinkHandler handler) {
+    this.channel = channel;
+    this.protocol = protocol;
+    this.handler = handler;
+    this.dialling = dialling;
+    this.handshake = new Handshake(protocol, name, security, dialling, this::sendHandshake);
+    int queueBytes = 2 * protocol.maxFrameBytes();
+    channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(queueBytes, queueBytes));
+    Tls tls = security.tls();
+    if (tls != null) {
+      channel
+          .pipeline()
+          .addLast(
+              dialling
+                  ? tls.newClientHandler(channel.alloc())
+                  : tls.newServerHandler(channel.alloc()));
+    }
+    channel.pipeline().addLast(new FlushConsolidationHandler(MAX_FRAMES_A_FLUSH, true), this);
+  }
+
+  @Override
+  public String remoteName() {
+    return handshake.remoteName();
+  }
+
+  @Override
+  public boolean send(int expectedBytes, Consumer<ByteBuf> writer) {
+    if (failure != null || !channel.isActive()) {
+      return false;
+    }
+    if (!channel.isWritable()) {
+      fail("the other end is not reading what is sent");
+      return false;
+    }
+    write(handshake.version(), expectedBytes, writer);
+    return true;
+  }
+
+  private void sendHandshake(byte[] body) {
+    write(Handshake.FORMAT, body.length, out -> out.writeBytes(body));
+  }
+
+  private void write(int version, int expectedBytes, Consumer<ByteBuf> writer) {
+    int maxBytes = HEADER_BYTES + protocol.maxFrameBytes();
+    ByteBuf frame =
+        channel.alloc().ioBuffer(Math.min(HEADER_BYTES + expectedBytes, maxBytes), maxBytes);
+    try {
+      writer.accept(frame.writeInt(0).writeByte(version));
+    } catch (RuntimeException e) {
+      frame.release();
+      throw e;
+    }
+    sentThisBeat = true;
+    frame.setInt(0, frame.readableBytes() - HEADER_BYTES);
+    channel.writeAndFlush(frame, channel.voidPromise());
+  }
+
+  @Override
+  public void close() {
+    fail("closed by this end");
+  }
+
+  boolean wasOpened() {
+    return opened;
+  }
+
+  /** Returns why the socket closed. */
+  String failure() {
+    String reason = failure;
+    return reason == null ? "closed by the other end" : reason;
+  }
+
+  private void fail(String reason) {
+    if (failure == null) {
+      failure = reason;
+      channel.close();
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    beats =
+        context
+            .executor()
+            .scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, MILLISECONDS);
+    handshake.start();
+  }
+
+  private void beat() {
+    if (++silentBeats >= (opened ? MAX_SILENT_BEATS : MAX_HANDSHAKE_BEATS)) {
+      fail(opened ? "the other end fell silent" : "the handshake took too long");
+    } else if (opened && !sentThisBeat) {
+      send(0, out -> {});
+    }
+    sentThisBeat = false;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused)
+      throws Exception {
+    if (broken) {
+      in.skipBytes(in.readableBytes());
+      return;
+    }
+    if (opened) {
+      silentBeats = 0;
+    }
+    if (in.readableBytes() < HEADER_BYTES) {
+      return;
+    }
+    int length = in.getInt(in.readerIndex());
+    checkHeader(length, in.getUnsignedByte(in.readerIndex() + Integer.BYTES));
+    if (in.readableBytes() - HEADER_BYTES < length) {
+      return;
+    }
+    ByteBuf frame = in.skipBytes(HEADER_BYTES).readSlice(length);
+    if (!opened) {
+      opened = handshake.receive(frame, listenerCertificate());
+      if (opened) {
+        silentBeats = 0;
+        handler.opened(this);
+      }
+    } else if (length > 0) {
+      handler.received(this, frame);
+    }
+  }
+
+  private void checkHeader(int length, int version) {
+    if (!opened) {
+      if (length < 0 || length > Handshake.MAX_FRAME_BYTES || version != Handshake.FORMAT) {
+        throw new IllegalArgumentException(
+            "the other end does not speak tailblame, or only one end uses TLS");
+      }
+    } else if (length < 0 || length > protocol.maxFrameBytes()) {
+      throw new IllegalArgumentException("a frame is over " + protocol.maxFrameBytes() + " bytes");
+    } else if (version != handshake.version()) {
+      throw new IllegalArgumentException(
+          "a frame is in format " + version + ", not the agreed one");
+    }
+  }
+
+  private byte[] listenerCertificate() throws IOException, CertificateEncodingException {
+    SslHandler tls = channel.pipeline().get(SslHandler.class);
+    if (tls == null) {
+      return new byte[0];
+    }
+    SSLSession session = tls.engine().getSession();
+    return (dialling ? session.getPeerCertificates() : session.getLocalCertificates())
+        [0].getEncoded();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+    Throwable cause =
+        thrown instanceof DecoderException && thrown.getCause() != null
+            ? thrown.getCause()
+            : thrown;
+    if (opened && !broken && !(cause instanceof IOException)) {
+      LOG.warn("Closing the {} link with {}", protocol.name(), remoteName(), cause);
+    }
+    broken = true;
+    // The message of a failed TLS record would quote the bytes received, which may be a secret.
+    fail(String.valueOf(cause.getMessage()).replaceAll("(?s): [0-9a-f]{10,}.*", ""));
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    if (beats != null) {
+      beats.cancel(false);
+    }
+    try {
+      super.channelInactive(context);
+    } finally {
+      if (opened) {
+        handler.closed(this);
+      }
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.tailblame.cluster.link;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one link open to each machine behind some addresses. Any thread may close it; all else
+ * happens on one event loop.
+ *
+ * <p>Names are looked up again every two seconds. A machine that a name no longer stands for keeps
+ * its link, but is not dialled again. A failure is logged when its reason changes, not on each try.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Timers check for closing, and are never cancelled.
+public final class Dialer implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
+  private static final long RESOLVE_EVERY_MILLIS = 2000;
+  private static final long FIRST_BACKOFF_MILLIS = 50;
+  private static final long MAX_BACKOFF_MILLIS = 1000;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  private final Network network;
+  private final EventLoop loop;
+  private final Resolver resolver;
+  private final Protocol protocol;
+  private final String name;
+  private final LinkHandler handler;
+  private final Map<InetSocketAddress, Target> targets = new HashMap<>();
+  private Set<InetSocketAddress> wanted = Set.of();
+  private volatile boolean closed;
+
+  Dialer(
+      Network network,
+      EventLoop loop,
+      Resolver resolver,
+      Protocol protocol,
+      String name,
+      LinkHandler handler) {
+    this.network = network;
+    this.loop = loop;
+    this.resolver = resolver;
+    this.protocol = protocol;
+    this.name = name;
+    this.handler = handler;
+  }
+
+  void resolve() {
+    if (!closed) {
+      resolver.resolve().thenAcceptAsync(this::follow, loop);
+    }
+  }
+
+  private void follow(Set<InetSocketAddress> machines) {
+    wanted = machines;
+    for (InetSocketAddress machine : machines) {
+      if (!targets.containsKey(machine)) {
+        Target target = new Target(machine);
+        targets.put(machine, target);
+        target.connect();
+      }
+    }
+    if (resolver.hasNames()) {
+      loop.schedule(this::resolve, RESOLVE_EVERY_MILLIS, MILLISECONDS);
+    }
+  }
+
+  /** Closes the links soon, and dials no more. */
+  @Override
+  public void close() {
+    closed = true;
+    if (!loop.isShuttingDown()) {
+      loop.execute(() -> targets.values().forEach(Target::hangUp));
+    }
+  }
+
+  private final class Target {
+    private final InetSocketAddress machine;
+    private @Nullable Connection connection;
+    private long backoffMillis = FIRST_BACKOFF_MILLIS;
+    private String lastFailure = "";
+
+    Target(InetSocketAddress machine) {
+      this.machine = machine;
+    }
+
+    void connect() {
+      if (closed || !wanted.contains(machine)) {
+        targets.remove(machine);
+      } else if (network.security().allows(machine)) {
+        ChannelFuture connecting = bootstrap().connect(machine);
+        connecting.addListener(
+            done -> {
+              if (done.isSuccess()) {
+                connecting.channel().closeFuture().addListener(gone -> retry(null));
+              } else {
+                retry(done.cause());
+              }
+            });
+      } else {
+        LOG.error("Refusing to dial {} without a secret, as it is not loopback", machine);
+      }
+    }
+
+    private Bootstrap bootstrap() {
+      return new Bootstrap()
+          .group(loop)
+          .channel(network.channelType())
+          .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+          .handler(
+              new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel channel) {
+                  connection =
+                      new Connection(channel, protocol, name, network.security(), true, handler);
+                }
+              });
+    }
+
+    private void retry(@Nullable Throwable connectFailure) {
+      if (closed || loop.isShuttingDown()) {
+        return;
+      }
+      boolean wasOpened = connection != null && connection.wasOpened();
+      String failure =
+          connectFailure == null && connection != null
+              ? connection.failure()
+              : String.valueOf(connectFailure == null ? null : connectFailure.getMessage());
+      if (wasOpened || !failure.equals(lastFailure)) {
+        LOG.warn(
+            "{} {} link to {}: {}",
+            wasOpened ? "Lost the" : "Cannot open a",
+            protocol.name(),
+            Address.of(machine),
+            failure);
+      }
+      lastFailure = failure;
+      connection = null;
+      backoffMillis =
+          wasOpened ? FIRST_BACKOFF_MILLIS : Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
+      long delayMillis = ThreadLocalRandom.current().nextLong(backoffMillis / 2, backoffMillis);
+      loop.schedule(this::connect, delayMillis, MILLISECONDS);
+    }
+
+    void hangUp() {
+      if (connection != null) {
+        connection.close();
+      }
+    }
+  }
+}

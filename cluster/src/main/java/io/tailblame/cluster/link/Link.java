@@ -1,0 +1,26 @@
+package io.tailblame.cluster.link;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+
+/**
+ * One authenticated connection. It delivers frames in order until it closes, and never skips one.
+ * Any thread may call it, and no call blocks.
+ */
+public interface Link {
+  /** Returns the name that the other end gave for itself. */
+  String remoteName();
+
+  /**
+   * Sends one frame, which must not be empty. Frames sent close together share one system call. A
+   * link whose other end has fallen too far behind is closed instead.
+   *
+   * @param expectedBytes the size to allocate at first
+   * @param writer appends the frame's bytes, before this call returns
+   * @return false if the link is closed
+   * @throws IndexOutOfBoundsException if the frame is longer than the protocol allows
+   */
+  boolean send(int expectedBytes, Consumer<ByteBuf> writer);
+
+  void close();
+}

@@ -1,0 +1,97 @@
+package io.tailblame.cluster.link;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A port that accepts links. Any thread but an event loop may close it. */
+public final class Listener implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
+  private static final int MAX_CONNECTIONS = 16_384;
+  private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private final Set<Channel> accepted = ConcurrentHashMap.newKeySet();
+  private final Channel channel;
+  private final Address address;
+  private volatile boolean closed;
+  private volatile long warnedNanos = System.nanoTime() - WARNING_GAP_NANOS;
+
+  Listener(Network network, Address address, Protocol protocol, String name, LinkHandler handler) {
+    InetSocketAddress local = network.security().checkBind(address);
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(network.loops())
+            .channel(network.serverChannelType())
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel child) {
+                    track(
+                        child,
+                        new Connection(child, protocol, name, network.security(), false, handler));
+                  }
+                })
+            .bind(local)
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(),
+          new IOException(bound.cause()));
+    }
+    this.channel = bound.channel();
+    this.address =
+        new Address(address.host(), ((InetSocketAddress) channel.localAddress()).getPort());
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void track(Channel child, Connection connection) {
+    Object from = child.remoteAddress();
+    accepted.add(child);
+    child
+        .closeFuture()
+        .addListener(
+            done -> {
+              accepted.remove(child);
+              if (!connection.wasOpened() && !closed) {
+                warnSometimes(from, connection.failure());
+              }
+            });
+    if (closed || accepted.size() > MAX_CONNECTIONS) {
+      warnSometimes(from, "there are already " + MAX_CONNECTIONS + " links");
+      connection.close();
+    }
+  }
+
+  /** Keeps a stranger from filling the log. */
+  private void warnSometimes(Object from, String reason) {
+    long now = System.nanoTime();
+    if (!closed && now - warnedNanos >= WARNING_GAP_NANOS) {
+      warnedNanos = now;
+      LOG.warn("No link was opened for {}: {}", from, reason);
+    }
+  }
+
+  /** Returns the address that was asked for, with the port that was taken. */
+  public Address address() {
+    return address;
+  }
+
+  /** Frees the port and closes its links. */
+  @Override
+  public void close() {
+    closed = true;
+    channel.close().awaitUninterruptibly();
+    accepted.stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
+  }
+}

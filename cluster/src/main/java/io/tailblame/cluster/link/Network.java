@@ -1,0 +1,115 @@
+package io.tailblame.cluster.link;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.IoEventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.ServerSocketChannel;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * One process's event loops and security, shared by all its links. Any thread but an event loop may
+ * call it. Close what was opened on it first, and then this.
+ */
+public final class Network implements AutoCloseable {
+  /** Looks a name up, which may block. */
+  @FunctionalInterface
+  interface Dns {
+    InetAddress[] resolve(String host) throws UnknownHostException;
+  }
+
+  private final IoEventLoopGroup loops;
+  private final Security security;
+  private final Dns dns;
+
+  /** Has a thread only while a lookup runs, and no dialer runs two at once. */
+  private final ExecutorService dnsThreads =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("tailblame-dns", true));
+
+  /** Starts event loops on daemon threads, with epoll where there is one. */
+  public Network(Security security, int threads) {
+    this(security, threads, InetAddress::getAllByName);
+  }
+
+  Network(Security security, int threads, Dns dns) {
+    this.security = security;
+    this.dns = dns;
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            threads,
+            new DefaultThreadFactory("tailblame-io", true),
+            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /** Returns the event loops, so that a process can run its other sockets on the same threads. */
+  public IoEventLoopGroup loops() {
+    return loops;
+  }
+
+  /** Returns the kind of listening channel that suits {@link #loops()}. */
+  public Class<? extends ServerSocketChannel> serverChannelType() {
+    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  }
+
+  /** Returns the kind of connecting channel that suits {@link #loops()}. */
+  public Class<? extends SocketChannel> channelType() {
+    return Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+  }
+
+  public Security security() {
+    return security;
+  }
+
+  /**
+   * Accepts links.
+   *
+   * @param name what the other ends will know this one as
+   * @throws IllegalArgumentException if the address is not loopback and there is no secret
+   * @throws java.io.UncheckedIOException if the port is taken
+   */
+  public Listener listen(Address address, Protocol protocol, String name, LinkHandler handler) {
+    return new Listener(this, address, protocol, name, handler);
+  }
+
+  /**
+   * Keeps a link open to every machine that the addresses stand for. It returns at once, and may be
+   * called from an event loop.
+   */
+  public Dialer dial(List<Address> addresses, Protocol protocol, String name, LinkHandler handler) {
+    return dial(loops.next(), addresses, protocol, name, handler);
+  }
+
+  /** Dials as the other method does, with every call to the handler made on {@code loop}. */
+  public Dialer dial(
+      EventLoop loop,
+      List<Address> addresses,
+      Protocol protocol,
+      String name,
+      LinkHandler handler) {
+    Resolver resolver = new Resolver(addresses, dns, dnsThreads);
+    Dialer dialer = new Dialer(this, loop, resolver, protocol, name, handler);
+    loop.execute(dialer::resolve);
+    return dialer;
+  }
+
+  /** Closes every socket, and waits for the threads to end. */
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+    dnsThreads.shutdownNow();
+  }
+}

@@ -1,0 +1,10 @@
+package io.tailblame.cluster.link;
+
+/**
+ * What a link carries. Both ends must give the same name.
+ *
+ * @param version the newest format that this end knows, from 1. A link uses the older of its two
+ *     ends' versions, and marks each frame with it.
+ * @param maxFrameBytes the longest frame. A link may also have twice this much waiting to be sent.
+ */
+public record Protocol(String name, int version, int maxFrameBytes) {}

@@ -1,0 +1,65 @@
+package io.tailblame.cluster.link;
+
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds the machines that some addresses stand for, without blocking the caller. A name that fails
+ * to resolve keeps its last answer. One lookup at a time.
+ */
+final class Resolver {
+  private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
+  private static final int MAX_MACHINES_A_NAME = 128;
+
+  private final List<Address> addresses;
+  private final Network.Dns dns;
+  private final Executor blocking;
+  private final Map<Address, List<InetSocketAddress>> known = new HashMap<>();
+
+  Resolver(List<Address> addresses, Network.Dns dns, Executor blocking) {
+    this.addresses = List.copyOf(addresses);
+    this.dns = dns;
+    this.blocking = blocking;
+  }
+
+  /** Returns whether any address is a name, so that a later answer may differ. */
+  boolean hasNames() {
+    return addresses.stream()
+        .anyMatch(address -> NetUtil.createByteArrayFromIpAddressString(address.host()) == null);
+  }
+
+  CompletableFuture<Set<InetSocketAddress>> resolve() {
+    return CompletableFuture.supplyAsync(this::lookUpAll, hasNames() ? blocking : Runnable::run);
+  }
+
+  private Set<InetSocketAddress> lookUpAll() {
+    Set<InetSocketAddress> all = new LinkedHashSet<>();
+    for (Address address : addresses) {
+      try {
+        List<InetSocketAddress> found = new ArrayList<>();
+        for (InetAddress machine : dns.resolve(address.host())) {
+          found.add(new InetSocketAddress(machine, address.port()));
+        }
+        known.put(address, found.stream().limit(MAX_MACHINES_A_NAME).toList());
+      } catch (UnknownHostException e) {
+        if (known.putIfAbsent(address, List.of()) == null) {
+          LOG.warn("Cannot resolve {} yet: {}", address, e.getMessage());
+        }
+      }
+      all.addAll(known.getOrDefault(address, List.of()));
+    }
+    return all;
+  }
+}
