@@ -1,0 +1,27 @@
+package io.tailblame.allocator;
+
+import io.tailblame.policy.Allocation;
+import java.util.List;
+
+/** Makes an allocator from its policy's name. */
+public final class Allocators {
+  /** The default policy. */
+  public static final String TAIL_BLAME = "tail-blame";
+
+  public static final List<String> NAMES = List.of(TAIL_BLAME, "robinhood", "static", "shared-lru");
+
+  private Allocators() {}
+
+  /** Returns a new allocator. The name must be one of {@link #NAMES}. */
+  public static Allocator create(String policy, AllocatorSettings settings) {
+    return switch (policy) {
+      case TAIL_BLAME -> new TailBlame(settings);
+      case "robinhood" -> new RobinHood(settings);
+      case "static" -> new StaticSplit(settings);
+      case "shared-lru" -> (observation, current) -> Decision.keep(Allocation.SHARED);
+      default ->
+          throw new IllegalArgumentException(
+              "there is no policy named '" + policy + "'; choose one of " + NAMES);
+    };
+  }
+}

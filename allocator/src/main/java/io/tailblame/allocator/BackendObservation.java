@@ -1,0 +1,69 @@
+package io.tailblame.allocator;
+
+import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.Series;
+
+/** One backend's part of an {@link Observation}. Immutable once that is made. */
+public final class BackendObservation {
+  final double[] counters = new double[Counter.values().length];
+  final double[][] series = new double[Series.values().length][];
+  double heldBytes;
+  double copyBytes;
+  double liveBytes;
+  double fetchesInFlight;
+  long feedAgeNanos = -1;
+
+  BackendObservation() {
+    for (Series which : Series.values()) {
+      series[which.index()] = new double[which.length()];
+    }
+  }
+
+  public double perSecond(Counter counter) {
+    return counters[counter.index()];
+  }
+
+  /** Returns the part of its lookups that the page's own server answered, or 0 with none. */
+  public double hitRatio() {
+    double lookups = perSecond(Counter.LOOKUPS);
+    return lookups > 0 ? perSecond(Counter.HITS) / lookups : 0;
+  }
+
+  /** Returns the pages that it held up the longest. {@link Observation#blame} takes these. */
+  public Latencies blocked() {
+    return new Latencies(get(Series.BLOCKED));
+  }
+
+  /** Returns the other pages that waited for it, by how long they did. */
+  public Latencies alsoBlocked() {
+    return new Latencies(get(Series.ALSO_BLOCKED));
+  }
+
+  public Latencies fetchLatency() {
+    return new Latencies(get(Series.FETCH_LATENCY));
+  }
+
+  /** Returns the capacity that it occupies on the mean server. */
+  public double heldBytes() {
+    return heldBytes;
+  }
+
+  /** Returns the part of {@link #heldBytes} that holds copies. */
+  public double copyBytes() {
+    return copyBytes;
+  }
+
+  /** Returns the fleet's outstanding fetches, as each server last reported. */
+  public double fetchesInFlight() {
+    return fetchesInFlight;
+  }
+
+  /** Returns the oldest feed evidence of any heard server, or a negative number with no feed. */
+  public long feedAgeNanos() {
+    return feedAgeNanos;
+  }
+
+  double[] get(Series which) {
+    return series[which.index()];
+  }
+}

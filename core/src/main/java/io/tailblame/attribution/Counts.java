@@ -1,0 +1,71 @@
+package io.tailblame.attribution;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable row of counts that spends no memory on the zeros at either end. */
+public final class Counts {
+  public static final Counts NONE = new Counts(0, new long[0]);
+
+  private final int from;
+  private final long[] values;
+
+  Counts(int from, long[] values) {
+    this.from = from;
+    this.values = values;
+  }
+
+  public static Counts of(long... all) {
+    int from = 0;
+    int to = all.length;
+    while (to > 0 && all[to - 1] == 0) {
+      to--;
+    }
+    while (from < to && all[from] == 0) {
+      from++;
+    }
+    return from == to ? NONE : new Counts(from, Arrays.copyOfRange(all, from, to));
+  }
+
+  static long[] read(AtomicLongArray live) {
+    long[] all = new long[live.length()];
+    Arrays.setAll(all, live::get);
+    return all;
+  }
+
+  /** Returns the first index whose count may not be zero. */
+  public int from() {
+    return from;
+  }
+
+  /** Returns the index from which every count is zero. */
+  public int to() {
+    return from + values.length;
+  }
+
+  public long get(int index) {
+    return index >= from && index < to() ? values[index - from] : 0;
+  }
+
+  public long sum() {
+    return Arrays.stream(values).sum();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Counts counts
+        && from == counts.from
+        && Arrays.equals(values, counts.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * from + Arrays.hashCode(values);
+  }
+
+  @Override
+  public String toString() {
+    return from + ":" + Arrays.toString(values);
+  }
+}

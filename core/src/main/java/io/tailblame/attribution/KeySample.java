@@ -1,0 +1,213 @@
+package io.tailblame.attribution;
+
+import java.util.Arrays;
+
+/**
+ * Measures a miss curve, for sizes above the present one as well as below, in a fixed space.
+ *
+ * <p>It follows every use of the keys whose salted hash falls under a threshold, whether or not the
+ * store holds them. The threshold halves when the table fills. Each use is filed under the heat
+ * that its key had just before, so the curve is a forecast that came true and not a fit in
+ * hindsight. Each server has its own salt, so a fleet's samples add up to a larger one.
+ *
+ * <p>Any thread may call any method. A key that is not sampled costs a multiplication, and a hot
+ * one an unlocked probe that writes nothing. A probe that races with a rebuild may count one use
+ * wrongly, which is harmless.
+ */
+final class KeySample {
+  private static final int SLOTS = 1 << 13;
+  private static final int MAX_KEYS = SLOTS * 3 / 4;
+  private static final int MAX_SHIFT = 30;
+  private static final float HOT_USES = 64;
+  private static final float FORGOTTEN_USES = 0.1f;
+
+  /** What an entry is taken to cost beside its value: its key, header and index slot. */
+  private static final int OVERHEAD_BYTES = 48;
+
+  private static final class Table {
+    /** Zero marks a free slot. */
+    final int[] tags;
+
+    final float[] uses;
+
+    /** Zero until a value arrives. */
+    final int[] bytes;
+
+    final boolean[] changed;
+    int keys;
+
+    Table(int slots) {
+      tags = new int[slots];
+      uses = new float[slots];
+      bytes = new int[slots];
+      changed = new boolean[slots];
+    }
+
+    /** Returns the tag's slot, or the free one where it belongs. */
+    int slot(int tag) {
+      int mask = tags.length - 1;
+      int slot = tag & mask;
+      while (tags[slot] != tag && tags[slot] != 0) {
+        slot = (slot + 1) & mask;
+      }
+      return slot;
+    }
+  }
+
+  private final long salt;
+  private final long[] usesByHeat = new long[HeatScale.CLASSES];
+  private final long[] bytesByHeat = new long[HeatScale.CLASSES];
+  private Table table = new Table(16);
+
+  /** One key in 2^shift is sampled. */
+  private int shift;
+
+  KeySample(long salt) {
+    this.salt = salt;
+  }
+
+  /** Notes a lookup. The size is negative if the lookup missed. */
+  void use(long keyHash, int sizeBytes) {
+    long mixed = mix(keyHash);
+    if (isSampled(mixed)) {
+      Table seen = table;
+      int slot = seen.slot(tag(mixed));
+      if (seen.uses[slot] < HOT_USES || seen.changed[slot]) {
+        count(tag(mixed), sizeBytes);
+      }
+    }
+  }
+
+  void filled(long keyHash, int sizeBytes) {
+    long mixed = mix(keyHash);
+    if (isSampled(mixed)) {
+      update(tag(mixed), sizeBytes, false);
+    }
+  }
+
+  void changed(long keyHash) {
+    long mixed = mix(keyHash);
+    if (isSampled(mixed)) {
+      update(tag(mixed), -1, true);
+    }
+  }
+
+  /** Notes that no value fetched so far may be served again. */
+  synchronized void expireAll() {
+    for (int slot = 0; slot < table.tags.length; slot++) {
+      table.changed[slot] = table.tags[slot] != 0;
+    }
+  }
+
+  /** Multiplies every key's uses by {@code factor}, and forgets those that fade away. */
+  synchronized void age(float factor) {
+    rebuild(table.tags.length, factor);
+    if (shift > 0 && table.keys < MAX_KEYS / 8) {
+      shift--;
+      rebuild(SLOTS, 1);
+    }
+  }
+
+  synchronized Counts usesByHeat() {
+    return Counts.of(usesByHeat);
+  }
+
+  synchronized Counts bytesByHeat() {
+    return Counts.of(bytesByHeat);
+  }
+
+  private long mix(long keyHash) {
+    return (keyHash ^ salt) * 0x9E3779B97F4A7C15L;
+  }
+
+  private boolean isSampled(long mixed) {
+    return Long.numberOfLeadingZeros(mixed) >= shift;
+  }
+
+  /** The top five bits keep the leading zeros, which a rebuild needs to thin the sample. */
+  private static int tag(long mixed) {
+    int zeros = Math.min(MAX_SHIFT, Long.numberOfLeadingZeros(mixed));
+    return (zeros + 1) << 27 | ((int) (mixed >>> 8) & ((1 << 27) - 1));
+  }
+
+  private synchronized void count(int tag, int sizeBytes) {
+    int slot = table.slot(tag);
+    int heat;
+    if (table.tags[slot] == 0) {
+      table.tags[slot] = tag;
+      table.keys++;
+      heat = HeatScale.UNSEEN;
+    } else if (table.changed[slot]) {
+      heat = HeatScale.CHANGED;
+    } else {
+      heat = table.bytes[slot] == 0 ? HeatScale.UNSEEN : heat(slot);
+    }
+    usesByHeat[heat] += 1L << shift;
+    tally(slot, -1);
+    table.uses[slot] = Math.min(HOT_USES, table.uses[slot] + 1);
+    set(slot, sizeBytes, false);
+    makeRoom();
+  }
+
+  private synchronized void update(int tag, int sizeBytes, boolean changed) {
+    int slot = table.slot(tag);
+    if (table.tags[slot] != 0) {
+      tally(slot, -1);
+      set(slot, sizeBytes, changed);
+    }
+  }
+
+  private void set(int slot, int sizeBytes, boolean changed) {
+    table.changed[slot] = changed;
+    if (sizeBytes >= 0) {
+      table.bytes[slot] = sizeBytes + OVERHEAD_BYTES;
+    }
+    tally(slot, 1);
+  }
+
+  private void tally(int slot, long sign) {
+    if (table.bytes[slot] != 0) {
+      bytesByHeat[heat(slot)] += sign * ((long) table.bytes[slot] << shift);
+    }
+  }
+
+  /** A key stays hottest through an ageing, so that the class does not empty and fill again. */
+  private int heat(int slot) {
+    float uses = table.uses[slot];
+    return uses >= HOT_USES / 2 ? HeatScale.HOTTEST : HeatScale.of(uses, table.bytes[slot]);
+  }
+
+  private void makeRoom() {
+    while (table.keys > table.tags.length * 3 / 4) {
+      if (table.tags.length < SLOTS) {
+        rebuild(2 * table.tags.length, 1);
+      } else if (shift < MAX_SHIFT) {
+        shift++;
+        rebuild(SLOTS, 1);
+      } else {
+        rebuild(SLOTS, 0.5f);
+      }
+    }
+  }
+
+  private void rebuild(int slots, float factor) {
+    Table old = table;
+    Table next = new Table(slots);
+    for (int from = 0; from < old.tags.length; from++) {
+      int tag = old.tags[from];
+      if (tag >>> 27 > shift && old.uses[from] * factor >= FORGOTTEN_USES) {
+        int to = next.slot(tag);
+        next.tags[to] = tag;
+        next.uses[to] = old.uses[from] * factor;
+        next.bytes[to] = old.bytes[from];
+        next.changed[to] = old.changed[from];
+        next.keys++;
+      }
+    }
+    table = next;
+    Arrays.fill(bytesByHeat, 0);
+    for (int slot = 0; slot < slots; slot++) {
+      tally(slot, 1);
+    }
+  }
+}
