@@ -33,4 +33,12 @@ record Impairment(Effect effect, Direction direction, long delayNanos, double sh
       return this == BOTH || this == way;
     }
   }
+
+  @Override
+  public String toString() {
+    return Faults.lower(effect)
+        + (effect == Effect.DELAY ? " of " + delayNanos / 1_000_000 + " ms" : "")
+        + (direction == Direction.BOTH ? "" : ", " + Faults.lower(direction) + " only")
+        + (share < 1 ? ", on " + Math.round(share * 100) + "% of connections" : "");
+  }
 }
