@@ -1,0 +1,263 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.attribution.Counter;
+import io.tailblame.engine.PeerMessage.Ask;
+import io.tailblame.engine.PeerMessage.Found;
+import io.tailblame.engine.PeerMessage.Probe;
+import io.tailblame.engine.PeerMessage.Reply;
+import io.tailblame.engine.PeerMessage.Result;
+import io.tailblame.engine.PeerMessage.Wanted;
+import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The asking half of the pool: it sends misses to their homes, and decides when to stop waiting.
+ *
+ * <p>A home replies at once, with its hits and in silence about the keys that it is fetching. That
+ * tells a silent peer from one that waits on a slow backend. The first is bypassed within a few
+ * milliseconds, and is home to nothing until it answers a ping promptly. The second is waited for,
+ * and pinged meanwhile, since bypassing it would double the load on a backend that is in trouble.
+ *
+ * <p>Any thread may call any method. Its lock is taken before a flight table's, never after.
+ */
+final class Asker {
+  private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
+
+  /** How many times its patience an ask may go unacknowledged while other replies are arriving. */
+  private static final int BUSY_PEER_FACTOR = 3;
+
+  private final Engine engine;
+  private final Scheduler scheduler;
+  private final String self;
+  private final PeerNetwork network;
+  private final Patience patience = new Patience();
+  private final Map<Long, OpenAsk> open = new LinkedHashMap<>();
+  private Map<String, Peer> peers = Map.of();
+  private long nextId;
+  private boolean watching;
+  private long watchDueNanos;
+  private long stalledNanos;
+  private volatile Homes homes;
+
+  Asker(Engine engine, String self, PeerNetwork network, long firstId) {
+    this.engine = engine;
+    this.scheduler = engine.scheduler();
+    this.self = self;
+    this.network = network;
+    this.nextId = firstId;
+    this.homes = Homes.of(self, List.of());
+  }
+
+  Homes homes() {
+    return homes;
+  }
+
+  synchronized int promptPeers() {
+    return (int) peers.values().stream().filter(peer -> peer.prompt).count();
+  }
+
+  /** Replaces the peers. Asks that are open to one that has left end in the usual ways. */
+  synchronized void setPeers(Collection<String> names) {
+    Map<String, Peer> next = new TreeMap<>();
+    for (String name : names) {
+      Peer known = peers.get(name);
+      next.put(name, known == null ? new Peer(name, this) : known);
+    }
+    if (!next.equals(peers)) {
+      peers = new LinkedHashMap<>(next);
+      homes = Homes.of(self, List.copyOf(next.values()));
+      pingBypassed();
+    }
+  }
+
+  /** Gives each bypassed peer a chance to come back. */
+  synchronized void pingBypassed() {
+    for (Peer peer : peers.values()) {
+      if (!peer.prompt) {
+        ping(peer, scheduler.nanos());
+      }
+    }
+  }
+
+  void ask(Peer peer, List<Flight> flights) {
+    List<Wanted> wanted = new ArrayList<>(flights.size());
+    for (Flight flight : flights) {
+      wanted.add(new Wanted(flight.backend.name(), flight.key));
+    }
+    long id;
+    synchronized (this) {
+      id = nextId++;
+      long nowNanos = scheduler.nanos();
+      open.put(id, new OpenAsk(peer, flights, nowNanos));
+      if (!watching) {
+        scheduleWatch(nowNanos);
+      }
+    }
+    network.send(peer.name, new Ask(id, engine.maxAgeNanos(), wanted));
+  }
+
+  void onReply(String from, Reply reply) {
+    List<Result> results = reply.results();
+    @Nullable Flight[] flights = new Flight[results.size()];
+    long nowNanos = scheduler.nanos();
+    OpenAsk ask;
+    boolean onPeer;
+    synchronized (this) {
+      ask = open.get(reply.id());
+      if (ask == null || !ask.peer.name.equals(from)) {
+        return;
+      }
+      ask.peer.heardNanos = nowNanos;
+      ask.peer.pingedNanos = Peer.NO_PING;
+      if (!ask.acknowledged()) {
+        ask.acknowledge(nowNanos);
+        patience.addRoundTrip(nowNanos - ask.sentNanos);
+      }
+      onPeer = ask.mostlyOnPeer(nowNanos);
+      for (int i = 0; i < flights.length; i++) {
+        flights[i] = ask.take(results.get(i).index());
+      }
+      if (ask.answered()) {
+        open.remove(reply.id());
+      }
+    }
+    Dispatch dispatch = new Dispatch();
+    for (int i = 0; i < flights.length; i++) {
+      Flight flight = flights[i];
+      if (flight == null) {
+        continue;
+      }
+      Backend backend = flight.backend;
+      if (results.get(i) instanceof Found found) {
+        // The ask arrived no earlier than it was sent, so counting from the sending errs on the old
+        // side. No true evidence is later than now.
+        long ageNanos = Math.max(found.ageNanos(), ask.sentNanos - nowNanos);
+        Evidenced arrival = new Evidenced(found.value(), ask.sentNanos - ageNanos, found.goodAt());
+        if (onPeer) {
+          backend.recorder.count(Counter.PEER_HITS);
+        }
+        backend.flights.peerAnswered(flight, backend.admit(flight.key, arrival), onPeer, dispatch);
+      } else {
+        backend.flights.bypassPeer(flight, onPeer ? nowNanos - ask.sentNanos : 0, dispatch);
+      }
+    }
+    dispatch.run();
+  }
+
+  synchronized void onPong(String from) {
+    Peer peer = peers.get(from);
+    if (peer == null) {
+      return;
+    }
+    long nowNanos = scheduler.nanos();
+    long pingedNanos = peer.pingedNanos;
+    peer.heardNanos = nowNanos;
+    peer.pingedNanos = Peer.NO_PING;
+    if (peer.prompt || pingedNanos == Peer.NO_PING) {
+      return;
+    }
+    boolean prompt = nowNanos - pingedNanos <= patience.nanos();
+    patience.addRoundTrip(nowNanos - pingedNanos);
+    if (prompt) {
+      setPrompt(peer, true);
+    } else {
+      ping(peer, nowNanos);
+    }
+  }
+
+  void onUnreachable(String name) {
+    Dispatch dispatch = new Dispatch();
+    synchronized (this) {
+      Peer peer = peers.get(name);
+      if (peer != null && peer.prompt) {
+        setPrompt(peer, false);
+        reviewAsks(scheduler.nanos(), dispatch);
+      }
+    }
+    dispatch.run();
+  }
+
+  private void scheduleWatch(long nowNanos) {
+    watching = true;
+    watchDueNanos = nowNanos + WATCH_NANOS;
+    scheduler.schedule(WATCH_NANOS, this::watch);
+  }
+
+  private void watch() {
+    Dispatch dispatch = new Dispatch();
+    synchronized (this) {
+      long nowNanos = scheduler.nanos();
+      if (nowNanos - watchDueNanos > WATCH_NANOS) {
+        // This process was held up, so the replies that it has not read prove nothing.
+        stalledNanos = nowNanos;
+      }
+      for (OpenAsk ask : open.values()) {
+        if (ask.peer.prompt && seemsSilent(ask, nowNanos)) {
+          setPrompt(ask.peer, false);
+          ping(ask.peer, nowNanos);
+        }
+      }
+      reviewAsks(nowNanos, dispatch);
+      watching = false;
+      if (!open.isEmpty()) {
+        scheduleWatch(nowNanos);
+      }
+    }
+    dispatch.run();
+  }
+
+  /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */
+  private boolean seemsSilent(OpenAsk ask, long nowNanos) {
+    Peer peer = ask.peer;
+    long patienceNanos = patience.nanos();
+    if (!ask.acknowledged()) {
+      long waitedNanos = nowNanos - Math.max(ask.sentNanos, stalledNanos);
+      return waitedNanos > patienceNanos * BUSY_PEER_FACTOR
+          || Math.min(waitedNanos, nowNanos - peer.heardNanos) > patienceNanos;
+    }
+    if (peer.pingedNanos != Peer.NO_PING) {
+      return nowNanos - Math.max(peer.pingedNanos, stalledNanos) > patienceNanos;
+    }
+    if (nowNanos - peer.heardNanos > patienceNanos) {
+      ping(peer, nowNanos);
+    }
+    return false;
+  }
+
+  /** Closes the asks to peers that are not prompt, and those that are due to be repeated. */
+  private void reviewAsks(long nowNanos, Dispatch dispatch) {
+    for (Iterator<OpenAsk> asks = open.values().iterator(); asks.hasNext(); ) {
+      OpenAsk ask = asks.next();
+      if (ask.peer.prompt && nowNanos < ask.repeatNanos) {
+        continue;
+      }
+      asks.remove();
+      for (Flight flight : ask.takeAll()) {
+        if (ask.peer.prompt && ask.acknowledged()) {
+          flight.backend.flights.askPeerAgain(flight, dispatch);
+        } else {
+          flight.backend.flights.bypassPeer(flight, nowNanos - ask.sentNanos, dispatch);
+        }
+      }
+    }
+  }
+
+  private void setPrompt(Peer peer, boolean prompt) {
+    peer.prompt = prompt;
+    homes = homes.afterChangeOf(peer);
+  }
+
+  private void ping(Peer peer, long nowNanos) {
+    peer.pingedNanos = nowNanos;
+    network.send(peer.name, Probe.PING);
+  }
+}

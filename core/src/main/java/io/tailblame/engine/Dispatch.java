@@ -1,0 +1,84 @@
+package io.tailblame.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Work that was decided under a lock and must be done outside it. It also does the batching: one
+ * fetch for each backend and one ask for each peer. One thread fills it and runs it, once.
+ */
+final class Dispatch {
+  private static final Logger LOG = LoggerFactory.getLogger(Dispatch.class);
+
+  /** Flights bound for one place: a peer or, if that is null, their backend. */
+  private record Group(@Nullable Peer peer, List<Flight> flights) {}
+
+  private final List<Group> groups = new ArrayList<>(0);
+  private final List<Runnable> callbacks = new ArrayList<>(0);
+
+  void fetch(Flight flight) {
+    for (int i = groups.size() - 1; i >= 0; i--) {
+      Group group = groups.get(i);
+      if (group.peer() == null && group.flights().get(0).backend == flight.backend) {
+        group.flights().add(flight);
+        return;
+      }
+    }
+    startGroup(null, flight);
+  }
+
+  void ask(Peer peer, Flight flight) {
+    for (int i = groups.size() - 1; i >= 0; i--) {
+      Group group = groups.get(i);
+      if (group.peer() == peer && group.flights().size() < PeerMessage.MAX_KEYS) {
+        group.flights().add(flight);
+        return;
+      }
+    }
+    startGroup(peer, flight);
+  }
+
+  private void startGroup(@Nullable Peer peer, Flight first) {
+    List<Flight> flights = new ArrayList<>(4);
+    flights.add(first);
+    groups.add(new Group(peer, flights));
+  }
+
+  void answer(Waiter waiter, Evidenced answer, boolean onPeer) {
+    later(() -> waiter.answer(answer, onPeer));
+  }
+
+  void fail(Waiter waiter, LookupException failure) {
+    later(() -> waiter.fail(failure));
+  }
+
+  void later(Runnable callback) {
+    callbacks.add(callback);
+  }
+
+  void run() {
+    for (int i = 0; i < groups.size(); i++) {
+      Group group = groups.get(i);
+      if (group.peer() == null) {
+        SourceBatch.send(group.flights());
+      } else {
+        group.peer().asker.ask(group.peer(), group.flights());
+      }
+    }
+    for (int i = 0; i < callbacks.size(); i++) {
+      runLogged(callbacks.get(i));
+    }
+  }
+
+  /** Runs a callback so that its failure cannot strand the ones after it. */
+  static void runLogged(Runnable callback) {
+    try {
+      callback.run();
+    } catch (RuntimeException e) {
+      LOG.error("A callback failed", e);
+    }
+  }
+}

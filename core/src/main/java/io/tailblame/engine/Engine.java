@@ -1,0 +1,174 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.attribution.Measurements;
+import io.tailblame.attribution.Recorder;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.Share;
+import io.tailblame.store.Store;
+import io.tailblame.time.Scheduler;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's read-through cache. It has no thread or socket of its own: time, backends and peers
+ * are passed in. Any thread may call any method.
+ *
+ * <p>A hit takes no lock and goes from {@link Round} to the store. A miss waits in its backend's
+ * {@link FlightTable} for a peer or the backend, and the answer is stored by {@link Freshness}.
+ */
+public final class Engine implements AutoCloseable {
+  /** How often feeds are asked. They are asked together, so that a relay gets one packet for all. */
+  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Store store;
+  private final Scheduler scheduler;
+  private final Recorder recorder;
+  private final SplittableRandom random;
+
+  // Replaced whole, under this engine's lock.
+  private volatile Map<String, Backend> backends = Map.of();
+  private volatile long maxAgeNanos = Lease.NANOS;
+  private volatile Policy policy = Policy.INITIAL;
+  private volatile @Nullable Pool pool;
+  private volatile boolean closed;
+
+  /**
+   * Starts an engine with no backends.
+   *
+   * @param seed must differ from server to server and from one start to the next
+   */
+  public Engine(Store store, Scheduler scheduler, long seed) {
+    this.store = store;
+    this.scheduler = scheduler;
+    this.random = new SplittableRandom(seed);
+    this.recorder = new Recorder(random.nextLong());
+    scheduler.schedule(1 + random.nextLong(TICK_NANOS), this::tick);
+  }
+
+  /** Adds a backend, whose name must be new. Its source and feed stay the caller's to close. */
+  public Backend addBackend(BackendSettings settings) {
+    String name = settings.name();
+    Backend backend;
+    synchronized (this) {
+      if (closed || backends.containsKey(name)) {
+        throw new IllegalStateException(
+            closed ? "the cache is closed" : "there is already a backend named " + name);
+      }
+      backend = new Backend(settings, store.open(name), recorder.open(name), scheduler);
+      Map<String, Backend> next = new LinkedHashMap<>(backends);
+      next.put(name, backend);
+      publish(next);
+    }
+    backend.tick();
+    return backend;
+  }
+
+  /** Removes a backend, if there is one of that name. Its waiting lookups fail. */
+  public synchronized void removeBackend(String name) {
+    Map<String, Backend> next = new LinkedHashMap<>(backends);
+    Backend removed = next.remove(name);
+    if (removed != null) {
+      publish(next);
+      removed.close();
+    }
+  }
+
+  private void publish(Map<String, Backend> next) {
+    long longestDeadlineNanos = 0;
+    for (Backend backend : next.values()) {
+      longestDeadlineNanos = Math.max(longestDeadlineNanos, backend.settings.deadlineNanos());
+      Share share = policy.allocation().shares().get(backend.name());
+      backend.poolThrough(share == null || share.pooled() ? pool : null);
+    }
+    maxAgeNanos = Lease.NANOS - longestDeadlineNanos;
+    backends = next;
+  }
+
+  public @Nullable Backend backend(String name) {
+    return backends.get(name);
+  }
+
+  /** Returns the backends in the order in which they were added. */
+  public Collection<Backend> backends() {
+    return List.copyOf(backends.values());
+  }
+
+  /** Opens a page that starts now. */
+  public Page openPage() {
+    return openPage(scheduler.nanos());
+  }
+
+  /** Opens a page whose latency counts from an earlier reading of the engine's clock. */
+  public Page openPage(long startedNanos) {
+    return new Page(this, recorder.startPage(), startedNanos);
+  }
+
+  /** Applies a policy and returns true, unless it is no newer than the one in force. */
+  public synchronized boolean apply(Policy next) {
+    if (!next.version().isAfter(policy.version())) {
+      return false;
+    }
+    store.allocate(next.allocation());
+    policy = next;
+    publish(backends);
+    return true;
+  }
+
+  public Policy policy() {
+    return policy;
+  }
+
+  /** Returns everything counted since the engine started. */
+  public Measurements measure() {
+    return recorder.measure(store);
+  }
+
+  /** Starts to pool memory with other servers, under a name that is unique in the cell. */
+  public synchronized Pool joinCell(String self, PeerNetwork network) {
+    if (pool != null) {
+      throw new IllegalStateException("this server is already in a cell");
+    }
+    Pool joined = new Pool(this, self, network, random.nextLong());
+    pool = joined;
+    publish(backends);
+    return joined;
+  }
+
+  public Store store() {
+    return store;
+  }
+
+  public Scheduler scheduler() {
+    return scheduler;
+  }
+
+  /** Returns how old evidence may be now, and still outlast the longest deadline. */
+  long maxAgeNanos() {
+    return maxAgeNanos;
+  }
+
+  private void tick() {
+    if (closed) {
+      return;
+    }
+    scheduler.schedule(TICK_NANOS, this::tick);
+    backends.values().forEach(Backend::tick);
+    Pool current = pool;
+    if (current != null) {
+      current.tick();
+    }
+  }
+
+  /** Removes every backend and stops the timers. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    backends.keySet().forEach(this::removeBackend);
+  }
+}

@@ -1,0 +1,138 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.time.Scheduler;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps asking one backend's feed for changes. Any thread may call it.
+ *
+ * <p>A request that goes unanswered is followed by another well within the lease, so one lost
+ * message costs no hits. The earlier one stays open, so a feed that is merely slow still gets on.
+ */
+final class FeedFollower {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
+  private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(400);
+  private static final int MAX_OPEN_REQUESTS = 4;
+
+  private final String backend;
+  private final ChangeFeed feed;
+  private final Freshness freshness;
+  private final Scheduler scheduler;
+  private final Deque<CompletableFuture<Changes>> open = new ArrayDeque<>();
+  private long lastSentNanos;
+  private boolean justRestarted;
+  private boolean silent;
+  private boolean closed;
+  private @Nullable Throwable lastFailure;
+
+  FeedFollower(String backend, ChangeFeed feed, Freshness freshness, Scheduler scheduler) {
+    this.backend = backend;
+    this.feed = feed;
+    this.freshness = freshness;
+    this.scheduler = scheduler;
+  }
+
+  /** Asks for changes, unless a recent request is still open. */
+  void poll() {
+    long sentNanos = scheduler.nanos();
+    CompletableFuture<Changes> abandoned;
+    synchronized (this) {
+      CompletableFuture<Changes> latest = open.peekLast();
+      boolean waiting =
+          latest != null && !latest.isDone() && sentNanos - lastSentNanos < ASK_AGAIN_NANOS;
+      if (closed || waiting) {
+        return;
+      }
+      lastSentNanos = sentNanos;
+      open.removeIf(CompletableFuture::isDone);
+      abandoned = open.size() >= MAX_OPEN_REQUESTS ? open.poll() : null;
+    }
+    if (abandoned != null) {
+      abandoned.cancel(false);
+    }
+    Position asked = freshness.feed().position();
+    CompletableFuture<Changes> request = ask(asked);
+    synchronized (this) {
+      open.add(request);
+    }
+    var unused =
+        request.whenComplete(
+            (changes, failure) -> {
+              if (failure == null) {
+                answered(asked, sentNanos, changes);
+              } else if (!request.isCancelled()) {
+                failed(failure);
+              }
+            });
+  }
+
+  private CompletableFuture<Changes> ask(@Nullable Position asked) {
+    try {
+      return feed.changesSince(asked);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private void answered(@Nullable Position asked, long sentNanos, Changes changes) {
+    Freshness.Outcome outcome = freshness.apply(asked, sentNanos, changes);
+    if (outcome == Freshness.Outcome.IGNORED) {
+      return;
+    }
+    boolean restarted = outcome == Freshness.Outcome.RESTARTED;
+    boolean askAtOnce;
+    synchronized (this) {
+      // A feed that restarts again and again, or promises more and stands still, waits its turn.
+      askAtOnce = restarted ? !justRestarted : changes.more() && !changes.to().equals(asked);
+      justRestarted = restarted;
+      lastFailure = null;
+    }
+    if (restarted && asked != null && askAtOnce) {
+      LOG.info("The feed of {} has a gap or a new epoch: its entries are discarded", backend);
+    }
+    if (askAtOnce) {
+      scheduler.schedule(0, this::poll);
+    }
+  }
+
+  private synchronized void failed(Throwable failure) {
+    lastFailure = failure;
+  }
+
+  /** Logs when the feed's evidence has run out, and when it is back. */
+  synchronized void noteAge(long ageNanos) {
+    if (silent == ageNanos > Lease.NANOS) {
+      return;
+    }
+    silent = !silent;
+    if (silent) {
+      LOG.warn(
+          "The feed of {} is silent, so its entries last under 2 s: {}",
+          backend,
+          lastFailure == null ? "no fresh answer" : lastFailure.toString());
+    } else {
+      LOG.info("The feed of {} is back", backend);
+    }
+  }
+
+  void close() {
+    List<CompletableFuture<Changes>> abandoned;
+    synchronized (this) {
+      closed = true;
+      abandoned = new ArrayList<>(open);
+    }
+    abandoned.forEach(request -> request.cancel(false));
+  }
+}

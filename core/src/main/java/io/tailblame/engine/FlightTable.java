@@ -1,0 +1,245 @@
+package io.tailblame.engine;
+
+import io.tailblame.attribution.BackendRecorder;
+import io.tailblame.attribution.Counter;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Flight.Fetch;
+import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One backend's keys in flight, and so the keeper of promise 5. Lookups, refreshes and peers'
+ * requests all pass through it, and a key has one {@link Flight} with at most one fetch.
+ *
+ * <p>Fetches beyond the cap wait in a queue that is served newest first: when a backend cannot keep
+ * up, some lookups are then quick and the rest fail, where oldest first would make all of them late.
+ *
+ * <p>Any thread may call any method. Each only decides, under the table's lock, and leaves the
+ * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.
+ */
+final class FlightTable {
+  private static final int MAX_QUEUED = 16_384;
+
+  private final BackendSettings settings;
+  private final BackendRecorder recorder;
+  private final Clock clock;
+  private final Map<Key, Flight> flights = new HashMap<>();
+  private final Deque<Flight> queued = new ArrayDeque<>();
+  private final Deque<SourceBatch> sent = new ArrayDeque<>();
+  private int fetchesInFlight;
+  private boolean closed;
+
+  FlightTable(BackendSettings settings, BackendRecorder recorder, Clock clock) {
+    this.settings = settings;
+    this.recorder = recorder;
+    this.clock = clock;
+  }
+
+  synchronized int fetchesInFlight() {
+    return fetchesInFlight;
+  }
+
+  /** Adds a waiter to its key's flight, starting one if need be. */
+  synchronized void join(Waiter waiter, Dispatch dispatch) {
+    if (closed) {
+      dispatch.fail(waiter, removed());
+      return;
+    }
+    Flight flight = flights.computeIfAbsent(waiter.key, key -> new Flight(waiter.backend, key));
+    if (flight.fetch == Fetch.LOST) {
+      dispatch.fail(waiter, failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
+      return;
+    }
+    flight.add(waiter);
+    seek(flight, waiter.direct, dispatch);
+  }
+
+  /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
+  synchronized void refresh(Backend backend, Key key, boolean direct, Dispatch dispatch) {
+    if (!closed && fetchesInFlight * 2L < settings.maxFetches() && !flights.containsKey(key)) {
+      Flight flight = new Flight(backend, key);
+      flights.put(key, flight);
+      recorder.count(Counter.REFRESHES);
+      seek(flight, direct, dispatch);
+    }
+  }
+
+  /** Takes the backend's answer. */
+  synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
+    hand(flight, answer, flight.wastedOnPeerNanos > tookNanos, dispatch);
+    endFetch(flight, dispatch);
+  }
+
+  /** Takes the backend's refusal. */
+  synchronized void fetchFailed(Flight flight, String reason, Dispatch dispatch) {
+    failWaiters(flight, failure(Kind.BACKEND, reason), dispatch);
+    endFetch(flight, dispatch);
+  }
+
+  /** Fails the waiters of a fetch that stays outstanding. */
+  synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
+    failWaiters(flight, failure(Kind.BACKEND, reason), dispatch);
+    flight.fetch = Fetch.LOST;
+  }
+
+  /** Ends a fetch, and goes on for any waiters that are left. */
+  synchronized void endFetch(Flight flight, Dispatch dispatch) {
+    fetchesInFlight--;
+    flight.fetch = Fetch.NONE;
+    flight.wastedOnPeerNanos = 0;
+    carryOn(flight, false, dispatch);
+    // Waiting for room lets queued keys leave in batches, not one for each answer.
+    if (settings.maxFetches() - fetchesInFlight >= settings.maxFetches() / 4) {
+      drainQueue(dispatch);
+    }
+  }
+
+  /** Takes a peer's answer. */
+  synchronized void peerAnswered(
+      Flight flight, Evidenced answer, boolean onPeer, Dispatch dispatch) {
+    flight.askingPeer = false;
+    hand(flight, answer, onPeer, dispatch);
+    carryOn(flight, true, dispatch);
+  }
+
+  /** Gives up on a peer, and turns to the backend. */
+  synchronized void bypassPeer(Flight flight, long wastedNanos, Dispatch dispatch) {
+    flight.askingPeer = false;
+    flight.wastedOnPeerNanos = wastedNanos;
+    recorder.count(Counter.PEER_BYPASSES);
+    carryOn(flight, true, dispatch);
+  }
+
+  /** Asks the key's home again, in case its answer was lost. */
+  synchronized void askPeerAgain(Flight flight, Dispatch dispatch) {
+    flight.askingPeer = false;
+    carryOn(flight, false, dispatch);
+  }
+
+  /** Keeps a batch until it is answered or its lifetime ends. */
+  synchronized void track(SourceBatch batch) {
+    sent.add(batch);
+  }
+
+  /** Notes that some batch has had its last answer. */
+  synchronized void batchEnded(Dispatch dispatch) {
+    while (!sent.isEmpty() && sent.getFirst().ended()) {
+      sent.removeFirst();
+    }
+    drainQueue(dispatch);
+  }
+
+  /** Expires the batches that have had their time, and the queued keys that nobody waits for. */
+  synchronized void sweep(Dispatch dispatch) {
+    long nowNanos = clock.nanos();
+    while (!sent.isEmpty() && (sent.getFirst().ended() || sent.getFirst().overdue(nowNanos))) {
+      dispatch.later(sent.removeFirst()::expire);
+    }
+    while (!queued.isEmpty() && queued.getFirst().wantedUntilNanos <= nowNanos) {
+      abandon(queued.removeFirst());
+    }
+  }
+
+  synchronized void close(Dispatch dispatch) {
+    closed = true;
+    flights.values().forEach(flight -> failWaiters(flight, removed(), dispatch));
+    queued.clear();
+    sent.forEach(batch -> dispatch.later(batch::expire));
+    sent.clear();
+  }
+
+  /** Makes sure that something is being done for a flight. */
+  private void seek(Flight flight, boolean direct, Dispatch dispatch) {
+    if (flight.fetch != Fetch.NONE || (flight.askingPeer && !direct)) {
+      return;
+    }
+    Peer home = direct ? null : flight.backend.homeOf(flight.key);
+    if (home != null) {
+      flight.askingPeer = true;
+      recorder.count(Counter.PEER_ASKS);
+      dispatch.ask(home, flight);
+    } else if (fetchesInFlight < settings.maxFetches()) {
+      startFetch(flight, dispatch);
+    } else {
+      if (queued.size() == MAX_QUEUED) {
+        Flight oldest = queued.removeFirst();
+        failWaiters(oldest, failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
+        abandon(oldest);
+      }
+      flight.fetch = Fetch.QUEUED;
+      queued.add(flight);
+    }
+  }
+
+  private void startFetch(Flight flight, Dispatch dispatch) {
+    flight.fetch = Fetch.SENT;
+    fetchesInFlight++;
+    dispatch.fetch(flight);
+  }
+
+  private void drainQueue(Dispatch dispatch) {
+    while (!queued.isEmpty() && fetchesInFlight < settings.maxFetches()) {
+      Flight flight = queued.removeLast();
+      if (wanted(flight)) {
+        startFetch(flight, dispatch);
+      } else {
+        abandon(flight);
+      }
+    }
+  }
+
+  /** Gives the answer to each waiter for which it is fresh enough. The rest stay. */
+  private static void hand(Flight flight, Evidenced answer, boolean onPeer, Dispatch dispatch) {
+    Waiter waiter = flight.takeWaiters();
+    while (waiter != null) {
+      Waiter next = waiter.next;
+      if (answer.evidenceNanos() >= waiter.oldestNanos) {
+        dispatch.answer(waiter, answer, onPeer);
+      } else {
+        flight.add(waiter);
+      }
+      waiter = next;
+    }
+  }
+
+  private static void failWaiters(Flight flight, LookupException failure, Dispatch dispatch) {
+    for (Waiter waiter = flight.takeWaiters(); waiter != null; waiter = waiter.next) {
+      dispatch.fail(waiter, failure);
+    }
+  }
+
+  private void carryOn(Flight flight, boolean direct, Dispatch dispatch) {
+    if (wanted(flight)) {
+      seek(flight, direct || flight.hasDirectWaiter(), dispatch);
+    } else {
+      removeIfIdle(flight);
+    }
+  }
+
+  private boolean wanted(Flight flight) {
+    return flight.wantedUntilNanos != Long.MIN_VALUE && flight.wantedUntilNanos > clock.nanos();
+  }
+
+  private void abandon(Flight unqueued) {
+    unqueued.fetch = Fetch.NONE;
+    removeIfIdle(unqueued);
+  }
+
+  private void removeIfIdle(Flight flight) {
+    if (flight.fetch == Fetch.NONE && !flight.askingPeer) {
+      flights.remove(flight.key);
+    }
+  }
+
+  private LookupException removed() {
+    return failure(Kind.REFUSED, "it has been removed");
+  }
+
+  private LookupException failure(Kind kind, String reason) {
+    return new LookupException(kind, settings.name(), reason);
+  }
+}

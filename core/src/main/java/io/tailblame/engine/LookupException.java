@@ -1,0 +1,31 @@
+package io.tailblame.engine;
+
+/** Says why a lookup has no value. It never means "not found", which is a value. */
+public final class LookupException extends RuntimeException {
+  /** The ways in which a lookup fails. */
+  public enum Kind {
+    /** No fresh value came in time. */
+    DEADLINE,
+
+    /** The backend gave an error, or could not be reached. */
+    BACKEND,
+
+    /** Too many misses were already waiting for the backend. */
+    OVERLOADED,
+
+    /** The key is too long, or the backend has been removed. */
+    REFUSED
+  }
+
+  private final Kind kind;
+
+  /** Has no stack trace: under overload these are made by the thousand, on threads of no interest. */
+  LookupException(Kind kind, String backend, String reason) {
+    super("backend " + backend + ": " + reason, null, false, false);
+    this.kind = kind;
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+}

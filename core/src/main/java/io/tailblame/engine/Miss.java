@@ -1,0 +1,63 @@
+package io.tailblame.engine;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import org.jspecify.annotations.Nullable;
+
+/** A lookup that the cache could not answer at once. It ends with a value or with a failure. */
+public final class Miss extends Waiter {
+  private final Round round;
+
+  // Written once, under the round's lock.
+  private volatile @Nullable Value value;
+  private volatile @Nullable LookupException failure;
+  long waitNanos;
+  boolean onPeer;
+
+  private @Nullable Runnable listener;
+
+  Miss(Round round, Backend backend, Key key, long oldestNanos, long expiresNanos, boolean direct) {
+    super(backend, key, oldestNanos, expiresNanos, direct);
+    this.round = round;
+  }
+
+  /** Returns the value, or null if the lookup failed or has not ended. */
+  public @Nullable Value value() {
+    return value;
+  }
+
+  /** Returns why the lookup failed, or null if it has not. */
+  public @Nullable LookupException failure() {
+    return failure;
+  }
+
+  /** Sets what to run, on any thread, when this lookup ends. Call it before the round is sent. */
+  public void whenEnded(Runnable listener) {
+    this.listener = listener;
+  }
+
+  boolean ended() {
+    return value != null || failure != null;
+  }
+
+  void end(@Nullable Value value, @Nullable LookupException failure) {
+    this.value = value;
+    this.failure = failure;
+  }
+
+  void notifyListener() {
+    if (listener != null) {
+      Dispatch.runLogged(listener);
+    }
+  }
+
+  @Override
+  void answer(Evidenced answer, boolean onPeer) {
+    round.end(this, answer, null, onPeer);
+  }
+
+  @Override
+  void fail(LookupException failure) {
+    round.end(this, null, failure, false);
+  }
+}

@@ -1,0 +1,70 @@
+package io.tailblame.engine;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An ask that has not been answered in full. Guarded by its {@link Asker}. */
+final class OpenAsk {
+  private static final long NOT_YET = Long.MIN_VALUE;
+
+  final Peer peer;
+  final long sentNanos;
+
+  /** When to ask again. A third of the shortest deadline leaves time for that to succeed. */
+  final long repeatNanos;
+
+  private final @Nullable Flight[] flights;
+  private int unanswered;
+  private long acknowledgedNanos = NOT_YET;
+
+  OpenAsk(Peer peer, List<Flight> flights, long sentNanos) {
+    this.peer = peer;
+    this.sentNanos = sentNanos;
+    this.flights = flights.toArray(new Flight[0]);
+    this.unanswered = flights.size();
+    long deadlineNanos = Long.MAX_VALUE;
+    for (Flight flight : flights) {
+      deadlineNanos = Math.min(deadlineNanos, flight.backend.settings.deadlineNanos());
+    }
+    this.repeatNanos = sentNanos + deadlineNanos / 3;
+  }
+
+  boolean acknowledged() {
+    return acknowledgedNanos != NOT_YET;
+  }
+
+  void acknowledge(long nowNanos) {
+    acknowledgedNanos = nowNanos;
+  }
+
+  /** Returns whether the first reply took longer than the backend has taken since. */
+  boolean mostlyOnPeer(long nowNanos) {
+    return acknowledgedNanos - sentNanos >= nowNanos - acknowledgedNanos;
+  }
+
+  /** Removes and returns one flight, or returns null if there is none at that index. */
+  @Nullable Flight take(int index) {
+    Flight flight = index >= 0 && index < flights.length ? flights[index] : null;
+    if (flight != null) {
+      flights[index] = null;
+      unanswered--;
+    }
+    return flight;
+  }
+
+  List<Flight> takeAll() {
+    List<Flight> left = new ArrayList<>(unanswered);
+    for (int index = 0; index < flights.length; index++) {
+      Flight flight = take(index);
+      if (flight != null) {
+        left.add(flight);
+      }
+    }
+    return left;
+  }
+
+  boolean answered() {
+    return unanswered == 0;
+  }
+}

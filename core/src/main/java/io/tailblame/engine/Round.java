@@ -1,0 +1,236 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.PageTrace;
+import io.tailblame.data.Key;
+import io.tailblame.data.ValueSink;
+import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.store.Partition;
+import io.tailblame.store.Tier;
+import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lookups that a page makes together. Hits are answered on the spot. Misses are collected until
+ * {@link #send}, so that they leave as one batch for each backend or peer.
+ *
+ * <p>Deadlines count from when the round began. A value is used only if it stays fresh until the
+ * longest deadline of any backend, so a slow sibling cannot carry it past the bound.
+ *
+ * <p>Whoever holds the page makes the lookups and sends the round, once.
+ */
+public final class Round {
+  /** A miss fails this fraction of its deadline early, so that the failure arrives in time. */
+  private static final int DEADLINE_MARGIN_DIVISOR = 25;
+
+  private record Refresh(Backend backend, Key key) {}
+
+  private final Scheduler scheduler;
+  private final PageTrace trace;
+  private final long beganNanos;
+  private final long oldestNanos;
+  private final List<Miss> misses = new ArrayList<>();
+  private @Nullable List<Refresh> refreshes;
+  private @Nullable MeasuringSink measured;
+  private long oldestHitNanos;
+
+  // Guarded by this once the round is sent.
+  private long oldestAnswerNanos;
+  private int unanswered;
+  private @Nullable Runnable allAnswered;
+  private Scheduler.@Nullable Timer timer;
+
+  Round(Scheduler scheduler, PageTrace trace, long beganNanos, long maxAgeNanos) {
+    this.scheduler = scheduler;
+    this.trace = trace;
+    this.beganNanos = beganNanos;
+    this.oldestNanos = beganNanos - maxAgeNanos;
+    this.oldestHitNanos = beganNanos;
+    this.oldestAnswerNanos = beganNanos;
+  }
+
+  /**
+   * Looks up a key.
+   *
+   * @return null for a hit, whose value is then in {@code sink}; otherwise the miss to wait for
+   */
+  public @Nullable Miss lookup(Backend backend, Key key, ValueSink sink) {
+    MeasuringSink measuring = measured;
+    if (measuring == null || measuring.target != sink) {
+      measuring = new MeasuringSink(sink);
+      measured = measuring;
+    }
+    Tier tier = backend.tierOf(key);
+    FeedState feed = backend.freshness.feed();
+    long stamp = backend.partition.read(key, measuring);
+    if (stamp != Partition.ABSENT) {
+      long evidenceNanos = feed.evidenceFor(stamp);
+      if (evidenceNanos >= oldestNanos) {
+        oldestHitNanos = Math.min(oldestHitNanos, evidenceNanos);
+        trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
+        if (backend.needsRefresh(feed, stamp, beganNanos)) {
+          addRefresh(backend, key);
+        }
+        return null;
+      }
+      backend.recorder.count(Counter.EXPIRED);
+    }
+    return miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
+  }
+
+  /** Looks up a key past every cache: the value reflects each write acknowledged before this call. */
+  public Miss lookupFresh(Backend backend, Key key) {
+    return miss(backend, key, backend.tierOf(key), scheduler.nanos());
+  }
+
+  private Miss miss(Backend backend, Key key, Tier tier, long neededNanos) {
+    trace.lookup(backend.recorder, key.hash(), tier, -1);
+    long deadlineNanos = backend.settings.deadlineNanos();
+    long expiresNanos = beganNanos + deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
+    Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, neededNanos > oldestNanos);
+    misses.add(miss);
+    unanswered++;
+    return miss;
+  }
+
+  private void addRefresh(Backend backend, Key key) {
+    if (refreshes == null) {
+      refreshes = new ArrayList<>();
+    }
+    refreshes.add(new Refresh(backend, key));
+  }
+
+  /**
+   * Sends the misses on their way.
+   *
+   * @param allAnswered runs once, when every miss has ended: inside this call or on another thread
+   */
+  public void send(Runnable allAnswered) {
+    if (misses.isEmpty() && refreshes == null) {
+      allAnswered.run();
+      return;
+    }
+    Dispatch dispatch = new Dispatch();
+    if (misses.isEmpty()) {
+      dispatch.later(allAnswered);
+    } else {
+      synchronized (this) {
+        this.allAnswered = allAnswered;
+        scheduleDeadline();
+      }
+    }
+    for (Miss miss : misses) {
+      if (miss.key.length() <= Key.MAX_BYTES) {
+        miss.backend.flights.join(miss, dispatch);
+      } else {
+        String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
+        dispatch.fail(miss, new LookupException(Kind.REFUSED, miss.backend.name(), reason));
+      }
+    }
+    if (refreshes != null) {
+      for (Refresh refresh : refreshes) {
+        refresh.backend().flights.refresh(refresh.backend(), refresh.key(), false, dispatch);
+      }
+    }
+    dispatch.run();
+  }
+
+  /**
+   * Returns the instant at which the first of the values given so far stops being fresh. It is past
+   * every deadline, so only a caller that was held up, as by a pause, can be too late.
+   */
+  public synchronized long freshUntilNanos() {
+    return Math.min(oldestHitNanos, oldestAnswerNanos) + Lease.NANOS;
+  }
+
+  /** Ends a miss with an answer or a failure, unless it has ended already. */
+  void end(
+      Miss miss, @Nullable Evidenced answer, @Nullable LookupException failure, boolean onPeer) {
+    long nowNanos = scheduler.nanos();
+    if (answer != null && nowNanos > answer.evidenceNanos() + Lease.NANOS) {
+      miss.fail(tooLate(miss));
+      return;
+    }
+    Runnable finished = null;
+    synchronized (this) {
+      if (miss.ended()) {
+        return;
+      }
+      miss.waitNanos = nowNanos - beganNanos;
+      miss.onPeer = onPeer;
+      miss.end(answer == null ? null : answer.value(), failure);
+      if (answer != null) {
+        oldestAnswerNanos = Math.min(oldestAnswerNanos, answer.evidenceNanos());
+      }
+      if (--unanswered == 0 && timer != null) {
+        timer.cancel();
+        finished = allAnswered;
+        allAnswered = null;
+      }
+    }
+    if (failure != null) {
+      miss.backend.recorder.count(Counter.FAILED_LOOKUPS);
+    }
+    miss.notifyListener();
+    if (finished != null) {
+      Dispatch.runLogged(finished);
+    }
+  }
+
+  private void scheduleDeadline() {
+    long firstNanos = Long.MAX_VALUE;
+    for (Miss miss : misses) {
+      if (!miss.ended()) {
+        firstNanos = Math.min(firstNanos, miss.expiresNanos);
+      }
+    }
+    timer = scheduler.schedule(Math.max(0, firstNanos - scheduler.nanos()), this::failOverdue);
+  }
+
+  private void failOverdue() {
+    long nowNanos = scheduler.nanos();
+    for (Miss miss : misses) {
+      if (miss.expiresNanos <= nowNanos && !miss.ended()) {
+        miss.fail(tooLate(miss));
+      }
+    }
+    synchronized (this) {
+      if (unanswered > 0) {
+        scheduleDeadline();
+      }
+    }
+  }
+
+  private static LookupException tooLate(Miss miss) {
+    long millis = NANOSECONDS.toMillis(miss.backend.settings.deadlineNanos());
+    return new LookupException(
+        Kind.DEADLINE, miss.backend.name(), "no answer within the deadline of " + millis + " ms");
+  }
+
+  boolean waiting() {
+    if (misses.isEmpty()) {
+      return false;
+    }
+    synchronized (this) {
+      return unanswered > 0;
+    }
+  }
+
+  /** Tells the page's trace what the misses that have ended waited for. Returns if any failed. */
+  boolean attribute() {
+    boolean failed = false;
+    for (int i = 0; i < misses.size(); i++) {
+      Miss miss = misses.get(i);
+      if (miss.ended()) {
+        trace.waited(miss.backend.recorder, miss.waitNanos, miss.onPeer);
+        failed |= miss.failure() != null;
+      }
+    }
+    trace.endRound();
+    return failed;
+  }
+}

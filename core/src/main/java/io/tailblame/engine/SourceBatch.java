@@ -1,0 +1,184 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.source.Batch;
+import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Flights that went to their backend together. It lets each end once, whatever the source does. */
+final class SourceBatch implements Batch {
+  /** Allows for the request's time on the way, since the backend counts a lifetime from arrival. */
+  private static final long GRACE_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Backend backend;
+  private final Clock clock;
+  private final List<Key> keys;
+  private final @Nullable Position position;
+  private final long beganNanos;
+
+  /** A flight's place is cleared when it ends. Guarded by this. */
+  private final @Nullable Flight[] flights;
+
+  private volatile int unanswered;
+  private boolean lost;
+  private boolean expired;
+  private @Nullable Runnable cancel;
+
+  private SourceBatch(Backend backend, List<Flight> flights) {
+    this.backend = backend;
+    this.clock = backend.scheduler;
+    this.flights = flights.toArray(new Flight[0]);
+    Key[] keyArray = new Key[flights.size()];
+    Arrays.setAll(keyArray, index -> flights.get(index).key);
+    this.keys = List.of(keyArray);
+    this.unanswered = keyArray.length;
+    this.position = backend.freshness.feed().position();
+    this.beganNanos = clock.nanos();
+  }
+
+  /** Fetches flights of one backend. */
+  static void send(List<Flight> flights) {
+    Backend backend = flights.get(0).backend;
+    SourceBatch batch = new SourceBatch(backend, flights);
+    backend.recorder.fetchStarted(flights.size());
+    backend.flights.track(batch);
+    try {
+      backend.settings.source().fetch(batch);
+    } catch (RuntimeException e) {
+      batch.failAll("the source threw " + e.getClass().getName());
+    }
+  }
+
+  @Override
+  public List<Key> keys() {
+    return keys;
+  }
+
+  @Override
+  public long lifetimeNanos() {
+    return backend.settings.fetchLifetimeNanos();
+  }
+
+  @Override
+  public @Nullable Position notBefore() {
+    return position;
+  }
+
+  @Override
+  public void answer(int index, Value value) {
+    if (value.bytes().length > Value.MAX_BYTES) {
+      fail(index, "the value is over the limit of " + Value.MAX_BYTES + " bytes");
+      return;
+    }
+    Flight flight = take(index);
+    if (flight != null) {
+      long tookNanos = recordEnd(false);
+      Evidenced answer = backend.admit(flight.key, new Evidenced(value, beganNanos, position));
+      Dispatch dispatch = new Dispatch();
+      backend.flights.fetched(flight, answer, tookNanos, dispatch);
+      finish(dispatch);
+    }
+  }
+
+  @Override
+  public void fail(int index, String reason) {
+    Flight flight = take(index);
+    if (flight != null) {
+      recordEnd(true);
+      Dispatch dispatch = new Dispatch();
+      backend.flights.fetchFailed(flight, reason, dispatch);
+      finish(dispatch);
+    }
+  }
+
+  @Override
+  public void lose(String reason) {
+    Dispatch dispatch = new Dispatch();
+    synchronized (this) {
+      if (!lost) {
+        lost = true;
+        for (Flight flight : flights) {
+          if (flight != null) {
+            backend.flights.fetchLost(flight, reason, dispatch);
+          }
+        }
+      }
+    }
+    dispatch.run();
+  }
+
+  @Override
+  public void onExpiry(Runnable cancel) {
+    synchronized (this) {
+      if (!expired) {
+        this.cancel = cancel;
+        return;
+      }
+    }
+    cancel.run();
+  }
+
+  boolean ended() {
+    return unanswered == 0;
+  }
+
+  boolean overdue(long nowNanos) {
+    return nowNanos - beganNanos - GRACE_NANOS >= lifetimeNanos();
+  }
+
+  /** Cancels what is unanswered, and only then lets those keys be fetched again. */
+  void expire() {
+    Runnable toCancel;
+    synchronized (this) {
+      if (ended()) {
+        return;
+      }
+      expired = true;
+      toCancel = cancel;
+    }
+    try {
+      if (toCancel != null) {
+        toCancel.run();
+      }
+    } finally {
+      Dispatch dispatch = new Dispatch();
+      for (int index = 0; index < flights.length; index++) {
+        Flight flight = take(index);
+        if (flight != null) {
+          recordEnd(true);
+          backend.flights.endFetch(flight, dispatch);
+        }
+      }
+      finish(dispatch);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the lock.
+  private synchronized @Nullable Flight take(int index) {
+    Flight flight = flights[index];
+    if (flight != null) {
+      flights[index] = null;
+      unanswered--;
+    }
+    return flight;
+  }
+
+  private long recordEnd(boolean failed) {
+    long tookNanos = clock.nanos() - beganNanos;
+    backend.recorder.fetchEnded(tookNanos, failed);
+    return tookNanos;
+  }
+
+  private void finish(Dispatch dispatch) {
+    if (ended()) {
+      backend.flights.batchEnded(dispatch);
+    }
+    dispatch.run();
+  }
+}
