@@ -145,7 +145,8 @@ final class Asker {
         if (onPeer) {
           backend.recorder.count(Counter.PEER_HITS);
         }
-        backend.flights.peerAnswered(flight, backend.admit(flight.key, arrival), onPeer, dispatch);
+        Evidenced answer = backend.admit(flight.key, arrival, Lease.FOREVER);
+        backend.flights.peerAnswered(flight, answer, onPeer, dispatch);
       } else {
         backend.flights.bypassPeer(flight, onPeer ? nowNanos - ask.sentNanos : 0, dispatch);
       }

@@ -23,7 +23,10 @@ public final class Backend {
   private volatile @Nullable Pool pool;
 
   Backend(
-      BackendSettings settings, Partition partition, BackendRecorder recorder, Scheduler scheduler) {
+      BackendSettings settings,
+      Partition partition,
+      BackendRecorder recorder,
+      Scheduler scheduler) {
     this.settings = settings;
     this.partition = partition;
     this.recorder = recorder;
@@ -92,9 +95,9 @@ public final class Backend {
     return homeOf(key) == null ? Tier.HOME : Tier.COPY;
   }
 
-  /** Stores a value that has arrived, and returns it with the best evidence there now is. */
-  Evidenced admit(Key key, Evidenced arrival) {
-    return freshness.admit(key, arrival, tierOf(key));
+  /** Calls {@link Freshness#admit} with the key's tier. */
+  Evidenced admit(Key key, Evidenced arrival, long spanNanos) {
+    return freshness.admit(key, arrival, spanNanos, tierOf(key));
   }
 
   /** Returns whether a hit on this entry should also fetch it in the background. */
@@ -105,10 +108,8 @@ public final class Backend {
   }
 
   void tick() {
-    long ageNanos = feedAgeNanos();
-    recorder.feedAge(ageNanos);
     if (follower != null) {
-      follower.noteAge(ageNanos);
+      follower.noteAge(feedAgeNanos());
       follower.poll();
     }
     Dispatch dispatch = new Dispatch();

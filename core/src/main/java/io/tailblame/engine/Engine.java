@@ -23,7 +23,9 @@ import org.jspecify.annotations.Nullable;
  * {@link FlightTable} for a peer or the backend, and the answer is stored by {@link Freshness}.
  */
 public final class Engine implements AutoCloseable {
-  /** How often feeds are asked. They are asked together, so that a relay gets one packet for all. */
+  /**
+   * How often feeds are asked. They are asked together, so that a relay gets one packet for all.
+   */
   static final long TICK_NANOS = MILLISECONDS.toNanos(250);
 
   private final Store store;
@@ -126,7 +128,8 @@ public final class Engine implements AutoCloseable {
 
   /** Returns everything counted since the engine started. */
   public Measurements measure() {
-    return recorder.measure(store);
+    backends.values().forEach(backend -> backend.recorder.feedAge(backend.feedAgeNanos()));
+    return recorder.measure(store, scheduler.nanos());
   }
 
   /** Starts to pool memory with other servers, under a name that is unique in the cell. */

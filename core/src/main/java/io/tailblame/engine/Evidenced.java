@@ -10,4 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param evidenceNanos it reflects every write acknowledged before this instant
  * @param goodAt it reflects every change up to this feed position, if one is known
  */
-record Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {}
+record Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {
+  Evidenced noOlderThan(long nanos) {
+    return nanos > evidenceNanos ? new Evidenced(value, nanos, goodAt) : this;
+  }
+}

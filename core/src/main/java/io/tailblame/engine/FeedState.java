@@ -32,11 +32,14 @@ record FeedState(
   /** Returns the best evidence for an entry that was read <em>after</em> this state was. */
   long evidenceFor(long stamp) {
     long own = Lease.evidenceNanos(stamp);
-    return renews(stamp) ? Math.max(own, evidenceNanos) : own;
+    return renews(stamp)
+        ? Math.max(own, Math.min(evidenceNanos, Lease.renewalLimitNanos(stamp)))
+        : own;
   }
 
   /** Attaches that evidence to the entry's value. */
   Evidenced vouchFor(Value value, long stamp) {
-    return new Evidenced(value, evidenceFor(stamp), renews(stamp) ? position : null);
+    boolean everyChangeAnnounced = renews(stamp) && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
+    return new Evidenced(value, evidenceFor(stamp), everyChangeAnnounced ? position : null);
   }
 }

@@ -16,7 +16,8 @@ import java.util.Map;
  * requests all pass through it, and a key has one {@link Flight} with at most one fetch.
  *
  * <p>Fetches beyond the cap wait in a queue that is served newest first: when a backend cannot keep
- * up, some lookups are then quick and the rest fail, where oldest first would make all of them late.
+ * up, some lookups are then quick and the rest fail, where oldest first would make all of them
+ * late.
  *
  * <p>Any thread may call any method. Each only decides, under the table's lock, and leaves the
  * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.

@@ -41,10 +41,14 @@ final class Freshness {
     return feed;
   }
 
-  /** Stores a value that has just arrived, and returns it with the best evidence there now is. */
-  synchronized Evidenced admit(Key key, Evidenced arrival, Tier tier) {
-    long stamp = Lease.stamp(arrival.evidenceNanos(), missedNoChange(key, arrival));
-    Evidenced best = feed.vouchFor(arrival.value(), stamp);
+  /**
+   * Stores a value that has just arrived, and returns it with the best evidence there now is.
+   *
+   * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
+   */
+  synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
+    long stamp = Lease.stamp(arrival.evidenceNanos(), missedNoChange(key, arrival) ? spanNanos : 0);
+    Evidenced best = feed.vouchFor(arrival.value(), stamp).noOlderThan(arrival.evidenceNanos());
     if (best.evidenceNanos() >= droppedAtNanos.latest(key)) {
       partition.write(key, arrival.value(), stamp, tier);
       recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
@@ -88,7 +92,7 @@ final class Freshness {
     }
     for (Key key : changes.keys()) {
       changedAtOffset.mark(key, changes.to().offset());
-      partition.restamp(key, stamp -> Lease.stamp(before.evidenceFor(stamp), false));
+      partition.restamp(key, stamp -> Lease.stamp(before.evidenceFor(stamp), 0));
       recorder.changed(key.hash());
     }
     feed = before.advancedTo(changes.to(), sentNanos - changes.ageNanos());

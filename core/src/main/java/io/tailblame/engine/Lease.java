@@ -7,26 +7,63 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  *
  * <p>Every value has <em>evidence</em>: an instant, on this server's clock, before which the
  * backend acknowledged no write that the value misses. It may be served until {@link #NANOS} after
- * that instant. An entry's stamp in the store is its own evidence, and whether a feed may renew it.
+ * that instant.
+ *
+ * <p>An entry's stamp in the store packs its own evidence (56 bits, in steps of 16 ns: 36 years)
+ * and how far past that a feed may renew it (7 bits, as a small floating-point number). Both round
+ * down, which errs on the safe side.
  */
 final class Lease {
   /** The promised 2 s, less half a percent for a clock that runs slow. */
   static final long NANOS = MILLISECONDS.toNanos(1990);
 
   /** Evidence that is too old for any lookup. */
-  static final long NO_EVIDENCE = -NANOS - 1;
+  static final long NO_EVIDENCE = -2 * NANOS;
+
+  /** A renewal span for a value whose every change is announced. */
+  static final long FOREVER = Long.MAX_VALUE;
+
+  private static final int EVIDENCE_SHIFT = 4;
+  private static final int SPAN_BITS = 7;
+  private static final int FOREVER_CODE = (1 << SPAN_BITS) - 1;
+  private static final int SPAN_UNIT_SHIFT = 24;
 
   private Lease() {}
 
-  static long stamp(long evidenceNanos, boolean renewable) {
-    return (Math.max(evidenceNanos, NO_EVIDENCE) - NO_EVIDENCE) << 1 | (renewable ? 1 : 0);
+  /** Packs a stamp. A span of 0 is never renewed. */
+  static long stamp(long evidenceNanos, long spanNanos) {
+    long steps = (Math.max(evidenceNanos, NO_EVIDENCE) - NO_EVIDENCE) >>> EVIDENCE_SHIFT;
+    return steps << SPAN_BITS | spanCode(spanNanos);
   }
 
   static long evidenceNanos(long stamp) {
-    return (stamp >>> 1) + NO_EVIDENCE;
+    return (stamp >>> SPAN_BITS << EVIDENCE_SHIFT) + NO_EVIDENCE;
   }
 
   static boolean renewable(long stamp) {
-    return (stamp & 1) != 0;
+    return (stamp & FOREVER_CODE) != 0;
+  }
+
+  /** Returns the latest evidence that a feed may give a renewable entry, or {@link #FOREVER}. */
+  static long renewalLimitNanos(long stamp) {
+    int code = (int) stamp & FOREVER_CODE;
+    if (code == FOREVER_CODE) {
+      return FOREVER;
+    }
+    long units = (4L + (code & 3)) << (code >>> 2);
+    return evidenceNanos(stamp) + (units << SPAN_UNIT_SHIFT);
+  }
+
+  /** Five bits of exponent and two of mantissa. */
+  private static int spanCode(long spanNanos) {
+    if (spanNanos == FOREVER) {
+      return FOREVER_CODE;
+    }
+    long units = spanNanos >> SPAN_UNIT_SHIFT;
+    if (units < 4) {
+      return 0;
+    }
+    int exponent = Long.SIZE - 3 - Long.numberOfLeadingZeros(units);
+    return Math.min(FOREVER_CODE - 1, exponent << 2 | ((int) (units >>> exponent) & 3));
   }
 }

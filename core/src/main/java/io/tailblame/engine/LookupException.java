@@ -19,7 +19,9 @@ public final class LookupException extends RuntimeException {
 
   private final Kind kind;
 
-  /** Has no stack trace: under overload these are made by the thousand, on threads of no interest. */
+  /**
+   * Has no stack trace: under overload these are made by the thousand, on threads of no interest.
+   */
   LookupException(Kind kind, String backend, String reason) {
     super("backend " + backend + ": " + reason, null, false, false);
     this.kind = kind;

@@ -82,7 +82,9 @@ public final class Round {
     return miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
   }
 
-  /** Looks up a key past every cache: the value reflects each write acknowledged before this call. */
+  /**
+   * Looks up a key past every cache: the value reflects each write acknowledged before this call.
+   */
   public Miss lookupFresh(Backend backend, Key key) {
     return miss(backend, key, backend.tierOf(key), scheduler.nanos());
   }

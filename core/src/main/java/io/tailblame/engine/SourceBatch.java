@@ -25,6 +25,11 @@ final class SourceBatch implements Batch {
   /** A flight's place is cleared when it ends. Guarded by this. */
   private final @Nullable Flight[] flights;
 
+  /**
+   * When the source had surely taken it. A lease counts from before that, a lifetime from after.
+   */
+  private volatile long sentNanos = Long.MAX_VALUE / 2;
+
   private volatile int unanswered;
   private boolean lost;
   private boolean expired;
@@ -53,6 +58,7 @@ final class SourceBatch implements Batch {
     } catch (RuntimeException e) {
       batch.failAll("the source threw " + e.getClass().getName());
     }
+    batch.sentNanos = batch.clock.nanos();
   }
 
   @Override
@@ -72,6 +78,11 @@ final class SourceBatch implements Batch {
 
   @Override
   public void answer(int index, Value value) {
+    answerExpiring(index, value, Lease.FOREVER);
+  }
+
+  @Override
+  public void answerExpiring(int index, Value value, long validForNanos) {
     if (value.bytes().length > Value.MAX_BYTES) {
       fail(index, "the value is over the limit of " + Value.MAX_BYTES + " bytes");
       return;
@@ -79,7 +90,8 @@ final class SourceBatch implements Batch {
     Flight flight = take(index);
     if (flight != null) {
       long tookNanos = recordEnd(false);
-      Evidenced answer = backend.admit(flight.key, new Evidenced(value, beganNanos, position));
+      Evidenced answer =
+          backend.admit(flight.key, new Evidenced(value, beganNanos, position), validForNanos);
       Dispatch dispatch = new Dispatch();
       backend.flights.fetched(flight, answer, tookNanos, dispatch);
       finish(dispatch);
@@ -129,7 +141,7 @@ final class SourceBatch implements Batch {
   }
 
   boolean overdue(long nowNanos) {
-    return nowNanos - beganNanos - GRACE_NANOS >= lifetimeNanos();
+    return nowNanos - sentNanos - GRACE_NANOS >= lifetimeNanos();
   }
 
   /** Cancels what is unanswered, and only then lets those keys be fetched again. */

@@ -27,6 +27,12 @@ public interface Batch {
   /** Gives the value for the key at {@code index}. */
   void answer(int index, Value value);
 
+  /**
+   * Gives a value that may end by itself, with no word from the feed, this long after the fetch
+   * began. That end is treated as a write.
+   */
+  void answerExpiring(int index, Value value, long validForNanos);
+
   /** Fails one key that the backend refused or was never sent. It may be fetched again at once. */
   void fail(int index, String reason);
 
