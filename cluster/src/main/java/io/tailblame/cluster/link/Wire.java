@@ -68,6 +68,15 @@ public final class Wire {
     return new String(readBytes(in, MAX_TEXT_BYTES), UTF_8);
   }
 
+  public static void writeAddress(ByteBuf out, Address address) {
+    writeText(out, address.host());
+    out.writeShort(address.port());
+  }
+
+  public static Address readAddress(ByteBuf in) {
+    return new Address(readText(in), in.readUnsignedShort());
+  }
+
   public static void writeKey(ByteBuf out, Key key) {
     writeCount(out, key.length());
     out.writeBytes(key.array(), key.offset(), key.length());

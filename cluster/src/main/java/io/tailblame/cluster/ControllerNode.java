@@ -1,0 +1,128 @@
+package io.tailblame.cluster;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.control.ControlCodec;
+import io.tailblame.cluster.control.Controller;
+import io.tailblame.cluster.control.ControllerId;
+import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.Directive;
+import io.tailblame.cluster.control.Report;
+import io.tailblame.cluster.control.Status;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.cluster.link.Listener;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.time.Clock;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A running controller: a {@link Controller} with a port and a timer. Any thread but an event loop
+ * may call it. Reports are decoded on the event loops, and only then take the controller's lock.
+ */
+public final class ControllerNode implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
+
+  private final Controller controller;
+  private final Map<String, Link> links = new ConcurrentHashMap<>();
+  private final Listener listener;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          new DefaultThreadFactory("tailblame-controller", true));
+  private volatile Status status;
+
+  /**
+   * Starts to listen for servers.
+   *
+   * @param name is unique among controllers. When two lead, the name that sorts first goes on.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public ControllerNode(
+      Network network, Address address, String name, ControllerSettings settings) {
+    ControllerId id = new ControllerId(name, new SecureRandom().nextLong());
+    controller = new Controller(id, settings, this::send, Clock.SYSTEM.nanos());
+    status = controller.status();
+    listener = network.listen(address, ControlCodec.PROTOCOL, name, new Handler());
+    timer.scheduleAtFixedRate(this::tick, 0, Controller.TICK_NANOS, NANOSECONDS);
+  }
+
+  public Address address() {
+    return listener.address();
+  }
+
+  /** Changes the settings from the next round on. What the allocator has learned is kept. */
+  public void configure(ControllerSettings settings) {
+    synchronized (controller) {
+      controller.configure(settings);
+    }
+  }
+
+  /** Returns the view after the latest round. Even an event loop may call this. */
+  public Status status() {
+    return status;
+  }
+
+  private void tick() {
+    try {
+      Status before = status;
+      synchronized (controller) {
+        if (!controller.tick(Clock.SYSTEM.nanos())) {
+          return;
+        }
+        status = controller.status();
+      }
+      log(before, status);
+    } catch (RuntimeException e) {
+      LOG.error("A round failed", e);
+    }
+  }
+
+  private static void log(Status before, Status after) {
+    if (before.role() != after.role()) {
+      LOG.info(
+          "Now {}, hearing {} of {} servers, at policy {}",
+          after.role(),
+          after.observation().serversHeard(),
+          after.observation().serversKnown(),
+          after.policy().version().counter());
+    }
+  }
+
+  private void send(String server, Directive directive) {
+    Link link = links.get(server);
+    if (link != null) {
+      link.send(1024, out -> ControlCodec.writeDirective(out, directive));
+    }
+  }
+
+  @Override
+  public void close() {
+    timer.shutdownNow();
+    listener.close();
+  }
+
+  private final class Handler implements LinkHandler {
+    @Override
+    public void received(Link link, ByteBuf frame) {
+      Report report = ControlCodec.readReport(frame);
+      links.put(link.remoteName(), link);
+      synchronized (controller) {
+        controller.receive(report, Clock.SYSTEM.nanos());
+      }
+    }
+
+    @Override
+    public void closed(Link link) {
+      links.remove(link.remoteName(), link);
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.tailblame.cluster;
+
+import io.tailblame.cluster.control.Directive;
+import io.tailblame.cluster.control.ServerId;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.peer.Cell;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.policy.Policy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An engine's place in a fleet: it reports to the controllers, saves and applies their policies,
+ * and pools with its cell. Any thread may call it, but an event loop must not join or close.
+ */
+public final class FleetMember implements AutoCloseable {
+  private final PolicyKeeper keeper;
+  private final @Nullable Cell cell;
+  private final ControlLink control;
+
+  private FleetMember(
+      Engine engine, Network network, FleetSettings settings, Consumer<Policy> onApplied) {
+    keeper =
+        new PolicyKeeper(
+            open(settings.stateDirectory()),
+            policy -> {
+              if (engine.apply(policy)) {
+                onApplied.accept(policy);
+              }
+            });
+    CellSettings pooling = settings.cell();
+    cell = pooling == null ? null : Cell.join(engine, network, settings.name(), pooling);
+    ServerId self =
+        new ServerId(
+            settings.name(),
+            new SecureRandom().nextLong(),
+            pooling == null ? "" : pooling.name(),
+            cell == null ? null : cell.advertised());
+    control = new ControlLink(network, settings.controllers(), self, engine, this::obey);
+  }
+
+  /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
+  public static FleetMember join(Engine engine, Network network, FleetSettings settings) {
+    return join(engine, network, settings, policy -> {});
+  }
+
+  /**
+   * Joins as the other method does.
+   *
+   * @param onApplied is told each policy just after it is applied, in order, the saved one included
+   */
+  public static FleetMember join(
+      Engine engine, Network network, FleetSettings settings, Consumer<Policy> onApplied) {
+    return new FleetMember(engine, network, settings, onApplied);
+  }
+
+  private static @Nullable PolicyFile open(@Nullable Path directory) {
+    try {
+      return directory == null ? null : new PolicyFile(directory);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot use " + directory + " as a state directory: " + e, e);
+    }
+  }
+
+  private void obey(Directive directive) {
+    if (directive.policy() != null) {
+      keeper.offer(directive.policy());
+    }
+    for (ServerId peer : directive.cell()) {
+      Address address = peer.peerAddress();
+      if (cell != null && address != null) {
+        cell.discover(peer.name(), address);
+      }
+    }
+  }
+
+  /** Returns the names of the controllers that it has a link to. */
+  public List<String> controllers() {
+    return control.controllers();
+  }
+
+  /** Returns its cell, or null if it does not pool. */
+  public @Nullable Cell cell() {
+    return cell;
+  }
+
+  /** Leaves the fleet. The engine goes on alone, on the last policy. */
+  @Override
+  public void close() {
+    control.close();
+    if (cell != null) {
+      cell.close();
+    }
+    keeper.close();
+  }
+}

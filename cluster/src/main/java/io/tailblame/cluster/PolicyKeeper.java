@@ -1,0 +1,96 @@
+package io.tailblame.cluster;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.policy.Policy;
+import java.io.IOException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Saves each newer policy and then applies it, on a thread of its own, so that neither a slow disk
+ * nor a large move holds up a lookup. Any thread may call it.
+ *
+ * <p>Only the newest policy waits its turn. One that cannot be saved is not applied, or a restart
+ * would go backwards. Controllers keep offering it, so the server catches up when its disk does.
+ */
+final class PolicyKeeper implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(PolicyKeeper.class);
+
+  private final @Nullable PolicyFile file;
+  private final Consumer<Policy> apply;
+  private final ExecutorService thread =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-policy", true));
+  private @Nullable Policy waiting;
+  private Policy applied;
+  private boolean failing;
+
+  /** Applies the saved policy, if there is one, before it returns. */
+  PolicyKeeper(@Nullable PolicyFile file, Consumer<Policy> apply) {
+    this.file = file;
+    this.apply = apply;
+    this.applied = file == null ? Policy.INITIAL : file.load();
+    if (applied.version().isAfter(Policy.INITIAL.version())) {
+      apply.accept(applied);
+    }
+  }
+
+  synchronized void offer(Policy policy) {
+    if (thread.isShutdown()) {
+      return;
+    }
+    if (waiting == null) {
+      waiting = policy;
+      thread.execute(this::saveAndApply);
+    } else if (policy.version().isAfter(waiting.version())) {
+      waiting = policy;
+    }
+  }
+
+  private synchronized @Nullable Policy take() {
+    Policy next = waiting;
+    waiting = null;
+    return next;
+  }
+
+  private void saveAndApply() {
+    Policy next = take();
+    if (next == null || !next.version().isAfter(applied.version())) {
+      return;
+    }
+    try {
+      if (file != null) {
+        file.save(next);
+      }
+    } catch (IOException e) {
+      if (!failing) {
+        LOG.error("Staying on the last policy, since a new one cannot be saved: {}", e.toString());
+      }
+      failing = true;
+      return;
+    }
+    failing = false;
+    applied = next;
+    apply.accept(next);
+  }
+
+  /** Waits a little for a save that has begun. */
+  @Override
+  public void close() {
+    synchronized (this) {
+      waiting = null;
+      thread.shutdown();
+    }
+    try {
+      if (!thread.awaitTermination(5, TimeUnit.SECONDS)) {
+        LOG.warn("A policy is still being saved");
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}

@@ -1,0 +1,189 @@
+package io.tailblame.cluster.control;
+
+import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.allocator.Decision;
+import io.tailblame.allocator.Observation;
+import io.tailblame.allocator.ReportMerger;
+import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A controller's decisions. One thread at a time; every time is on the controller's clock. The
+ * caller hands it each report, and calls {@link #tick} each {@link #TICK_NANOS}.
+ *
+ * <p>It has no disk. The newest policy comes back in every report, so it issues above whatever came
+ * before, and a standby's allocator follows the leader's moves. Each round it also leaves what its
+ * allocator has learned with the next server in turn, where a newcomer can ask for it.
+ */
+public final class Controller {
+  public static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+  /** Four ticks, even if the fourth is a little early. */
+  private static final long ROUND_NANOS = 4 * TICK_NANOS - TICK_NANOS / 2;
+
+  private static final int ROUNDS_A_CELL_LIST = 5;
+
+  /** Carries directives to servers, or drops them. It must not block or call back. */
+  @FunctionalInterface
+  public interface Outbox {
+    void send(String server, Directive directive);
+  }
+
+  private final ControllerId self;
+  private final Outbox outbox;
+  private final Roster roster = new Roster();
+  private final ReportMerger merger = new ReportMerger();
+  private final Election election;
+  private final Learner learner;
+  private Policy newest = Policy.INITIAL;
+  private long rounds;
+  private long roundNanos;
+  private Status status;
+
+  public Controller(ControllerId self, ControllerSettings settings, Outbox outbox, long nowNanos) {
+    this.self = self;
+    this.outbox = outbox;
+    this.election = new Election(self, nowNanos);
+    this.learner = new Learner(settings);
+    this.roundNanos = nowNanos;
+    this.status = status(new ReportMerger().observe(nowNanos), noMove(), nowNanos);
+  }
+
+  /** Changes the settings from the next round on. What the allocator has learned is kept. */
+  public void configure(ControllerSettings settings) {
+    learner.configure(settings);
+  }
+
+  /** Returns the view after the latest round. */
+  public Status status() {
+    return status;
+  }
+
+  public void receive(Report report, long nowNanos) {
+    ServerId server = report.server();
+    if (roster.isOld(report) || !roster.hasRoomFor(server)) {
+      return;
+    }
+    if (report.applied().version().isAfter(newest.version())) {
+      newest = report.applied();
+    }
+    if (report.learned() != null) {
+      learner.offer(report.learned());
+    }
+    if (report.leaving()) {
+      roster.remove(server.name());
+      merger.forget(server.name());
+      return;
+    }
+    long ageNanos = 0;
+    for (Echo echo : report.echoes()) {
+      if (echo.controller().equals(self)) {
+        ageNanos = Math.max(0, nowNanos - echo.tickNanos() - Math.min(echo.heldNanos(), nowNanos));
+        election.echoed(echo.tickNanos(), nowNanos);
+      }
+    }
+    merger.accept(
+        server.name(),
+        server.incarnation(),
+        report.sequence(),
+        report.measurements(),
+        ageNanos,
+        nowNanos);
+    if (roster.add(report, ageNanos, nowNanos)) {
+      boolean wantsLearned = report.learnedSteps() > learner.steps();
+      direct(
+          server, report.applied().version(), null, wantsLearned, roster.cells(nowNanos), nowNanos);
+    }
+  }
+
+  /** Reconsiders its role, and runs a round if one is due. Returns whether it ran one. */
+  public boolean tick(long nowNanos) {
+    Role before = election.role();
+    election.tick(roster, learner.settings().observeOnly(), nowNanos);
+    if (election.role() == before && nowNanos - roundNanos < ROUND_NANOS) {
+      return false;
+    }
+    roundNanos = nowNanos;
+    rounds++;
+    roster.forgetSilent(nowNanos);
+    Observation observation = merger.observe(nowNanos);
+    Decision decision =
+        election.role() == Role.LISTENING
+            ? noMove()
+            : learner.step(observation, newest.allocation());
+    if (election.role() == Role.LEADING && !decision.allocation().equals(newest.allocation())) {
+      long counter = Math.incrementExact(newest.version().counter());
+      newest =
+          new Policy(
+              new PolicyVersion(counter, self.name(), self.incarnation()), decision.allocation());
+    }
+    directAll(nowNanos);
+    status = status(observation, decision, nowNanos);
+    return true;
+  }
+
+  private void directAll(long nowNanos) {
+    List<Roster.Entry> heard = roster.heard(nowNanos);
+    ServerId keeper =
+        heard.isEmpty() || election.role() == Role.LISTENING
+            ? null
+            : heard.get((int) (rounds % heard.size())).id();
+    ServerId teacher =
+        heard.stream()
+            .filter(entry -> entry.learnedSteps() > learner.steps())
+            .max(comparingLong(Roster.Entry::learnedSteps))
+            .map(Roster.Entry::id)
+            .orElse(null);
+    Map<String, List<ServerId>> cells =
+        rounds % ROUNDS_A_CELL_LIST == 0 ? roster.cells(nowNanos) : Map.of();
+    for (Roster.Entry entry : roster.all()) {
+      Learned learned = entry.id().equals(keeper) ? learner.learned() : null;
+      direct(entry.id(), entry.applied(), learned, entry.id().equals(teacher), cells, nowNanos);
+    }
+  }
+
+  private void direct(
+      ServerId server,
+      PolicyVersion applied,
+      @Nullable Learned learned,
+      boolean wantsLearned,
+      Map<String, List<ServerId>> cells,
+      long nowNanos) {
+    Role role = election.role();
+    // A standby passes policies on too, for a server that the leader cannot reach.
+    boolean sendsPolicy =
+        (role == Role.LEADING || role == Role.STANDBY) && newest.version().isAfter(applied);
+    List<ServerId> cell = server.peerAddress() == null ? null : cells.get(server.cell());
+    outbox.send(
+        server.name(),
+        new Directive(
+            self,
+            role == Role.LEADING,
+            nowNanos,
+            sendsPolicy ? newest : null,
+            learned,
+            wantsLearned,
+            cell == null ? List.of() : cell));
+  }
+
+  private Decision noMove() {
+    return new Decision(newest.allocation(), List.of(), Map.of());
+  }
+
+  private Status status(Observation observation, Decision decision, long nowNanos) {
+    return new Status(
+        nowNanos,
+        election.role(),
+        election.leader(),
+        newest,
+        observation,
+        decision,
+        roster.status(nowNanos));
+  }
+}

@@ -1,0 +1,14 @@
+package io.tailblame.cluster.control;
+
+/**
+ * One run of a controller.
+ *
+ * @param incarnation differs each time it starts
+ */
+public record ControllerId(String name, long incarnation) {
+  /** Returns whether this one goes on when both lead. The name that sorts first does. */
+  boolean outranks(ControllerId other) {
+    int order = name.compareTo(other.name);
+    return order != 0 ? order < 0 : incarnation < other.incarnation;
+  }
+}

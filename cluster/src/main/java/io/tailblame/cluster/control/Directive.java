@@ -1,0 +1,23 @@
+package io.tailblame.cluster.control;
+
+import io.tailblame.policy.Policy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a controller tells a server, once a second. Any directive may be lost, late or out of order.
+ *
+ * @param tickNanos the controller's clock, for the server to echo
+ * @param policy the newest that the controller knows, if the server seems to lack it
+ * @param learned something for the server to keep
+ * @param wantsLearned whether the server should hand over what it keeps
+ * @param cell servers of the same cell; empty in most directives
+ */
+public record Directive(
+    ControllerId controller,
+    boolean leading,
+    long tickNanos,
+    @Nullable Policy policy,
+    @Nullable Learned learned,
+    boolean wantsLearned,
+    List<ServerId> cell) {}

@@ -1,0 +1,73 @@
+package io.tailblame.cluster.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides one controller's role from what servers report. One thread at a time.
+ *
+ * <p>Controllers never talk to each other. Servers say whom they see leading, so a leader is one
+ * that reaches the servers, which is all that matters. A standby leads when most servers see nobody
+ * else do so, and a leader yields when most see a rival that outranks it. One that returns does not
+ * unseat a working leader. Two may lead at once, which is harmless: versions order their policies.
+ *
+ * <p>After a start, a pause or a time of hearing nothing, whatever it believes is old, and so may
+ * be the reports waiting in its sockets. It listens until servers have echoed a tick sent since
+ * then, and a little longer for the rest to dial.
+ */
+final class Election {
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long LISTEN_NANOS = MILLISECONDS.toNanos(1500);
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final ControllerId self;
+  private Role role = Role.LISTENING;
+  private @Nullable ControllerId rival;
+  private long tickedNanos;
+  private long listeningSinceNanos;
+  private long caughtUpNanos = NEVER;
+
+  Election(ControllerId self, long nowNanos) {
+    this.self = self;
+    this.tickedNanos = nowNanos;
+    this.listeningSinceNanos = nowNanos;
+  }
+
+  /** Takes the echo of one of this controller's own ticks. */
+  void echoed(long tickNanos, long nowNanos) {
+    if (tickNanos >= listeningSinceNanos && caughtUpNanos == NEVER) {
+      caughtUpNanos = nowNanos + LISTEN_NANOS;
+    }
+  }
+
+  void tick(Roster roster, boolean observeOnly, long nowNanos) {
+    boolean cutOff = !roster.hearsAny(nowNanos);
+    if (nowNanos - tickedNanos > PAUSE_NANOS || (cutOff && caughtUpNanos != NEVER)) {
+      listeningSinceNanos = nowNanos;
+      caughtUpNanos = NEVER;
+    }
+    tickedNanos = nowNanos;
+    rival = cutOff ? null : roster.rival(self);
+    if (nowNanos < caughtUpNanos) {
+      role = Role.LISTENING;
+    } else if (observeOnly) {
+      role = Role.OBSERVING;
+    } else if (rival == null || (role == Role.LEADING && self.outranks(rival))) {
+      role = Role.LEADING;
+    } else {
+      role = Role.STANDBY;
+    }
+  }
+
+  Role role() {
+    return role;
+  }
+
+  @Nullable String leader() {
+    if (role == Role.LEADING) {
+      return self.name();
+    }
+    return rival == null ? null : rival.name();
+  }
+}

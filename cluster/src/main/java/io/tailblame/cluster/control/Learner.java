@@ -1,0 +1,66 @@
+package io.tailblame.cluster.control;
+
+import io.tailblame.allocator.Allocator;
+import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.Decision;
+import io.tailblame.allocator.Observation;
+import io.tailblame.policy.Allocation;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An allocator whose learning outlives changes of settings and of controller. One thread at a time.
+ */
+final class Learner {
+  private static final Logger LOG = LoggerFactory.getLogger(Learner.class);
+
+  private ControllerSettings settings;
+  private Allocator allocator;
+  private long steps;
+
+  Learner(ControllerSettings settings) {
+    this.settings = settings;
+    this.allocator = Allocators.create(settings.policy(), settings.allocator());
+  }
+
+  ControllerSettings settings() {
+    return settings;
+  }
+
+  void configure(ControllerSettings next) {
+    Allocator successor = Allocators.create(next.policy(), next.allocator());
+    if (next.policy().equals(settings.policy())) {
+      successor.restore(allocator.learned());
+    }
+    settings = next;
+    allocator = successor;
+  }
+
+  Decision step(Observation observation, Allocation current) {
+    steps++;
+    return allocator.step(observation, current);
+  }
+
+  long steps() {
+    return steps;
+  }
+
+  Learned learned() {
+    return new Learned(settings.policy(), steps, allocator.learned());
+  }
+
+  /** Adopts what was learned over more steps. If it is of no use, this learning supersedes it. */
+  void offer(Learned learned) {
+    if (learned.steps() <= steps) {
+      return;
+    }
+    steps = learned.steps();
+    if (learned.allocator().equals(settings.policy())) {
+      try {
+        allocator.restore(learned.state());
+      } catch (IllegalArgumentException e) {
+        LOG.warn("Cannot use what the last controller learned: {}", e.getMessage());
+      }
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.tailblame.cluster.control;
+
+import io.tailblame.attribution.Measurements;
+import io.tailblame.policy.Policy;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a server tells every controller. Any report may be lost, late or out of order.
+ *
+ * @param sequence grows with each report of one incarnation
+ * @param applied the policy that the server runs
+ * @param echoes one for each controller that it has heard lately
+ * @param learnedSteps the {@link Learned#steps()} of what it keeps, or 0
+ * @param learned what it keeps, if a controller has asked for it
+ * @param leaving whether this is its last report
+ */
+public record Report(
+    ServerId server,
+    long sequence,
+    Policy applied,
+    List<Echo> echoes,
+    Measurements measurements,
+    long learnedSteps,
+    @Nullable Learned learned,
+    boolean leaving) {
+  /**
+   * A controller's latest directive, as the server saw it. From it that controller learns the
+   * report's age without comparing clocks, and the others learn who leads.
+   *
+   * @param tickNanos the directive's own
+   * @param heldNanos how long the server had held the directive when it made the report
+   */
+  public record Echo(ControllerId controller, boolean leading, long tickNanos, long heldNanos) {}
+}

@@ -1,0 +1,91 @@
+package io.tailblame.cluster.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.attribution.Measurements;
+import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.policy.Policy;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A server's end of the control plane. One thread at a time; every time is on the server's clock.
+ *
+ * <p>The caller hands it each directive, applies the directive's policy if that is newer than its
+ * own, and sends a report to every controller each {@link #REPORT_EVERY_NANOS}.
+ */
+public final class Reporter {
+  public static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(500);
+
+  static final int MAX_CONTROLLERS = 32;
+
+  private static final long ECHOED_FOR_NANOS = SECONDS.toNanos(60);
+
+  private record Heard(boolean leading, long tickNanos, long receivedNanos) {}
+
+  private final ServerId self;
+  private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
+  private long sequence;
+  private @Nullable Learned learned;
+  private boolean learnedWanted;
+
+  public Reporter(ServerId self) {
+    this.self = self;
+  }
+
+  public void receive(Directive directive, long nowNanos) {
+    Heard before = controllers.get(directive.controller());
+    if (before == null || directive.tickNanos() >= before.tickNanos()) {
+      controllers.remove(directive.controller());
+      controllers.put(
+          directive.controller(), new Heard(directive.leading(), directive.tickNanos(), nowNanos));
+    }
+    if (controllers.size() > MAX_CONTROLLERS) {
+      controllers.remove(controllers.keySet().iterator().next());
+    }
+    Learned offered = directive.learned();
+    if (offered != null && offered.steps() > learnedSteps()) {
+      learned = offered;
+    }
+    learnedWanted |= directive.wantsLearned();
+  }
+
+  /** Says that the link to a controller closed, so that a standby need not wait for it. */
+  public void lost(String controller) {
+    controllers.keySet().removeIf(id -> id.name().equals(controller));
+  }
+
+  /** Returns the next report. */
+  public Report report(Policy applied, Measurements measurements, long nowNanos) {
+    return report(applied, measurements, nowNanos, false);
+  }
+
+  /** Returns the report of a server that is shutting down. */
+  public Report lastReport(Policy applied, Measurements measurements, long nowNanos) {
+    return report(applied, measurements, nowNanos, true);
+  }
+
+  private Report report(Policy applied, Measurements measurements, long nowNanos, boolean last) {
+    controllers.values().removeIf(heard -> nowNanos - heard.receivedNanos() > ECHOED_FOR_NANOS);
+    List<Echo> echoes =
+        controllers.entrySet().stream()
+            .map(entry -> echo(entry.getKey(), entry.getValue(), nowNanos))
+            .toList();
+    Learned handedOver = learnedWanted ? learned : null;
+    learnedWanted = false;
+    return new Report(
+        self, ++sequence, applied, echoes, measurements, learnedSteps(), handedOver, last);
+  }
+
+  private static Echo echo(ControllerId controller, Heard heard, long nowNanos) {
+    return new Echo(
+        controller, heard.leading(), heard.tickNanos(), nowNanos - heard.receivedNanos());
+  }
+
+  private long learnedSteps() {
+    return learned == null ? 0 : learned.steps();
+  }
+}

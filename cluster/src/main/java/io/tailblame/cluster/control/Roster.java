@@ -1,0 +1,148 @@
+package io.tailblame.cluster.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.policy.PolicyVersion;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The servers that a controller knows, each as of its latest report. One thread at a time. */
+final class Roster {
+  static final int MAX_CELL_LISTED = 128;
+
+  private static final int MAX_SERVERS = 16_384;
+  private static final long HEARD_NANOS = SECONDS.toNanos(5);
+  private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
+
+  /** A report counts in an election if it came this soon before the newest. */
+  private static final long VOTING_NANOS = SECONDS.toNanos(1);
+
+  /** A claim to lead outlasts one lost directive. */
+  private static final long CLAIM_NANOS = MILLISECONDS.toNanos(2500);
+
+  record Entry(
+      ServerId id,
+      long sequence,
+      PolicyVersion applied,
+      List<Echo> echoes,
+      long capacityBytes,
+      long learnedSteps,
+      long receivedNanos,
+      long madeNanos) {
+    boolean heard(long nowNanos) {
+      return nowNanos - receivedNanos <= HEARD_NANOS;
+    }
+  }
+
+  private final Map<String, Entry> entries = new TreeMap<>();
+  private long newestNanos;
+
+  /** Returns whether a report is from a known run of a server, and not after its last. */
+  boolean isOld(Report report) {
+    Entry known = entries.get(report.server().name());
+    return known != null
+        && known.id().equals(report.server())
+        && report.sequence() <= known.sequence();
+  }
+
+  boolean hasRoomFor(ServerId server) {
+    return entries.size() < MAX_SERVERS || entries.containsKey(server.name());
+  }
+
+  /** Takes a report, and returns whether its server is new or has not been heard lately. */
+  boolean add(Report report, long ageNanos, long nowNanos) {
+    newestNanos = nowNanos;
+    Entry before =
+        entries.put(
+            report.server().name(),
+            new Entry(
+                report.server(),
+                report.sequence(),
+                report.applied().version(),
+                report.echoes(),
+                report.measurements().capacityBytes(),
+                report.learnedSteps(),
+                nowNanos,
+                nowNanos - ageNanos));
+    return before == null || !before.id().equals(report.server()) || !before.heard(nowNanos);
+  }
+
+  void remove(String server) {
+    entries.remove(server);
+  }
+
+  void forgetSilent(long nowNanos) {
+    entries.values().removeIf(entry -> nowNanos - entry.receivedNanos() > FORGOTTEN_NANOS);
+  }
+
+  Collection<Entry> all() {
+    return entries.values();
+  }
+
+  List<Entry> heard(long nowNanos) {
+    return entries.values().stream().filter(entry -> entry.heard(nowNanos)).toList();
+  }
+
+  boolean hearsAny(long nowNanos) {
+    return !entries.isEmpty() && nowNanos - newestNanos <= HEARD_NANOS;
+  }
+
+  /** Returns the highest-ranked other controller that at least half of the servers see leading. */
+  @Nullable ControllerId rival(ControllerId self) {
+    Map<ControllerId, Integer> votes = new HashMap<>();
+    int voters = 0;
+    for (Entry entry : entries.values()) {
+      if (newestNanos - entry.receivedNanos() <= VOTING_NANOS) {
+        voters++;
+        for (Echo echo : entry.echoes()) {
+          if (echo.leading() && echo.heldNanos() <= CLAIM_NANOS) {
+            votes.merge(echo.controller(), 1, Integer::sum);
+          }
+        }
+      }
+    }
+    votes.remove(self);
+    ControllerId best = null;
+    for (Map.Entry<ControllerId, Integer> vote : votes.entrySet()) {
+      if (2 * vote.getValue() >= voters && (best == null || vote.getKey().outranks(best))) {
+        best = vote.getKey();
+      }
+    }
+    return best;
+  }
+
+  /** Returns the servers that pool and have been heard lately, by cell. */
+  Map<String, List<ServerId>> cells(long nowNanos) {
+    Map<String, List<ServerId>> cells = new HashMap<>();
+    for (Entry entry : entries.values()) {
+      if (entry.id().peerAddress() != null && entry.heard(nowNanos)) {
+        List<ServerId> cell = cells.computeIfAbsent(entry.id().cell(), name -> new ArrayList<>());
+        if (cell.size() < MAX_CELL_LISTED) {
+          cell.add(entry.id());
+        }
+      }
+    }
+    return cells;
+  }
+
+  List<Status.Server> status(long nowNanos) {
+    return entries.values().stream()
+        .map(
+            entry ->
+                new Status.Server(
+                    entry.id(),
+                    entry.capacityBytes(),
+                    entry.applied(),
+                    nowNanos - entry.madeNanos(),
+                    entry.heard(nowNanos)))
+        .toList();
+  }
+}

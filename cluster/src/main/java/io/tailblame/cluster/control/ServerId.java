@@ -1,0 +1,13 @@
+package io.tailblame.cluster.control;
+
+import io.tailblame.cluster.link.Address;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a server.
+ *
+ * @param name is unique in the fleet, and the same after a restart
+ * @param incarnation differs each time it starts
+ * @param peerAddress where the rest of its cell can reach it, or null if it does not pool
+ */
+public record ServerId(String name, long incarnation, String cell, @Nullable Address peerAddress) {}

@@ -1,0 +1,38 @@
+package io.tailblame.cluster.peer;
+
+import io.tailblame.cluster.link.Address;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one server pools with others.
+ *
+ * @param name only servers that give the same one link to each other
+ * @param listen where to take their requests
+ * @param advertise where they should dial, if that is not {@code listen}. For a server that listens
+ *     on every interface, the default is the address of its host name.
+ * @param seeds some or all of the cell, this server included or not. Controllers supply the rest.
+ */
+public record CellSettings(
+    String name, Address listen, @Nullable Address advertise, List<Address> seeds) {
+  private static final int MAX_NAME_CHARS = 255;
+
+  public CellSettings {
+    if (name.length() > MAX_NAME_CHARS) {
+      throw new IllegalArgumentException("a cell's name is over " + MAX_NAME_CHARS + " characters");
+    }
+    seeds = List.copyOf(seeds);
+  }
+
+  public static CellSettings of(String name, Address listen) {
+    return new CellSettings(name, listen, null, List.of());
+  }
+
+  public CellSettings withAdvertise(Address address) {
+    return new CellSettings(name, listen, address, seeds);
+  }
+
+  public CellSettings withSeeds(List<Address> addresses) {
+    return new CellSettings(name, listen, advertise, addresses);
+  }
+}

@@ -1,0 +1,163 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Dialer;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.time.Clock;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whom a server dials: its seeds, and whoever a controller or a dialling peer has named.
+ * Any thread may call it.
+ *
+ * <p>Nobody says that a peer has left. It is dialled until it has been neither linked nor named for
+ * ten minutes, so a cell holds together, and takes a restarted server back, with no controller. The
+ * operator's address for a peer wins over the one that the peer advertises.
+ */
+final class Membership {
+  private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
+  private static final int MAX_DISCOVERED = 128;
+  private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
+
+  private final String self;
+  private final Clock clock;
+  private final BiFunction<List<Address>, LinkHandler, Dialer> dial;
+  private final LinkHandler links;
+  private final Map<String, Discovered> discovered = new HashMap<>();
+  private final Set<String> seeded = new HashSet<>();
+  private final Dialer seeds;
+  private boolean closed;
+  private boolean warned;
+
+  /** Passes on to {@code links} what happens on every link that it dials. */
+  Membership(
+      String self,
+      List<Address> seeds,
+      Clock clock,
+      BiFunction<List<Address>, LinkHandler, Dialer> dial,
+      LinkHandler links) {
+    this.self = self;
+    this.clock = clock;
+    this.dial = dial;
+    this.links = links;
+    this.seeds = dial.apply(seeds, new Seed());
+  }
+
+  synchronized void discover(String name, Address address) {
+    Discovered known = discovered.get(name);
+    if (closed || name.equals(self) || seeded.contains(name)) {
+      return;
+    }
+    if (known != null && known.address.equals(address)) {
+      known.seenNanos = clock.nanos();
+      return;
+    }
+    forget(name);
+    if (discovered.size() >= MAX_DISCOVERED) {
+      forgetUnlinked(0);
+    }
+    if (discovered.size() < MAX_DISCOVERED) {
+      discovered.put(name, new Discovered(address));
+    } else if (!warned) {
+      warned = true;
+      LOG.error("The cell has over {} servers, so some are left out: split it", MAX_DISCOVERED);
+    }
+  }
+
+  void forgetDeparted() {
+    forgetUnlinked(FORGOTTEN_NANOS);
+  }
+
+  private synchronized void forgetUnlinked(long forNanos) {
+    long nowNanos = clock.nanos();
+    for (var entry : Map.copyOf(discovered).entrySet()) {
+      if (entry.getValue().open == 0 && nowNanos - entry.getValue().seenNanos >= forNanos) {
+        forget(entry.getKey());
+      }
+    }
+  }
+
+  private void forget(String name) {
+    Discovered gone = discovered.remove(name);
+    if (gone != null) {
+      gone.dialer.close();
+    }
+  }
+
+  synchronized void close() {
+    closed = true;
+    seeds.close();
+    List.copyOf(discovered.keySet()).forEach(this::forget);
+  }
+
+  private final class Seed implements LinkHandler {
+    @Override
+    public void opened(Link link) {
+      links.opened(link);
+      synchronized (Membership.this) {
+        seeded.add(link.remoteName());
+        forget(link.remoteName());
+      }
+    }
+
+    @Override
+    public void received(Link link, ByteBuf frame) {
+      links.received(link, frame);
+    }
+
+    @Override
+    public void closed(Link link) {
+      synchronized (Membership.this) {
+        seeded.remove(link.remoteName());
+      }
+      links.closed(link);
+    }
+  }
+
+  private final class Discovered implements LinkHandler {
+    final Address address;
+    final Dialer dialer;
+    long seenNanos = clock.nanos();
+    int open;
+
+    Discovered(Address address) {
+      this.address = address;
+      this.dialer = dial.apply(List.of(address), this);
+    }
+
+    @Override
+    public void opened(Link link) {
+      count(1);
+      links.opened(link);
+    }
+
+    @Override
+    public void received(Link link, ByteBuf frame) {
+      links.received(link, frame);
+    }
+
+    @Override
+    public void closed(Link link) {
+      count(-1);
+      links.closed(link);
+    }
+
+    private void count(int change) {
+      synchronized (Membership.this) {
+        open += change;
+        seenNanos = clock.nanos();
+      }
+    }
+  }
+}
