@@ -1,0 +1,259 @@
+package io.tailblame.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.store.Table.Outcome;
+import java.lang.invoke.VarHandle;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Index}). Writers take
+ * this object's lock for one entry at a time, and never hold two partitions' locks: one that needs
+ * another backend's space lets go of its own first.
+ */
+final class ArenaPartition implements Partition {
+  private static final int WRITES_PER_TICK_BATCH = 32;
+  private static final int SWEPT_BUCKETS_PER_WRITE = (int) Tune.get("sweep", 1);
+
+  /** How often a write makes space again when others take it first. */
+  private static final int MAX_ATTEMPTS = 100_000;
+
+  final String backend;
+
+  private final Ledger ledger;
+  private final Upkeep upkeep;
+  private final boolean standIns;
+  private final Account[] accounts = {new Account(this, Tier.HOME), new Account(this, Tier.COPY)};
+  private final Table table;
+  private final Index index;
+  private final Slabs slabs;
+
+  ArenaPartition(String backend, Memory memory, Ledger ledger, Upkeep upkeep, boolean standIns) {
+    this.backend = backend;
+    this.ledger = ledger;
+    this.upkeep = upkeep;
+    this.standIns = standIns;
+    this.table = new Table(memory, ledger, accounts, standIns, upkeep::ticks);
+    this.index = table.index;
+    this.slabs = table.slabs;
+  }
+
+  private boolean closed;
+  private int writes;
+
+  private static int number(Tier tier) {
+    return tier == Tier.HOME ? 0 : 1;
+  }
+
+  @Override
+  public long read(Key key, ValueSink sink) {
+    long hash = key.hash();
+    while (true) {
+      int version = index.version(hash);
+      long layout = index.layout();
+      if ((int) layout == 0) {
+        return ABSENT;
+      }
+      long live = index.find(key);
+      long position = live != Index.NONE ? live : index.findGhost(hash);
+      long address = index.address(Math.max(position, 0));
+      long slot = index.memory.word(address);
+      VarHandle.acquireFence();
+      if (index.layout() != layout) {
+        continue;
+      }
+      long stamp = ABSENT;
+      if (live != Index.NONE) {
+        Slab slab = slabs.find(slot);
+        if (slab == null) {
+          continue;
+        }
+        stamp = slab.read(Slot.ordinal(slot), key.length(), sink);
+        VarHandle.acquireFence();
+      }
+      if (index.version(hash) == version) {
+        if (position != Index.NONE && slot != Slot.EMPTY) {
+          index.countUse(address, slot);
+        }
+        return stamp;
+      }
+    }
+  }
+
+  @Override
+  public long touchIndex(Key key) {
+    return index.get(index.firstBucket(key.hash())) + index.version(key.hash());
+  }
+
+  @Override
+  public long touchEntry(Key key) {
+    long slot = index.guess(key.hash());
+    Slab slab = slabs.find(slot);
+    return slab == null ? 0 : slab.touch(Slot.ordinal(slot));
+  }
+
+  @Override
+  public void write(Key key, Value value, long stamp, Tier tier) {
+    if (standIns && key.length() + value.bytes().length > Slab.MAX_STAND_IN_BYTES) {
+      throw new IllegalArgumentException(
+          "a sizes-only store keeps at most %d bytes of key and token, not %d"
+              .formatted(Slab.MAX_STAND_IN_BYTES, key.length() + value.bytes().length));
+    }
+    Account account = accounts[number(tier)];
+    int valueBytes = standIns ? value.sizeBytes() : value.bytes().length;
+    int wantedBytes = Slab.HEADER_BYTES + key.length() + valueBytes;
+    if (valueBytes > Slab.MAX_VALUE_BYTES
+        || key.length() > Key.MAX_BYTES
+        || wantedBytes > (ledger.isHard() ? account.targetBytes : ledger.capacityBytes()) / 2) {
+      remove(key);
+      return;
+    }
+    int sizeClass = SizeClass.of(wantedBytes);
+    int entryBytes = SizeClass.bytes(sizeClass);
+    float price = ledger.price(account, entryBytes);
+    Outcome outcome;
+    boolean batchEnded;
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      table.resize();
+      table.ranking.sweep(SWEPT_BUCKETS_PER_WRITE);
+      outcome = table.offer(key, value, stamp, number(tier), sizeClass, price);
+      batchEnded = ++writes % WRITES_PER_TICK_BATCH == 0;
+    }
+    long freedBytes = 0;
+    for (int attempt = 0; outcome == Outcome.NO_SPACE; attempt++) {
+      int bytes = attempt < MAX_ATTEMPTS ? evictFor(account) : 0;
+      freedBytes += bytes;
+      synchronized (this) {
+        if (closed || bytes == 0) {
+          remove(key);
+          return;
+        }
+        table.resize();
+        outcome = table.offer(key, value, stamp, number(tier), sizeClass, 0);
+      }
+    }
+    while (outcome == Outcome.STORED && freedBytes <= entryBytes && ledger.isOverdrawn(account)) {
+      int bytes = evictFor(account);
+      if (bytes == 0) {
+        break;
+      }
+      freedBytes += bytes;
+    }
+    if (batchEnded) {
+      upkeep.advance(WRITES_PER_TICK_BATCH);
+    }
+  }
+
+  /** Evicts one entry for the sake of {@code writer} and returns its size, or 0 if none may go. */
+  private int evictFor(Account writer) {
+    @Nullable Account donor = ledger.donor(writer);
+    int bytes = donor == null ? 0 : donor.partition.evict(donor.tier);
+    if (bytes == 0 && !ledger.isHard()) {
+      for (Account any : ledger.accounts()) {
+        bytes = bytes > 0 ? bytes : any.partition.evict(any.tier);
+      }
+    }
+    return bytes;
+  }
+
+  private synchronized int evict(Tier tier) {
+    if (closed) {
+      return 0;
+    }
+    int bytes = table.evict(number(tier));
+    table.resize();
+    return bytes;
+  }
+
+  /** Evicts until it is within a hard limit, letting other writers in after each entry. */
+  void cutToLimit() {
+    for (Account account : accounts) {
+      boolean progress = true;
+      while (progress && ledger.isHard() && account.heldBytes > account.targetBytes) {
+        progress = evict(account.tier) > 0 || resize();
+      }
+    }
+    boolean progress = true;
+    while (progress && heldBytes() > ledger.limitBytes(accounts[0])) {
+      progress = evict(Tier.COPY) > 0 || resize();
+    }
+  }
+
+  private synchronized boolean resize() {
+    return !closed && table.resize();
+  }
+
+  /** Ages some keys and looks again at what would be evicted next, whether or not it has writes. */
+  synchronized void tend(int sweptBuckets) {
+    if (!closed) {
+      table.resize();
+      table.ranking.sweep(sweptBuckets);
+      table.pickVictim(0);
+      table.pickVictim(1);
+    }
+  }
+
+  @Override
+  public synchronized void restamp(Key key, LongUnaryOperator change) {
+    long position = find(key);
+    if (position != Index.NONE) {
+      long slot = index.get(position);
+      Slab slab = slabs.of(slot);
+      slab.setStamp(Slot.ordinal(slot), change.applyAsLong(slab.stamp(Slot.ordinal(slot))));
+    }
+  }
+
+  @Override
+  public synchronized void remove(Key key) {
+    long position = find(key);
+    if (position != Index.NONE) {
+      table.remove(position);
+      table.resize();
+    }
+  }
+
+  private long find(Key key) {
+    return index.buckets() == 0 ? Index.NONE : index.find(key);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      table.clear();
+      ledger.close(this);
+    }
+  }
+
+  Account[] accounts() {
+    return accounts;
+  }
+
+  int buckets() {
+    return index.buckets();
+  }
+
+  long heldBytes() {
+    return accounts[0].heldBytes + accounts[1].heldBytes;
+  }
+
+  long targetBytes() {
+    return accounts[0].targetBytes + accounts[1].targetBytes;
+  }
+
+  /** The caller must hold this partition's lock and the ledger's. */
+  Usage usage() {
+    return new Usage(
+        targetBytes(),
+        heldBytes(),
+        accounts[1].heldBytes,
+        slabs.liveBytes(),
+        slabs.entries(),
+        table.evictions());
+  }
+}

@@ -1,0 +1,87 @@
+package io.tailblame.store;
+
+/**
+ * Learns how often keys of each kind (see {@link History}) are asked for, in one backend and tier.
+ *
+ * <p>A count alone misleads: a key seen once in a long tail will probably never return, while one
+ * seen once a moment ago in a user's session probably will. So the sweep reports how many uses each
+ * key had in the round just past, and the rate of a kind is its keys' uses over the time that they
+ * were watched. Ghosts report too, so kinds that are never kept are still measured. Time is counted
+ * in writes to the whole store, which makes the rates of different backends comparable.
+ *
+ * <p>The partition's lock guards it.
+ */
+final class Demand {
+  /** How many uses of evidence the guess from a neighbouring kind is worth. */
+  private static final float PRIOR_USES = (float) Tune.get("prior", 8);
+
+  private static final float PRIOR_AGEING = (float) Tune.get("ageing", 0.85);
+
+  private final float[] rates = new float[History.KINDS];
+  private final float[] uses = new float[History.KINDS];
+  private final float[] watchedTicks = new float[History.KINDS];
+  private final float[] newlyWatchedRounds = new float[History.KINDS];
+
+  Demand() {
+    learn(0, 1);
+  }
+
+  /** Returns the expected uses a tick. */
+  float rate(int history) {
+    return rates[History.kind(history)];
+  }
+
+  /** Takes note of a key that the sweep has reached. */
+  void observe(int history) {
+    int kind = History.sweptKind(history);
+    uses[kind] += History.recentUses(history);
+    newlyWatchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.5f : 1;
+  }
+
+  /** Takes note of a ghost that is being forgotten, on average half way through its round. */
+  void observeLast(int history) {
+    int kind = History.sweptKind(history);
+    uses[kind] += History.recentUses(history);
+    newlyWatchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.25f : 0.5f;
+  }
+
+  /**
+   * Brings the rates up to date.
+   *
+   * @param roundTicks how long a round has been taking
+   * @param kept the weight that the evidence so far will have next time
+   */
+  void learn(float roundTicks, float kept) {
+    float allUses = 1;
+    float allCountTicks = 1;
+    for (int kind = 0; kind < History.KINDS; kind++) {
+      watchedTicks[kind] += newlyWatchedRounds[kind] * roundTicks;
+      newlyWatchedRounds[kind] = 0;
+      allUses += uses[kind];
+      allCountTicks += watchedTicks[kind] * weight(kind / History.LEVELS);
+    }
+    float ratePerCount = allUses / allCountTicks;
+    for (int level = 0; level < History.LEVELS; level++) {
+      int first = level * History.LEVELS;
+      float rate = estimate(first + History.JUST_USED, ratePerCount * weight(level), kept);
+      ratePerCount = rate / weight(level);
+      estimate(first + History.NEWCOMER, rate, kept);
+      for (int age = History.JUST_USED + 1; age < History.LEVELS; age++) {
+        rate = estimate(first + age, rate * PRIOR_AGEING, kept);
+      }
+    }
+  }
+
+  private static float weight(int level) {
+    return Math.max(0.5f, History.count(level));
+  }
+
+  private float estimate(int kind, float prior, float kept) {
+    float rate = (uses[kind] + PRIOR_USES) / (watchedTicks[kind] + PRIOR_USES / prior);
+    // The small terms keep unused kinds away from subnormal numbers, which are slow.
+    uses[kind] = uses[kind] * kept + 1e-9f;
+    watchedTicks[kind] = watchedTicks[kind] * kept + 1e-9f;
+    rates[kind] = Math.max(rate, 1e-20f);
+    return rates[kind];
+  }
+}
