@@ -1,0 +1,268 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.store.Usage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * A whole cell under seeded faults, with the invariants of {@link Server} checked after every
+ * event. Once the faults end it must be as good as new. To replay a seed, or to try more of them,
+ * pass {@code -Dseed.first=N -Dseed.count=M}.
+ */
+class CellSimulationTest {
+  private static final List<String> NAMES = List.of("a", "b", "c", "d");
+  private static final long FAULTS_NANOS = 25 * SECOND;
+  private static final int KEYS = 300;
+
+  private final Map<Origin, ChangeLog> relay = new HashMap<>();
+  private final Map<Server, PolicyVersion> applied = new HashMap<>();
+  private Cell cell;
+  private Time time;
+  private Random random;
+  private List<Origin> origins;
+  private Wire relayWire;
+  private int maxFetches;
+  private long longestDeadlineNanos;
+  private long policies;
+
+  static LongStream seeds() {
+    long first = Long.getLong("seed.first", 1);
+    return LongStream.range(first, first + Long.getLong("seed.count", 15));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void keepsThePromisesAndRecovers(long seed) {
+    cell = new Cell(seed);
+    time = cell.time;
+    random = cell.random;
+    origins = List.of(cell.addOrigin("direct"), cell.addOrigin("relayed"), cell.addOrigin("bare"));
+    relayWire = cell.wire();
+    maxFetches = any(List.of(4, 32, 256));
+    longestDeadlineNanos = any(List.of(100, 500, 1200)) * MS;
+    origins.forEach(origin -> relay.put(origin, ChangeLog.mirror(time::now, 1 << 19)));
+    NAMES.forEach(this::start);
+
+    List<Read> reads = new ArrayList<>();
+    repeat(3 * MS, FAULTS_NANOS, () -> reads.addAll(sendPage()));
+    repeat(8 * MS, FAULTS_NANOS, this::write);
+    repeat(300 * MS, FAULTS_NANOS, () -> any(faults()).run());
+    repeat(200 * MS, FAULTS_NANOS, this::offerPolicy);
+    repeat(50 * MS, 2 * FAULTS_NANOS, () -> origins.forEach(this::followForRelay));
+    time.pass(FAULTS_NANOS + 10 * SECOND);
+
+    assertThat(reads.stream().filter(read -> read.hit).count()).isGreaterThan(reads.size() / 50);
+    assertAsGoodAsNew();
+  }
+
+  private List<Runnable> faults() {
+    Server server = anyServer();
+    Origin origin = any(origins);
+    return List.of(
+        () -> spoil(server.feedRequests),
+        () -> spoil(server.feedReplies),
+        () -> spoil(server.fetchRequests),
+        () -> spoil(server.fetchReplies),
+        () -> spoil(relayWire),
+        () -> spoil(cell.peerWire(server.name, any(NAMES))),
+        () -> NAMES.forEach(to -> spoil(cell.peerWire(server.name, to))),
+        () -> forAWhile(on -> server.refused = on ? random.nextDouble() : 0),
+        () -> forAWhile(on -> server.broken = on ? random.nextDouble() : 0),
+        () -> forAWhile(on -> pause(server, on)),
+        () -> forAWhile(on -> server.pool.setMembers(on ? someNames() : NAMES)),
+        () -> forAWhile(on -> routeFeeds(server, on ? origin : cell.origins.get("relayed"))),
+        () -> server.host.run(() -> server.pool.unreachable(any(NAMES))),
+        () -> start(server.name),
+        () -> relay.put(origin, ChangeLog.mirror(time::now, 1 << 19)),
+        origin::restart,
+        () -> storm(origin));
+  }
+
+  private void start(String name) {
+    double clockSpeed = random.nextDouble(0.996, 1.004);
+    Server server = cell.start(name, clockSpeed, this::settings);
+    routeFeeds(server, cell.origins.get("relayed"));
+    server.pool.setMembers(NAMES);
+  }
+
+  private BackendSettings settings(BackendSettings defaults) {
+    return defaults
+        .withFeed(defaults.name().equals("bare") ? null : defaults.feed())
+        .withDeadlineNanos(defaults.name().equals("direct") ? longestDeadlineNanos : 100 * MS)
+        .withMaxFetches(maxFetches)
+        .withRefresh(random.nextBoolean());
+  }
+
+  private void routeFeeds(Server server, Origin relayed) {
+    server.feeds = origin -> origin.equals(relayed) ? relay.get(origin) : origin.log();
+  }
+
+  private void followForRelay(Origin origin) {
+    ChangeLog mirror = relay.get(origin);
+    var asked = mirror.head();
+    long askedNanos = time.now();
+    Changes changes = origin.log().read(asked);
+    relayWire.carry(
+        () -> {
+          if (asked != null && !asked.equals(mirror.head())) {
+            return;
+          }
+          if (changes.from() == null) {
+            mirror.restartAt(changes.to());
+          } else {
+            mirror.append(changes.to().offset(), changes.keys());
+            mirror.confirm(askedNanos - changes.ageNanos());
+          }
+        });
+  }
+
+  private List<Read> sendPage() {
+    return anyServer()
+        .send(
+            IntStream.range(0, random.nextInt(1, 6))
+                .mapToObj(unused -> new Read(any(origins), anyKey()))
+                .toList());
+  }
+
+  private void write() {
+    Origin origin = any(origins);
+    String key = "k" + random.nextInt(KEYS);
+    if (random.nextInt(10) == 0) {
+      origin.delete(key);
+    } else {
+      origin.write(key);
+    }
+  }
+
+  /** Writes 100,000 keys a second, for long enough that a feed may be paged or overrun. */
+  private void storm(Origin origin) {
+    repeat(
+        10 * MS,
+        time.now() + random.nextLong(250 * MS),
+        () ->
+            IntStream.range(0, 1000).forEach(unused -> origin.write("k" + random.nextInt(20_000))));
+  }
+
+  /** Offers a server some split, with a version that may be old. */
+  private void offerPolicy() {
+    Map<String, Share> shares = new HashMap<>();
+    int left = Share.WHOLE;
+    for (Origin origin : origins) {
+      int share = random.nextInt(left + 1);
+      left -= share;
+      shares.put(origin.name, new Share(share, random.nextInt(share + 1), random.nextInt(8) > 0));
+    }
+    PolicyVersion version =
+        new PolicyVersion(++policies - random.nextInt(20), any(NAMES), policies);
+    offer(
+        anyServer(),
+        new Policy(version, new Allocation(any(List.of(Allocation.Mode.values())), shares)));
+  }
+
+  private void offer(Server server, Policy policy) {
+    server.host.run(
+        () -> {
+          server.engine.apply(policy);
+          PolicyVersion now = server.engine.policy().version();
+          PolicyVersion before = applied.put(server, now);
+          cell.require(before == null || !before.isAfter(now), "policies go forward", now);
+          Collection<Usage> usage = server.engine.store().usage().values();
+          long targetBytes = usage.stream().mapToLong(Usage::targetBytes).sum();
+          long heldBytes = usage.stream().mapToLong(Usage::heldBytes).sum();
+          cell.require(
+              Math.max(targetBytes, heldBytes) <= Server.CAPACITY_BYTES, "capacity holds", usage);
+        });
+  }
+
+  private void assertAsGoodAsNew() {
+    for (Server server : cell.servers.values()) {
+      offer(server, new Policy(new PolicyVersion(Long.MAX_VALUE, "", 0), Allocation.SHARED));
+      assertThat(server.pool.promptPeers()).isEqualTo(NAMES.size() - 1);
+      assertThat(origins).allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
+    }
+    for (Server server : cell.servers.values()) {
+      for (Origin origin : origins) {
+        for (int key = 0; key < KEYS; key += 7) {
+          assertThat(server.read(origin, "k" + key).tookNanos).isLessThan(5 * MS);
+        }
+        assertThat(server.read(origin, "new").content).isEqualTo("v0");
+        time.pass(3 * SECOND / 2);
+      }
+    }
+  }
+
+  private void pause(Server server, boolean on) {
+    if (on) {
+      server.host.pause();
+    } else {
+      server.host.resume(random);
+    }
+  }
+
+  private void spoil(Wire wire) {
+    long delayNanos = (long) (MS * Math.pow(10, random.nextDouble(3.5)));
+    switch (random.nextInt(4)) {
+      case 0 -> wire.hold();
+      case 1 -> wire.lose(Math.min(1, random.nextDouble(2)));
+      case 2 -> wire.delay(delayNanos, 0);
+      default -> wire.delay(0, delayNanos);
+    }
+    time.after(faultNanos(), wire::heal);
+  }
+
+  private void forAWhile(Consumer<Boolean> fault) {
+    fault.accept(true);
+    time.after(faultNanos(), () -> fault.accept(false));
+  }
+
+  private long faultNanos() {
+    return random.nextLong(random.nextBoolean() ? 300 * MS : 4 * SECOND);
+  }
+
+  private void repeat(long meanGapNanos, long untilNanos, Runnable task) {
+    if (time.now() < untilNanos) {
+      task.run();
+      time.after(
+          (long) (meanGapNanos * random.nextExponential()),
+          () -> repeat(meanGapNanos, untilNanos, task));
+    }
+  }
+
+  private List<String> someNames() {
+    return NAMES.stream().filter(unused -> random.nextBoolean()).toList();
+  }
+
+  private Server anyServer() {
+    return cell.servers.get(any(NAMES));
+  }
+
+  /** Returns low numbers far more often than high ones. */
+  private String anyKey() {
+    return "k" + random.nextInt(1 + random.nextInt(KEYS));
+  }
+
+  private <T> T any(List<T> choices) {
+    return choices.get(random.nextInt(choices.size()));
+  }
+}

@@ -1,0 +1,67 @@
+package io.tailblame.faults;
+
+import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+
+/** One run of a server's process. Its clock has its own origin and speed, and it can be stopped. */
+final class Host implements Scheduler {
+  private final Time time;
+  private final long startedNanos;
+  private final double speed;
+  private final List<Runnable> backlog = new ArrayList<>();
+  private boolean paused;
+  private boolean dead;
+  private long resumedNanos = -1;
+
+  Host(Time time, double speed) {
+    this.time = time;
+    this.startedNanos = time.now();
+    this.speed = speed;
+  }
+
+  @Override
+  public long nanos() {
+    return (long) ((time.now() - startedNanos) * speed);
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable task) {
+    Runnable[] pending = {task};
+    time.after((long) Math.ceil(delayNanos / speed) + 1, () -> run(() -> pending[0].run()));
+    return () -> pending[0] = () -> {};
+  }
+
+  /** Runs a task now, or on waking, or never. */
+  void run(Runnable task) {
+    if (paused) {
+      backlog.add(task);
+    } else if (!dead) {
+      task.run();
+    }
+  }
+
+  void pause() {
+    paused = true;
+  }
+
+  /** Wakes up. Timers, replies and requests then run in any order, as on separate threads. */
+  void resume(Random random) {
+    paused = false;
+    resumedNanos = time.now();
+    List<Runnable> tasks = new ArrayList<>(backlog);
+    backlog.clear();
+    Collections.shuffle(tasks, random);
+    tasks.forEach(this::run);
+  }
+
+  void kill() {
+    dead = true;
+  }
+
+  boolean stoppedSince(long nanos) {
+    return dead || paused || resumedNanos >= nanos;
+  }
+}

@@ -1,0 +1,94 @@
+package io.tailblame.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.source.ChangeLog;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** A backend's data of record. A key starts at {@code v0}, and each write adds one. */
+final class Origin {
+  static final String NOT_FOUND = "not found";
+
+  private static final long LOG_BYTES = 1 << 20;
+
+  private record Write(long acknowledgedNanos, String content) {}
+
+  final String name;
+  private final Time time;
+  private final Map<String, List<Write>> writes = new HashMap<>();
+  private long epoch;
+  private ChangeLog log;
+
+  Origin(String name, Time time) {
+    this.name = name;
+    this.time = time;
+    restart();
+  }
+
+  ChangeLog log() {
+    return log;
+  }
+
+  /** Keeps the data, but forgets the changes and takes a new epoch. */
+  void restart() {
+    log = ChangeLog.origin(++epoch, LOG_BYTES);
+  }
+
+  void write(String key) {
+    put(key, "v" + history(key).size());
+  }
+
+  void delete(String key) {
+    put(key, NOT_FOUND);
+  }
+
+  Value value(String key) {
+    List<Write> history = history(key);
+    String content = history.get(history.size() - 1).content();
+    return content.equals(NOT_FOUND)
+        ? Value.NOT_FOUND
+        : Value.wrap((label(key) + content).getBytes(UTF_8));
+  }
+
+  /** Returns a value's version, or null if it belongs to another key or backend. */
+  String contentOf(String key, Value value) {
+    String text = new String(value.bytes(), UTF_8);
+    if (!value.found()) {
+      return NOT_FOUND;
+    }
+    return text.startsWith(label(key)) ? text.substring(label(key).length()) : null;
+  }
+
+  /** Returns whether a key has held this content at any time after {@code nanos}. */
+  boolean heldAfter(String key, String content, long nanos) {
+    List<Write> history = history(key);
+    for (int i = history.size() - 1; i >= 0; i--) {
+      if (history.get(i).content().equals(content)) {
+        return true;
+      }
+      if (history.get(i).acknowledgedNanos() <= nanos) {
+        break;
+      }
+    }
+    return false;
+  }
+
+  private void put(String key, String content) {
+    history(key).add(new Write(time.now(), content));
+    log.append(Key.of(key));
+  }
+
+  private List<Write> history(String key) {
+    return writes.computeIfAbsent(
+        key, unused -> new ArrayList<>(List.of(new Write(Long.MIN_VALUE, "v0"))));
+  }
+
+  private String label(String key) {
+    return name + "/" + key + "=";
+  }
+}

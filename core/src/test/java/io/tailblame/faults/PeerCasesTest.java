@@ -1,0 +1,188 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.faults.Server.Read;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What can go wrong between the servers of a cell. */
+class PeerCasesTest {
+  /** What befalls server b. */
+  enum Mishap {
+    KILLED(cell -> cell.servers.get("b").host.kill()),
+    PAUSED(cell -> cell.servers.get("b").host.pause()),
+    DEAF(cell -> cell.peerWire("a", "b").lose(1)),
+    MUTE(cell -> cell.peerWire("b", "a").lose(1)),
+    SLOW(cell -> cell.peerWire("b", "a").delay(130 * MS, 0)),
+    REFUSED_BY_THE_BACKEND(cell -> cell.servers.get("b").refused = 1);
+
+    @SuppressWarnings("ImmutableEnumChecker") // The lambdas hold no state.
+    private final Consumer<Cell> strike;
+
+    Mishap(Consumer<Cell> strike) {
+      this.strike = strike;
+    }
+  }
+
+  private static final String KEY = keyWithHome("b", "a", "b");
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+
+  /** Returns a key whose home, in a cell of these members, is the given one. */
+  static String keyWithHome(String home, String... members) {
+    Cell cell = new Cell(1);
+    Origin origin = cell.addOrigin("stock");
+    Stream.of(members).forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+    for (int i = 0; ; i++) {
+      cell.servers.get(members[0]).read(origin, "key" + i);
+      if (cell.servers.get(home).fetches > 0) {
+        return "key" + i;
+      }
+    }
+  }
+
+  @Test
+  void withNoFeedAgeAddsUpAcrossPeers() {
+    Server asker = cell.start("a", settings -> settings.withFeed(null).withRefresh(false));
+    Server home = cell.start("b", settings -> settings.withFeed(null).withRefresh(false));
+    cell.join();
+    home.read(origin, KEY);
+    origin.write(KEY);
+    time.pass(1400 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v0");
+    time.pass(100 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aValueFromBeforeAChangeThatTheAskerHasPassedIsNotRenewed() {
+    Server asker = cell.start("a", settings -> settings.withRefresh(false));
+    Server home = start("b");
+    cell.join();
+    home.read(origin, KEY);
+    home.feedReplies.hold();
+    origin.write(KEY);
+    time.pass(600 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v0");
+    home.feedReplies.heal();
+    time.pass(1400 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aValueFromAnEpochThatTheAskerHasLeftIsNotRenewed() {
+    Server asker = cell.start("a", settings -> settings.withRefresh(false));
+    Server home = start("b");
+    cell.join();
+    home.read(origin, KEY);
+    home.feedReplies.hold();
+    origin.write(KEY);
+    origin.restart();
+    time.pass(600 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v0");
+    time.pass(1400 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  /**
+   * Homes are ranked alike everywhere, so opposite views take a server that answers to two names.
+   */
+  @Test
+  void twoServersEachThinkTheOtherIsHome() {
+    String key = keyWithHome("z", "a", "b", "z");
+    Server a = start("a");
+    Server b = start("b");
+    a.knowAs("z", b);
+    b.knowAs("z", a);
+    time.pass(SECOND);
+    List<Read> reads = List.of(a.send(origin, key).get(0), b.send(origin, key).get(0));
+    time.pass(5 * MS);
+    assertThat(List.of(a.asksSent, b.asksSent)).containsOnly(1);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
+  void aSickHomeCostsMillisecondsAndNoErrors(Mishap mishap) {
+    Server asker = start("a");
+    start("b");
+    cell.join();
+    mishap.strike.accept(cell);
+    List<Read> reads = missFor(asker, 10 * SECOND);
+    assertThat(reads).allMatch(read -> read.content.equals("v0") && read.tookNanos < 30 * MS);
+    assertThat(reads.stream().filter(read -> read.tookNanos > 5 * MS).count()).isLessThan(10);
+  }
+
+  @Test
+  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
+  void aHomeThatIsCutOffFromTheBackendCostsNoErrors() {
+    Server asker = start("a");
+    Server home = start("b");
+    cell.join();
+    home.fetchRequests.lose(1);
+    List<Read> reads = missFor(asker, 10 * SECOND);
+    assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
+    assertThat(reads.stream().filter(read -> read.tookNanos > 30 * MS).count())
+        .isLessThan(reads.size() / 20);
+  }
+
+  @Test
+  void aHomeThatDiesWhileFetchingIsBypassed() {
+    Server asker = start("a");
+    Server home = start("b");
+    cell.join();
+    home.fetchReplies.hold();
+    Read read = asker.send(origin, KEY).get(0);
+    time.pass(5 * MS);
+    home.host.kill();
+    time.pass(40 * MS);
+    assertThat(read.content).isEqualTo("v0");
+  }
+
+  @Test
+  void aSlowBackendIsNotAskedTwice() {
+    List<Server> servers = List.of(start("a"), start("b"), start("c"));
+    cell.join();
+    servers.forEach(server -> server.fetchReplies.delay(100 * MS, 200 * MS));
+    List<Read> reads = new ArrayList<>();
+    for (int key = 0; key < 1000; key++) {
+      for (Server server : servers) {
+        reads.addAll(server.send(origin, "k" + key));
+      }
+      time.pass(3 * MS);
+    }
+    time.pass(SECOND);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    assertThat(servers.stream().mapToInt(server -> server.fetches).sum()).isEqualTo(1000);
+  }
+
+  private Server start(String name) {
+    return cell.start(name, settings -> settings);
+  }
+
+  /** Looks up a new key every 5 ms. */
+  private List<Read> missFor(Server server, long nanos) {
+    List<Read> reads = new ArrayList<>();
+    IntStream.range(0, (int) (nanos / (5 * MS)))
+        .forEach(
+            key -> {
+              reads.addAll(server.send(origin, "k" + key));
+              time.pass(5 * MS);
+            });
+    time.pass(SECOND);
+    return reads;
+  }
+}

@@ -1,0 +1,236 @@
+package io.tailblame.faults;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.PeerMessage;
+import io.tailblame.engine.Pool;
+import io.tailblame.engine.Round;
+import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.store.ArenaStore;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** One run of an engine, with wires to its backends. It judges every fetch and every reply. */
+final class Server {
+  static final long CAPACITY_BYTES = 8 << 20;
+
+  /** One lookup of a page. */
+  static final class Read {
+    static final String WAITING = "waiting";
+    static final String FAILED = "failed";
+
+    final Origin origin;
+    final String key;
+    String content = WAITING;
+    boolean hit;
+    long tookNanos;
+
+    Read(Origin origin, String key) {
+      this.origin = origin;
+      this.key = key;
+    }
+
+    @Override
+    public String toString() {
+      return origin.name + ":" + key + " gave " + content + (hit ? " as a hit" : "");
+    }
+  }
+
+  private record Fetch(long untilNanos) {}
+
+  final String name;
+  final Host host;
+  final Engine engine;
+  final Pool pool;
+  final Wire fetchRequests;
+  final Wire fetchReplies;
+  final Wire feedRequests;
+  final Wire feedReplies;
+  Function<Origin, ChangeFeed> feeds = Origin::log;
+
+  /** The shares of fetches that the backend refuses, and whose connection breaks. */
+  double refused;
+
+  double broken;
+  int fetches;
+  int asksSent;
+
+  private final Cell cell;
+  private final Map<String, Fetch> outstanding = new HashMap<>();
+  private final Map<String, String> aliases = new HashMap<>();
+  private final Map<String, String> trueNames = new HashMap<>();
+
+  Server(Cell cell, String name, Host host, UnaryOperator<BackendSettings> settings) {
+    this.cell = cell;
+    this.name = name;
+    this.host = host;
+    fetchRequests = cell.wire();
+    fetchReplies = cell.wire();
+    feedRequests = cell.wire();
+    feedReplies = cell.wire();
+    engine = new Engine(new ArenaStore(CAPACITY_BYTES), host, cell.random.nextLong());
+    pool = engine.joinCell(name, this::sendToPeer);
+    for (Origin origin : cell.origins.values()) {
+      engine.addBackend(
+          settings.apply(
+              BackendSettings.of(origin.name, batch -> fetch(origin, batch))
+                  .withFeed(since -> changesSince(origin, since))));
+    }
+  }
+
+  /** Sends a page of one backend's keys. */
+  List<Read> send(Origin origin, String... keys) {
+    return send(Stream.of(keys).map(key -> new Read(origin, key)).toList());
+  }
+
+  /** Sends a page, whose reads are filled in when its last lookup ends. */
+  List<Read> send(List<Read> reads) {
+    long sentNanos = cell.time.now();
+    long deadlineNanos =
+        reads.stream()
+            .mapToLong(read -> backend(read.origin).settings().deadlineNanos())
+            .max()
+            .orElse(0);
+    host.run(() -> lookUp(reads, sentNanos, deadlineNanos));
+    cell.time.after(
+        deadlineNanos,
+        () ->
+            cell.require(
+                !reads.get(0).content.equals(Read.WAITING) || host.stoppedSince(sentNanos),
+                "answered by the deadline",
+                name + " " + reads));
+    return reads;
+  }
+
+  /** Looks up one key, and lets time pass until it has ended. */
+  Read read(Origin origin, String key) {
+    Read read = send(origin, key).get(0);
+    while (read.content.equals(Read.WAITING)) {
+      cell.time.pass(Time.MS);
+    }
+    return read;
+  }
+
+  /** Makes another server this one's only peer, under a name that is not its own. */
+  void knowAs(String alias, Server peer) {
+    aliases.put(peer.name, alias);
+    trueNames.put(alias, peer.name);
+    pool.setMembers(List.of(alias));
+  }
+
+  Backend backend(Origin origin) {
+    return engine.backend(origin.name);
+  }
+
+  private void lookUp(List<Read> reads, long sentNanos, long deadlineNanos) {
+    Page page = engine.openPage();
+    Round round = page.round();
+    List<Runnable> replies = new ArrayList<>();
+    for (Read read : reads) {
+      HeapSink sink = new HeapSink();
+      Miss miss = round.lookup(backend(read.origin), Key.of(read.key), sink);
+      read.hit = miss == null;
+      replies.add(
+          () -> reply(read, read.hit ? sink.value() : miss.value(), sentNanos, deadlineNanos));
+    }
+    round.send(
+        () -> {
+          replies.forEach(Runnable::run);
+          page.close();
+        });
+  }
+
+  private void reply(Read read, Value value, long sentNanos, long deadlineNanos) {
+    cell.require(read.content.equals(Read.WAITING), "answered once", read);
+    read.tookNanos = cell.time.now() - sentNanos;
+    read.content = value == null ? Read.FAILED : read.origin.contentOf(read.key, value);
+    if (value != null) {
+      // A timely reply may yet spend the rest of its deadline on the way to the client.
+      long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
+      cell.require(read.content != null, "the right key's value", read);
+      cell.require(
+          read.origin.heldAfter(read.key, read.content, servedNanos - 2 * Time.SECOND),
+          "fresh within 2 s",
+          name + " " + read);
+    }
+  }
+
+  private void fetch(Origin origin, Batch batch) {
+    long lifetimeNanos = batch.lifetimeNanos();
+    for (int i = 0; i < batch.keys().size(); i++) {
+      int index = i;
+      String key = batch.keys().get(index).toString();
+      String slot = origin.name + ":" + key;
+      Fetch fetch = new Fetch(cell.time.now() + lifetimeNanos);
+      Fetch other = outstanding.put(slot, fetch);
+      cell.require(
+          other == null || other.untilNanos() <= cell.time.now(),
+          "one fetch of a key at a time",
+          name + " " + slot);
+      fetches++;
+      fetchRequests.carry(
+          () -> {
+            Value value = origin.value(key);
+            fetchReplies.carry(() -> host.run(() -> endFetch(batch, index, value, slot, fetch)));
+          });
+    }
+    Backend backend = backend(origin);
+    cell.require(
+        backend.fetchesInFlight() <= backend.settings().maxFetches(), "fetches are capped", name);
+  }
+
+  private void endFetch(Batch batch, int index, Value value, String slot, Fetch fetch) {
+    if (cell.random.nextDouble() < broken) {
+      batch.lose("the connection broke");
+      return;
+    }
+    outstanding.remove(slot, fetch);
+    if (cell.random.nextDouble() < refused) {
+      batch.fail(index, "refused");
+    } else {
+      batch.answer(index, value);
+    }
+  }
+
+  private CompletableFuture<Changes> changesSince(Origin origin, Position since) {
+    CompletableFuture<Changes> reply = new CompletableFuture<>();
+    feedRequests.carry(
+        () -> {
+          var unused =
+              feeds
+                  .apply(origin)
+                  .changesSince(since)
+                  .thenAccept(
+                      changes -> feedReplies.carry(() -> host.run(() -> reply.complete(changes))));
+        });
+    return reply;
+  }
+
+  private void sendToPeer(String peer, PeerMessage message) {
+    if (message instanceof PeerMessage.Ask) {
+      asksSent++;
+    }
+    String trueName = trueNames.getOrDefault(peer, peer);
+    cell.peerWire(name, trueName)
+        .carry(
+            () -> {
+              Server to = cell.servers.get(trueName);
+              to.host.run(() -> to.pool.receive(to.aliases.getOrDefault(name, name), message));
+            });
+  }
+}
