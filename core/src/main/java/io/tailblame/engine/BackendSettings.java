@@ -52,6 +52,11 @@ public record BackendSettings(
         name, source, null, MILLISECONDS.toNanos(500), 256, MILLISECONDS.toNanos(2000), true, true);
   }
 
+  public BackendSettings withSource(Source source) {
+    return new BackendSettings(
+        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+  }
+
   public BackendSettings withFeed(@Nullable ChangeFeed feed) {
     return new BackendSettings(
         name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);

@@ -76,8 +76,8 @@ final class FlightTable {
   }
 
   /** Takes the backend's refusal. */
-  synchronized void fetchFailed(Flight flight, String reason, Dispatch dispatch) {
-    failWaiters(flight, failure(Kind.BACKEND, reason), dispatch);
+  synchronized void fetchFailed(Flight flight, LookupException failure, Dispatch dispatch) {
+    failWaiters(flight, failure, dispatch);
     endFetch(flight, dispatch);
   }
 

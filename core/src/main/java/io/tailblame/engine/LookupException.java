@@ -1,5 +1,7 @@
 package io.tailblame.engine;
 
+import org.jspecify.annotations.Nullable;
+
 /** Says why a lookup has no value. It never means "not found", which is a value. */
 public final class LookupException extends RuntimeException {
   /** The ways in which a lookup fails. */
@@ -23,7 +25,11 @@ public final class LookupException extends RuntimeException {
    * Has no stack trace: under overload these are made by the thousand, on threads of no interest.
    */
   LookupException(Kind kind, String backend, String reason) {
-    super("backend " + backend + ": " + reason, null, false, false);
+    this(kind, backend, reason, null);
+  }
+
+  LookupException(Kind kind, String backend, String reason, @Nullable Throwable cause) {
+    super("backend " + backend + ": " + reason, cause, false, false);
     this.kind = kind;
   }
 

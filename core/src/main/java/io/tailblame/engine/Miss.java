@@ -31,6 +31,14 @@ public final class Miss extends Waiter {
     return failure;
   }
 
+  /** Returns the value of a lookup that has ended, or throws its failure. */
+  public Value valueOrThrow() {
+    if (value == null) {
+      throw failure == null ? new IllegalStateException("the lookup has not ended") : failure;
+    }
+    return value;
+  }
+
   /** Sets what to run, on any thread, when this lookup ends. Call it before the round is sent. */
   public void whenEnded(Runnable listener) {
     this.listener = listener;

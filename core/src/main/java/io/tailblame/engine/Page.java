@@ -40,13 +40,15 @@ public final class Page implements AutoCloseable {
     trace.waitedOutside(nanos);
   }
 
-  /** Ends the page. Lookups that are still waiting go on, but are not blamed. */
+  /** Ends the page. Lookups that are still waiting go on, but are not blamed. A page with no round,
+   * such as a health check, is not recorded, or it would water down the percentiles. */
   @Override
   public void close() {
-    if (closed) {
+    boolean toRecord = !closed && !unattributed.isEmpty();
+    closed = true;
+    if (!toRecord) {
       return;
     }
-    closed = true;
     for (int i = 0; i < unattributed.size(); i++) {
       failed |= unattributed.get(i).attribute();
     }

@@ -149,12 +149,19 @@ public final class Round {
     return Math.min(oldestHitNanos, oldestAnswerNanos) + Lease.NANOS;
   }
 
+  /** Throws a failure of a lookup to {@code backend} if {@link #freshUntilNanos} has passed. */
+  public void checkStillFresh(Backend backend) {
+    if (scheduler.nanos() > freshUntilNanos()) {
+      throw tooLate(backend);
+    }
+  }
+
   /** Ends a miss with an answer or a failure, unless it has ended already. */
   void end(
       Miss miss, @Nullable Evidenced answer, @Nullable LookupException failure, boolean onPeer) {
     long nowNanos = scheduler.nanos();
     if (answer != null && nowNanos > answer.evidenceNanos() + Lease.NANOS) {
-      miss.fail(tooLate(miss));
+      miss.fail(tooLate(miss.backend));
       return;
     }
     Runnable finished = null;
@@ -197,7 +204,7 @@ public final class Round {
     long nowNanos = scheduler.nanos();
     for (Miss miss : misses) {
       if (miss.expiresNanos <= nowNanos && !miss.ended()) {
-        miss.fail(tooLate(miss));
+        miss.fail(tooLate(miss.backend));
       }
     }
     synchronized (this) {
@@ -207,10 +214,10 @@ public final class Round {
     }
   }
 
-  private static LookupException tooLate(Miss miss) {
-    long millis = NANOSECONDS.toMillis(miss.backend.settings.deadlineNanos());
+  private static LookupException tooLate(Backend backend) {
+    long millis = NANOSECONDS.toMillis(backend.settings.deadlineNanos());
     return new LookupException(
-        Kind.DEADLINE, miss.backend.name(), "no answer within the deadline of " + millis + " ms");
+        Kind.DEADLINE, backend.name(), "no answer within the deadline of " + millis + " ms");
   }
 
   boolean waiting() {

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
@@ -100,11 +101,20 @@ final class SourceBatch implements Batch {
 
   @Override
   public void fail(int index, String reason) {
+    fail(index, new LookupException(Kind.BACKEND, backend.name(), reason));
+  }
+
+  @Override
+  public void fail(int index, String reason, Throwable cause) {
+    fail(index, new LookupException(Kind.BACKEND, backend.name(), reason, cause));
+  }
+
+  private void fail(int index, LookupException failure) {
     Flight flight = take(index);
     if (flight != null) {
       recordEnd(true);
       Dispatch dispatch = new Dispatch();
-      backend.flights.fetchFailed(flight, reason, dispatch);
+      backend.flights.fetchFailed(flight, failure, dispatch);
       finish(dispatch);
     }
   }

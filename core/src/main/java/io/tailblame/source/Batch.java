@@ -36,6 +36,11 @@ public interface Batch {
   /** Fails one key that the backend refused or was never sent. It may be fetched again at once. */
   void fail(int index, String reason);
 
+  /** Fails one key, with a cause that an embedding app sees but no client or log does. */
+  default void fail(int index, String reason, Throwable cause) {
+    fail(index, reason);
+  }
+
   /** Calls {@link #fail} for every key that has no answer yet. */
   default void failAll(String reason) {
     for (int index = 0; index < keys().size(); index++) {

@@ -1,0 +1,94 @@
+package io.tailblame;
+
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+import java.time.Duration;
+import java.util.Collections;
+
+/**
+ * Describes a backend. Set what differs from the defaults, then call one of the {@code build}
+ * methods, which adds it to the cache.
+ *
+ * @param <V> the type of its values
+ */
+public final class BackendBuilder<V> {
+  private final Tailblame cache;
+  private final Codec<V> codec;
+  private BackendSettings settings;
+
+  BackendBuilder(Tailblame cache, String name, Codec<V> codec) {
+    this.cache = cache;
+    this.codec = codec;
+    this.settings = BackendSettings.of(name, batch -> batch.failAll("it has no source"));
+  }
+
+  /**
+   * Sets the feed that tells which keys have changed. <b>Without one, nothing stays cached for as
+   * long as 2 s</b>, since nothing else can show that a value is still current.
+   */
+  public BackendBuilder<V> feed(ChangeFeed feed) {
+    settings = settings.withFeed(feed);
+    return this;
+  }
+
+  /**
+   * Sets the time within which a lookup is answered or fails. The default is 500 ms.
+   *
+   * @throws IllegalArgumentException if it is over 1.5 s, which would leave no time to cache in
+   */
+  public BackendBuilder<V> deadline(Duration deadline) {
+    settings = settings.withDeadlineNanos(deadline.toNanos());
+    return this;
+  }
+
+  /** Sets the most keys that this server fetches from the backend at once. The default is 256. */
+  public BackendBuilder<V> maxFetches(int maxFetches) {
+    settings = settings.withMaxFetches(maxFetches);
+    return this;
+  }
+
+  /**
+   * Sets how long a fetch may go on, waited for or not, before it is cancelled and its key may be
+   * fetched again. The default is 2 s.
+   */
+  public BackendBuilder<V> fetchLifetime(Duration lifetime) {
+    settings = settings.withFetchLifetimeNanos(lifetime.toNanos());
+    return this;
+  }
+
+  /** Sets whether the backend's keys and values may go to other servers. By default they may. */
+  public BackendBuilder<V> pooled(boolean pooled) {
+    settings = settings.withPooled(pooled);
+    return this;
+  }
+
+  /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
+  public BackendCache<V> buildOn(Source source) {
+    return new BackendCache<>(cache, cache.engine().addBackend(settings.withSource(source)), codec);
+  }
+
+  /** Adds the backend, read one key to a call on up to 64 threads of its own. */
+  public BackendCache<V> build(Loader<V> loader) {
+    BulkLoader<V> ofOne =
+        keys -> {
+          String key = keys.iterator().next();
+          return Collections.singletonMap(key, loader.load(key));
+        };
+    return buildOn(new LoaderSource<>(onThreads(ofOne), codec, true));
+  }
+
+  /** Adds the backend, read one page's misses to a call on up to 64 threads of its own. */
+  public BackendCache<V> buildBulk(BulkLoader<V> loader) {
+    return buildAsync(onThreads(loader));
+  }
+
+  /** Adds the backend, read one page's misses to a call, by a loader that does not block. */
+  public BackendCache<V> buildAsync(AsyncBulkLoader<V> loader) {
+    return buildOn(new LoaderSource<>(loader, codec, false));
+  }
+
+  private AsyncBulkLoader<V> onThreads(BulkLoader<V> loader) {
+    return new LoaderThreads<>(settings.name(), loader, settings.maxFetches());
+  }
+}

@@ -1,0 +1,108 @@
+package io.tailblame;
+
+import io.tailblame.data.Value;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.LookupException;
+import io.tailblame.engine.Miss;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Function;
+
+/**
+ * One backend's values, read through the cache. Any thread may call any method.
+ *
+ * <p>A value is never one that the backend replaced 2 s ago or more. "Not found" is an empty
+ * result, and is cached too. A lookup that has no such answer by the backend's deadline fails with
+ * a {@link LookupException}.
+ *
+ * <p>Each call is part of the page that is {@linkplain Page#bind bound} to the calling thread, or
+ * is a page by itself if none is.
+ *
+ * @param <V> the type of the values
+ */
+public final class BackendCache<V> {
+  final Tailblame cache;
+  final Backend backend;
+  private final Codec<V> codec;
+
+  BackendCache(Tailblame cache, Backend backend, Codec<V> codec) {
+    this.cache = cache;
+    this.backend = backend;
+    this.codec = codec;
+  }
+
+  public String name() {
+    return backend.name();
+  }
+
+  /** Returns the key's value, waiting for it if need be. */
+  public Optional<V> get(String key) {
+    return await(getAsync(key));
+  }
+
+  /** Looks up a key as {@link Page#get} does. */
+  public CompletableFuture<Optional<V>> getAsync(String key) {
+    return inPage(page -> page.get(this, key));
+  }
+
+  /** Returns the values that exist, in the order of their keys. If any lookup fails, this does. */
+  public Map<String, V> getAll(Collection<String> keys) {
+    return await(getAllAsync(keys));
+  }
+
+  /** Looks up keys as {@link Page#getAll} does. */
+  public CompletableFuture<Map<String, V>> getAllAsync(Collection<String> keys) {
+    return inPage(page -> page.getAll(this, keys));
+  }
+
+  /** Skips the cache, as {@link Page#getFresh} does, and waits for the value. */
+  public Optional<V> getFresh(String key) {
+    return await(inPage(page -> page.getFresh(this, key)));
+  }
+
+  /**
+   * Forgets a key. Call it once the backend has acknowledged your write: lookups on this server
+   * then see that write at once. Other servers see it within 2 s, as always.
+   */
+  public void invalidate(String key) {
+    backend.drop(TextKeys.toKey(key));
+  }
+
+  /** Decodes a value whose bytes nobody else holds. */
+  Optional<V> decode(Value value) {
+    return value.found() ? Optional.of(codec.decode(value.bytes())) : Optional.empty();
+  }
+
+  /** Decodes the value of a miss that has ended, or throws its failure. */
+  Optional<V> decode(Miss miss) {
+    Value shared = miss.valueOrThrow();
+    return decode(shared.found() ? Value.wrap(shared.bytes().clone()) : shared);
+  }
+
+  private <T> CompletableFuture<T> inPage(Function<Page, CompletableFuture<T>> lookup) {
+    Page bound = cache.boundPage.get();
+    if (bound != null) {
+      return lookup.apply(bound);
+    }
+    Page page = cache.openPage();
+    CompletableFuture<T> result = lookup.apply(page);
+    if (result.isDone()) {
+      page.close();
+      return result;
+    }
+    page.send();
+    var unused = result.whenComplete((value, failure) -> page.close());
+    return result;
+  }
+
+  private static <T> T await(CompletableFuture<T> future) {
+    try {
+      return future.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+}

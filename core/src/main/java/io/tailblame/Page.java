@@ -1,0 +1,200 @@
+package io.tailblame;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.LookupException;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Round;
+import io.tailblame.time.Scheduler;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lookups behind one response. Its latency, from opening to closing, is what the cache works to
+ * keep under the goal, and the backend that it waited for longest takes the blame.
+ *
+ * <p>A hit is a future that is already complete. Misses are gathered, so that each backend gets one
+ * batch, and leave at the first of: a wait on one of the page's futures, {@link #send}, {@link
+ * #close}, or 1 ms. A page may go on to further lookups at any time, from any thread.
+ *
+ * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}.
+ */
+public final class Page implements AutoCloseable {
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(1);
+
+  private final Tailblame cache;
+  private final Scheduler scheduler;
+  private final io.tailblame.engine.Page trace;
+
+  // Guarded by this.
+  private final HeapSink sink = new HeapSink();
+  private @Nullable Round round;
+  private long roundBeganNanos;
+  private Scheduler.@Nullable Timer sendTimer;
+
+  Page(Tailblame cache) {
+    this.cache = cache;
+    this.scheduler = cache.engine().scheduler();
+    this.trace = cache.engine().openPage();
+  }
+
+  /** Looks up a key. The result is empty if the backend has no such key. */
+  public <V> CompletableFuture<Optional<V>> get(BackendCache<V> from, String key) {
+    checkOwn(from);
+    Key bytes = TextKeys.toKey(key);
+    Value hit;
+    synchronized (this) {
+      Round current = round();
+      Miss miss = current.lookup(from.backend, bytes, sink);
+      if (miss != null) {
+        return after(List.of(miss), from, current, () -> from.decode(miss));
+      }
+      hit = sink.value();
+    }
+    return complete(new CompletableFuture<>(), () -> from.decode(hit));
+  }
+
+  /**
+   * Looks up many keys, which is faster than one by one. The result has the values that exist, in
+   * the order of their keys. If any lookup fails, the future does.
+   */
+  public <V> CompletableFuture<Map<String, V>> getAll(
+      BackendCache<V> from, Collection<String> keys) {
+    checkOwn(from);
+    BulkLookup<V> lookup = new BulkLookup<>(from, keys);
+    synchronized (this) {
+      Round current = round();
+      List<Miss> misses = lookup.start(current, sink);
+      if (!misses.isEmpty()) {
+        return after(misses, from, current, lookup::values);
+      }
+    }
+    return complete(new CompletableFuture<>(), lookup::values);
+  }
+
+  /**
+   * Skips every cache, as a checkout should: the value reflects each write that the backend
+   * acknowledged before this call.
+   */
+  public synchronized <V> CompletableFuture<Optional<V>> getFresh(
+      BackendCache<V> from, String key) {
+    checkOwn(from);
+    Key bytes = TextKeys.toKey(key);
+    Round current = round();
+    Miss miss = current.lookupFresh(from.backend, bytes);
+    return after(List.of(miss), from, current, () -> from.decode(miss));
+  }
+
+  /**
+   * Adds the time of a call that is not cached, so that no backend is blamed for a page it slowed.
+   */
+  public synchronized void addUncached(Duration time) {
+    trace.addOutsideWait(time.toNanos());
+  }
+
+  /** Sends the misses gathered so far. */
+  public synchronized void send() {
+    Round gathered = round;
+    round = null;
+    if (sendTimer != null) {
+      sendTimer.cancel();
+      sendTimer = null;
+    }
+    if (gathered != null) {
+      gathered.send(() -> {});
+    }
+  }
+
+  /**
+   * Makes the calling thread's {@link BackendCache} calls part of this page, until it is unbound.
+   */
+  public Binding bind() {
+    Page outer = cache.boundPage.get();
+    cache.boundPage.set(this);
+    return () -> cache.boundPage.set(outer);
+  }
+
+  /** Undoes {@link #bind}. Close it on the thread that bound the page. */
+  public interface Binding extends AutoCloseable {
+    @Override
+    void close();
+  }
+
+  /** Ends the page. Lookups under way still complete, but a new one throws. */
+  @Override
+  public synchronized void close() {
+    send();
+    trace.close();
+  }
+
+  /** Returns the open round. One that has aged is ended, since leases are judged from its start. */
+  private Round round() {
+    long nowNanos = scheduler.nanos();
+    if (round != null && nowNanos - roundBeganNanos > GATHER_NANOS) {
+      send();
+    }
+    if (round == null) {
+      round = trace.round();
+      roundBeganNanos = nowNanos;
+    }
+    return round;
+  }
+
+  /** Returns a future that the cache's executor completes once the misses have ended. */
+  private <T> CompletableFuture<T> after(
+      List<Miss> misses, BackendCache<?> from, Round current, Supplier<T> result) {
+    if (sendTimer == null) {
+      sendTimer = scheduler.schedule(GATHER_NANOS, this::send);
+    }
+    CompletableFuture<T> future = new SendingFuture<>(this);
+    Supplier<T> resultIfFresh =
+        () -> {
+          T value = result.get();
+          current.checkStillFresh(from.backend);
+          return value;
+        };
+    AtomicInteger waiting = new AtomicInteger(misses.size());
+    Runnable ended =
+        () -> {
+          if (waiting.decrementAndGet() == 0) {
+            try {
+              cache.executor.execute(
+                  () -> {
+                    var unused = complete(future, resultIfFresh);
+                  });
+            } catch (RejectedExecutionException e) {
+              future.completeExceptionally(e);
+            }
+          }
+        };
+    misses.forEach(miss -> miss.whenEnded(ended));
+    return future;
+  }
+
+  private static <T> CompletableFuture<T> complete(
+      CompletableFuture<T> future, Supplier<T> result) {
+    try {
+      future.complete(result.get());
+    } catch (RuntimeException | Error e) {
+      future.completeExceptionally(e);
+    }
+    return future;
+  }
+
+  private void checkOwn(BackendCache<?> from) {
+    if (from.cache != cache) {
+      throw new IllegalArgumentException("backend " + from.name() + " belongs to another cache");
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package io.tailblame;
+
+import io.tailblame.engine.Engine;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.time.SystemScheduler;
+import java.security.SecureRandom;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A read-through cache for pages that fan out to many backends. An app makes one, and shares it
+ * among its threads.
+ *
+ * <pre>{@code
+ * Tailblame cache = Tailblame.builder().capacityBytes(1L << 30).build();
+ * BackendCache<String> reviews =
+ *     cache.backend("reviews", Codec.utf8()).feed(reviewChanges).buildBulk(reviewService::findAll);
+ *
+ * try (Page page = cache.openPage()) {
+ *   var review = page.get(reviews, "17");
+ *   var price = page.get(prices, "17");
+ *   return render(review.join(), price.join());
+ * }
+ * }</pre>
+ *
+ * <p>By itself it lets all backends compete for one space. Once its {@link #engine()} has joined a
+ * fleet, controllers move that space to the backends that block slow pages, and servers read from
+ * each other.
+ */
+public final class Tailblame implements AutoCloseable {
+  @SuppressWarnings("ThreadLocalUsage") // A page belongs to one cache.
+  final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
+
+  final Executor executor;
+
+  private final SystemScheduler scheduler;
+  private final Engine engine;
+
+  private Tailblame(ArenaStore store, Executor executor) {
+    this.executor = executor;
+    this.scheduler = new SystemScheduler();
+    this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
+  }
+
+  public static Builder builder() {
+    return new Builder();
+  }
+
+  /** Starts to describe a backend. Its name must be the same on every server of a fleet. */
+  public <V> BackendBuilder<V> backend(String name, Codec<V> codec) {
+    return new BackendBuilder<>(this, name, codec);
+  }
+
+  /** Removes a backend and frees its space. Its lookups fail from now on. */
+  public void removeBackend(String name) {
+    engine.removeBackend(name);
+  }
+
+  /** Opens a page, which starts now. Close it when its response is ready. */
+  public Page openPage() {
+    return new Page(this);
+  }
+
+  /** Returns the page that is {@linkplain Page#bind bound} to the calling thread. */
+  public Optional<Page> currentPage() {
+    return Optional.ofNullable(boundPage.get());
+  }
+
+  /** Returns the cache at the level of bytes, to join it to a fleet or to measure it. */
+  public Engine engine() {
+    return engine;
+  }
+
+  /**
+   * Fails the lookups that are waiting, and stops. Sources and feeds stay the caller's to close.
+   */
+  @Override
+  public void close() {
+    engine.close();
+    scheduler.close();
+  }
+
+  /** Describes a cache. Only the capacity must be given. */
+  public static final class Builder {
+    private long capacityBytes;
+    private @Nullable Executor executor;
+
+    private Builder() {}
+
+    /**
+     * Sets the memory for all backends' entries and their index. It is taken at once, outside the
+     * heap, so the JVM's {@code -XX:MaxDirectMemorySize} must allow for it.
+     */
+    public Builder capacityBytes(long capacityBytes) {
+      this.capacityBytes = capacityBytes;
+      return this;
+    }
+
+    /**
+     * Sets where the futures of misses are completed, and so where their callbacks run. The default
+     * is a pool of the cache's own.
+     */
+    public Builder executor(Executor executor) {
+      this.executor = executor;
+      return this;
+    }
+
+    public Tailblame build() {
+      if (capacityBytes <= 0) {
+        throw new IllegalStateException("set capacityBytes to the memory that the cache may use");
+      }
+      int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
+      return new Tailblame(
+          new ArenaStore(capacityBytes), executor == null ? new ForkJoinPool(threads) : executor);
+    }
+  }
+}

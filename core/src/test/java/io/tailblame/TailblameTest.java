@@ -1,0 +1,196 @@
+package io.tailblame;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.entry;
+
+import io.tailblame.attribution.Counter;
+import io.tailblame.data.Key;
+import io.tailblame.engine.LookupException;
+import io.tailblame.source.ChangeLog;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class TailblameTest {
+  private final Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
+  private final Map<String, String> rows = new ConcurrentHashMap<>(Map.of("a", "1", "b", "2"));
+  private final List<Set<String>> loads = new CopyOnWriteArrayList<>();
+  private final ChangeLog changes = ChangeLog.origin(1, 1 << 20);
+
+  @AfterEach
+  void close() {
+    cache.close();
+  }
+
+  private BackendBuilder<String> backend(String name) {
+    return cache.backend(name, Codec.utf8()).deadline(Duration.ofSeconds(1));
+  }
+
+  private BackendCache<String> table() {
+    return backend("table")
+        .feed(changes)
+        .buildBulk(
+            keys -> {
+              loads.add(Set.copyOf(keys));
+              return new HashMap<>(rows);
+            });
+  }
+
+  @Test
+  void loadsMissesAsOneBatchAndCachesNotFound() {
+    BackendCache<String> table = table();
+
+    assertThat(table.getAll(List.of("b", "gone", "a")))
+        .containsExactly(entry("b", "2"), entry("a", "1"));
+    assertThat(table.get("a")).contains("1");
+    assertThat(table.get("gone")).isEmpty();
+
+    assertThat(loads.get(0)).containsExactlyInAnyOrder("a", "b", "gone");
+    assertThat(cache.engine().measure().backends().get("table").count(Counter.HITS)).isEqualTo(2);
+  }
+
+  @Test
+  void seesAWriteThatTheFeedAnnounces() throws InterruptedException {
+    BackendCache<String> table = table();
+    table.get("a");
+
+    rows.put("a", "new");
+    changes.append(Key.of("a"));
+    Thread.sleep(2000);
+
+    assertThat(table.get("a")).contains("new");
+  }
+
+  @Test
+  void invalidateAndGetFreshSeeAWriteAtOnce() {
+    BackendCache<String> table = table();
+    table.getAll(List.of("a", "b"));
+
+    rows.putAll(Map.of("a", "new a", "b", "new b"));
+    table.invalidate("a");
+
+    assertThat(table.get("a")).contains("new a");
+    assertThat(table.getFresh("b")).contains("new b");
+  }
+
+  @Test
+  void aPageThatNobodyWaitsOnStillSendsEachRound() throws Exception {
+    rows.put("1", "second round");
+    BackendCache<String> table = table();
+    CompletableFuture<Optional<String>> plain = new CompletableFuture<>();
+
+    try (Page page = cache.openPage()) {
+      var unused =
+          page.get(table, "a")
+              .thenCompose(first -> page.get(table, first.orElseThrow()))
+              .thenAccept(plain::complete);
+      assertThat(plain.get(30, SECONDS)).contains("second round");
+    }
+  }
+
+  @Test
+  void callsOnABoundThreadMakeOnePage() {
+    BackendCache<String> table = table();
+
+    try (Page page = cache.openPage();
+        Page.Binding binding = page.bind()) {
+      table.get("a");
+      table.get("b");
+      assertThat(cache.currentPage()).containsSame(page);
+    }
+
+    assertThat(cache.currentPage()).isEmpty();
+    assertThat(cache.engine().measure().pages().total()).isEqualTo(1);
+  }
+
+  @Test
+  void aLoadersExceptionIsTheCauseOfItsKeyAlone() {
+    IOException broken = new IOException("broken");
+    BackendCache<String> flaky =
+        backend("flaky")
+            .build(
+                key -> {
+                  if (key.equals("bad")) {
+                    throw broken;
+                  }
+                  return key;
+                });
+
+    try (Page page = cache.openPage()) {
+      var bad = page.get(flaky, "bad");
+      assertThat(page.get(flaky, "good").join()).contains("good");
+      assertThatThrownBy(bad::join).cause().isInstanceOf(LookupException.class).hasCause(broken);
+    }
+  }
+
+  @Test
+  void aHungBackendFailsItsLookupsIsInterruptedAndSparesTheOthers() throws Exception {
+    CountDownLatch interrupted = new CountDownLatch(1);
+    BackendCache<String> hung =
+        backend("hung")
+            .build(
+                key -> {
+                  try {
+                    new CountDownLatch(1).await();
+                  } finally {
+                    interrupted.countDown();
+                  }
+                  return null;
+                });
+    List<String> keys = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      keys.add("k" + i);
+    }
+
+    var stuck = hung.getAllAsync(keys);
+
+    assertThat(table().get("a")).contains("1");
+    assertThatThrownBy(stuck::join)
+        .cause()
+        .isInstanceOfSatisfying(
+            LookupException.class,
+            e -> assertThat(e.kind()).isEqualTo(LookupException.Kind.DEADLINE));
+    assertThat(interrupted.await(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void callersThatShareAFetchGetArraysOfTheirOwn() {
+    CompletableFuture<Map<String, byte[]>> load = new CompletableFuture<>();
+    BackendCache<byte[]> blobs =
+        cache.backend("blobs", Codec.bytes()).deadline(Duration.ofSeconds(1)).buildAsync(k -> load);
+    var first = blobs.getAsync("k");
+    var second = blobs.getAsync("k");
+
+    load.complete(Map.of("k", new byte[] {7}));
+    first.join().orElseThrow()[0] = 0;
+
+    assertThat(second.join().orElseThrow()).containsExactly(7);
+  }
+
+  @Test
+  void refusesWhatItCannotKeepItsPromisesFor() {
+    BackendCache<String> table = table();
+
+    assertThatThrownBy(() -> table.get("half \ud83d")).hasMessageContaining("surrogate");
+    assertThatThrownBy(() -> table.get("k".repeat(1025))).hasMessageContaining("1024 bytes");
+    assertThatThrownBy(() -> backend("slow").deadline(Duration.ofSeconds(2)))
+        .hasMessageContaining("1500 ms");
+    cache.removeBackend("table");
+    assertThatThrownBy(() -> table.get("a")).hasMessageContaining("removed");
+  }
+}

@@ -1,0 +1,75 @@
+package io.tailblame.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+class ChangeLogTest {
+  private static final Key A = Key.of("a");
+  private static final Key B = Key.of("b");
+
+  @Test
+  void givesTheChangesAfterAPosition() {
+    ChangeLog log = ChangeLog.origin(7, 1 << 20);
+    Position first = log.append(A);
+    Position second = log.append(B);
+
+    assertThat(log.read(first)).isEqualTo(new Changes(first, second, List.of(B), 0, false));
+  }
+
+  @Test
+  void startsAfreshAReaderThatItCannotAccountFor() {
+    ChangeLog log = ChangeLog.origin(7, 1000);
+    for (int i = 0; i < 100; i++) {
+      log.append(A);
+    }
+    Changes afresh = Changes.startAt(new Position(7, 100));
+
+    assertThat(log.read(null)).isEqualTo(afresh);
+    assertThat(log.read(new Position(7, 1))).isEqualTo(afresh);
+    assertThat(log.read(new Position(8, 100))).isEqualTo(afresh);
+    assertThat(log.read(new Position(7, 101))).isEqualTo(afresh);
+  }
+
+  @Test
+  void aLongBacklogComesInPartsAndOnlyTheLastIsEvidence() {
+    ChangeLog log = ChangeLog.origin(7, 1 << 24);
+    List<Key> written = new ArrayList<>();
+    for (int offset = 1; offset <= 5000; offset++) {
+      List<Key> keys = List.of(Key.of("a" + offset), Key.of("b" + offset), Key.of("c" + offset));
+      log.append(offset, keys);
+      written.addAll(keys);
+    }
+
+    Changes first = log.read(new Position(7, 0));
+    Changes last = log.read(first.to());
+
+    assertThat(first.ageNanos()).isEqualTo(Changes.NO_EVIDENCE);
+    assertThat(first.more()).isTrue();
+    assertThat(last.ageNanos()).isZero();
+    List<Key> read = new ArrayList<>(first.keys());
+    read.addAll(last.keys());
+    assertThat(read).isEqualTo(written);
+  }
+
+  @Test
+  void aMirrorsEvidenceAgesFromItsLastConfirmation() {
+    AtomicLong nowNanos = new AtomicLong(1000);
+    ChangeLog log = ChangeLog.mirror(nowNanos::get, 1 << 20);
+    Position start = new Position(7, 10);
+    assertThat(log.changesSince(null)).isCompletedExceptionally();
+
+    log.restartAt(start);
+    assertThat(log.read(start).ageNanos()).isEqualTo(Changes.NO_EVIDENCE);
+    log.confirm(900);
+    nowNanos.set(5000);
+
+    assertThat(log.read(start).ageNanos()).isEqualTo(4100);
+    Position ahead = new Position(7, 20);
+    assertThat(log.read(ahead)).isEqualTo(new Changes(ahead, ahead, List.of(), 4100, false));
+  }
+}
