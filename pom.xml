@@ -26,12 +26,14 @@
     <module>sources/redis</module>
     <module>server</module>
     <module>spring-boot-starter</module>
+    <module>examples/shop</module>
     <module>lab</module>
   </modules>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <spring-boot.version>4.2.0</spring-boot.version>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -XepDisableWarningsInGeneratedCode</errorprone>
   </properties>
 

@@ -115,7 +115,7 @@ class TailblameTest {
     }
 
     assertThat(cache.currentPage()).isEmpty();
-    assertThat(cache.engine().measure().pages().total()).isEqualTo(1);
+    assertThat(cache.engine().measure().pages().sum()).isEqualTo(1);
   }
 
   @Test

@@ -40,8 +40,10 @@ public final class Page implements AutoCloseable {
     trace.waitedOutside(nanos);
   }
 
-  /** Ends the page. Lookups that are still waiting go on, but are not blamed. A page with no round,
-   * such as a health check, is not recorded, or it would water down the percentiles. */
+  /**
+   * Ends the page. Lookups that are still waiting go on, but are not blamed. A page with no round,
+   * such as a health check, is not recorded, or it would water down the percentiles.
+   */
   @Override
   public void close() {
     boolean toRecord = !closed && !unattributed.isEmpty();

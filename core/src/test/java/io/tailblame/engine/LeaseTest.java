@@ -12,7 +12,7 @@ class LeaseTest {
 
   @Property(seed = "1")
   void aStampNeverOverstatesAndLosesLittle(
-      @ForAll @LongRange(min = -Lease.NANOS, max = THIRTY_YEARS_NANOS) long evidenceNanos,
+      @ForAll @LongRange(min = -2_000_000_000L, max = THIRTY_YEARS_NANOS) long evidenceNanos,
       @ForAll @LongRange(min = 100_000_000, max = 365 * 86_400_000_000_000L) long spanNanos) {
     long stamp = Lease.stamp(evidenceNanos, spanNanos);
 

@@ -1,0 +1,80 @@
+package io.tailblame.spring;
+
+import io.tailblame.cluster.FleetMember;
+import io.tailblame.cluster.FleetSettings;
+import io.tailblame.cluster.feed.FeedClient;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.link.Tls;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.source.ChangeFeed;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The app's links to its fleet. This bean exists when {@code tailblame.name} is set. */
+public final class Fleet implements AutoCloseable {
+  private static final int EVENT_LOOPS = 2;
+
+  private final Network network;
+  private final FleetMember member;
+  private final @Nullable FeedClient relays;
+
+  Fleet(Engine engine, String name, TailblameProperties properties) {
+    FleetSettings settings =
+        new FleetSettings(
+            name,
+            addresses(properties.controllers()),
+            properties.stateDirectory(),
+            cell(properties.cell()));
+    List<Address> relayAddresses = addresses(properties.relays());
+    network = new Network(security(properties), EVENT_LOOPS);
+    try {
+      member = FleetMember.join(engine, network, settings);
+    } catch (RuntimeException e) {
+      network.close();
+      throw e;
+    }
+    relays = relayAddresses.isEmpty() ? null : new FeedClient(network, relayAddresses);
+  }
+
+  /** Returns the feed that the fleet's relays offer for a backend. */
+  public ChangeFeed relayedFeed(String backend) {
+    if (relays == null) {
+      throw new IllegalStateException("set tailblame.relays to read the feed of " + backend);
+    }
+    return relays.feed(backend);
+  }
+
+  private static Security security(TailblameProperties properties) {
+    String secret = properties.secret();
+    Security security = secret == null ? Security.NONE : Security.withSecret(secret);
+    TailblameProperties.TlsFiles tls = properties.tls();
+    return tls == null
+        ? security
+        : security.withTls(Tls.fromPem(tls.certificate(), tls.key(), tls.trust()));
+  }
+
+  private static @Nullable CellSettings cell(TailblameProperties.@Nullable Cell cell) {
+    if (cell == null) {
+      return null;
+    }
+    Address advertise = cell.advertise() == null ? null : Address.parse(cell.advertise());
+    return new CellSettings(
+        cell.name(), Address.parse(cell.listen()), advertise, addresses(cell.seeds()));
+  }
+
+  private static List<Address> addresses(List<String> texts) {
+    return texts.stream().map(Address::parse).toList();
+  }
+
+  @Override
+  public void close() {
+    if (relays != null) {
+      relays.close();
+    }
+    member.close();
+    network.close();
+  }
+}

@@ -1,0 +1,63 @@
+package io.tailblame.spring;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.ConfigurationProperties;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+import org.springframework.util.unit.DataSize;
+
+/**
+ * The properties under {@code tailblame}. A misspelt one stops the app from starting.
+ *
+ * @param capacity the cache's memory, which is outside the heap
+ * @param name this server's name, unique in the fleet and the same after a restart. Setting it
+ *     joins the fleet.
+ * @param controllers the addresses of the fleet's controllers
+ * @param relays the addresses of the fleet's relays
+ * @param stateDirectory where to keep the last policy
+ * @param secret the fleet's shared secret, which any address off loopback needs
+ * @param tls turns on TLS for every link
+ * @param cell turns on pooling
+ */
+@ConfigurationProperties(prefix = "tailblame", ignoreUnknownFields = false)
+public record TailblameProperties(
+    @DefaultValue("64MB") DataSize capacity,
+    @Nullable String name,
+    @DefaultValue List<String> controllers,
+    @DefaultValue List<String> relays,
+    @Nullable Path stateDirectory,
+    @Nullable String secret,
+    @Nullable TlsFiles tls,
+    @Nullable Cell cell) {
+
+  public TailblameProperties {
+    if (name == null && (!controllers.isEmpty() || !relays.isEmpty() || cell != null)) {
+      throw new IllegalArgumentException(
+          "set tailblame.name, which a server needs to join a fleet");
+    }
+  }
+
+  /** PEM files: this server's certificate and key, and the certificates that it trusts. */
+  public record TlsFiles(Path certificate, Path key, Path trust) {}
+
+  /**
+   * This server's place in a pool.
+   *
+   * @param name only servers that give the same one read from each other
+   * @param listen where to take their requests
+   * @param advertise where they should dial, if that differs
+   * @param seeds some of their addresses; controllers supply the rest
+   */
+  public record Cell(
+      @DefaultValue("") String name,
+      @DefaultValue("127.0.0.1:7300") String listen,
+      @Nullable String advertise,
+      @DefaultValue List<String> seeds) {}
+
+  /** Leaves out the secret. */
+  @Override
+  public String toString() {
+    return "TailblameProperties[name=" + name + ", capacity=" + capacity + "]";
+  }
+}
