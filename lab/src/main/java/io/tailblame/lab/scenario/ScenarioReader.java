@@ -48,9 +48,9 @@ public final class ScenarioReader {
         top.get("name").or("unnamed").text(),
         top.get("seed").or("1").integer(Long.MIN_VALUE, Long.MAX_VALUE),
         servers,
-        size(top.get("cache"), "1MB", "1024GB"),
+        top.get("cache").parse(ScenarioReader::cacheBytes),
         duration(top.get("goal"), "1ms", "1m"),
-        duration(top.get("deadline"), "1ms", "1s"),
+        duration(top.get("deadline"), "1ms", "1500ms"),
         windowNanos,
         warmupNanos,
         durationNanos,
@@ -112,7 +112,7 @@ public final class ScenarioReader {
         field.get("keys").integer(1, MAX_KEYS),
         field.get("zipf").number(0, MAX_ZIPF),
         field.get("by_product").or("false").flag(),
-        (int) size(field.get("value"), "1B", "1MB"),
+        field.get("value").parse(text -> (int) size(text, "1B", "1MB")),
         field.get("value_sigma").or("0").number(0, MAX_SIGMA),
         field.get("writes_per_second").or("0").number(0, 1_000_000),
         field.get("write_zipf").or("0.5").number(0, MAX_ZIPF),
@@ -137,10 +137,15 @@ public final class ScenarioReader {
     return nanos;
   }
 
-  private static long size(Field field, String min, String max) {
-    long bytes = field.sizeBytes();
+  /** Parses one server's capacity. An {@link IllegalArgumentException} states the fix. */
+  public static long cacheBytes(String text) {
+    return size(text, "1MB", "1024GB");
+  }
+
+  private static long size(String text, String min, String max) {
+    long bytes = Units.sizeBytes(text);
     if (bytes < Units.sizeBytes(min) || bytes > Units.sizeBytes(max)) {
-      throw field.error("out of range; write a size from " + min + " to " + max);
+      throw new IllegalArgumentException("write a size from " + min + " to " + max);
     }
     return bytes;
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Poisson processes add up, so traffic can be split among threads or processes: each takes one
  * part, which has its own stream of randomness and its share of the rate.
  */
-public final class PageGenerator {
+public final class PageGenerator implements Workload {
   private final Timeline timeline;
   private final SplittableRandom random;
   private final Arrivals arrivals;
@@ -47,7 +47,12 @@ public final class PageGenerator {
     Arrays.setAll(keyspaces, backend -> new Keyspace(scenario, timeline, backend));
   }
 
-  /** Returns the next page, or null once the scenario has ended. */
+  @Override
+  public int sizeBytes(int backend, long id) {
+    return keyspaces[backend].sizeBytes(id);
+  }
+
+  @Override
   public @Nullable PageRequest next() {
     long nanos = arrivals.next();
     if (nanos == Arrivals.ENDED) {

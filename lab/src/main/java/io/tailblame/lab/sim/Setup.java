@@ -1,0 +1,21 @@
+package io.tailblame.lab.sim;
+
+import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.store.Store;
+import java.util.function.LongFunction;
+
+/**
+ * The system that a simulation puts into a scenario's world.
+ *
+ * @param policy the name of the controllers' allocator
+ * @param allocator its settings, which also say whether servers pool their memory
+ * @param cycleNanos how often a controller decides
+ * @param stores makes a server's store from its capacity
+ * @param refresh whether servers fetch changed hot keys in the background
+ */
+public record Setup(
+    String policy,
+    AllocatorSettings allocator,
+    long cycleNanos,
+    LongFunction<Store> stores,
+    boolean refresh) {}

@@ -1,0 +1,200 @@
+package io.tailblame.lab.sim;
+
+import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.BackendRule;
+import io.tailblame.lab.RunFlags;
+import io.tailblame.lab.RunFlags.Switch;
+import io.tailblame.lab.baseline.CaffeineStore;
+import io.tailblame.lab.baseline.LruStore;
+import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.scenario.Timeline;
+import io.tailblame.lab.score.Summary;
+import io.tailblame.lab.score.Window;
+import io.tailblame.lab.traffic.PageGenerator;
+import io.tailblame.lab.traffic.PageLog;
+import io.tailblame.lab.traffic.Workload;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Units;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.store.Store;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code tailblame simulate}. */
+@Command(
+    name = "simulate",
+    sortOptions = false,
+    description = {
+      "Runs a scenario in virtual time. The same seed gives the same result.",
+      "Here --policy can also be caffeine: one Caffeine cache shared by all backends."
+    })
+@SuppressWarnings("NullAway.Init") // picocli fills the fields.
+public final class SimulateCommand implements Callable<Integer> {
+  private static final String CAFFEINE = "caffeine";
+  private static final List<String> POLICIES =
+      Stream.concat(RunFlags.POLICIES.stream(), Stream.of(CAFFEINE)).toList();
+
+  enum Eviction {
+    DEFAULT,
+    LRU
+  }
+
+  @Parameters(paramLabel = "SCENARIO", description = "A scenario file.")
+  private Path file;
+
+  @Mixin private RunFlags flags;
+
+  @Option(
+      names = "--eviction",
+      paramLabel = "default|lru",
+      description = "The store's own eviction, or exact LRU.")
+  private Eviction eviction = Eviction.DEFAULT;
+
+  @Option(
+      names = "--refresh",
+      paramLabel = "on|off",
+      description = "Background refresh. Default: off with LRU or Caffeine, otherwise on.")
+  private @Nullable Switch refresh;
+
+  @Option(
+      names = "--replay",
+      paramLabel = "FILE",
+      description = "Takes the pages from this JSON Lines log.")
+  private @Nullable Path replay;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "Scales the fleet, and with it the traffic and the backends' workers.")
+  private @Nullable Integer servers;
+
+  @Option(names = "--cache", paramLabel = "SIZE", description = "Replaces each server's capacity.")
+  private @Nullable String cache;
+
+  @Option(
+      names = "--shares",
+      paramLabel = "BACKEND=PART",
+      split = ",",
+      description = "Parts from 0 to 1, for static. The other backends split the rest equally.")
+  private Map<String, Double> shares = new LinkedHashMap<>();
+
+  @Option(names = "--cycle", paramLabel = "T", description = "How often to decide. Default: 1s.")
+  private String cycle = "1s";
+
+  @Option(names = "--tax", paramLabel = "PART", description = "RobinHood's tax. Default: 0.01.")
+  private double tax = 0.01;
+
+  @Option(names = "--tax-period", paramLabel = "T", description = "Its period. Default: 5s.")
+  private String taxPeriod = "5s";
+
+  @Option(
+      names = "--trace",
+      paramLabel = "FILE",
+      description = "Writes each backend's share, load and blame, once a second, as CSV.")
+  private @Nullable Path trace;
+
+  @Override
+  public Integer call() throws IOException {
+    Scenario scenario = resized(flags.applyTo(ScenarioReader.read(file)));
+    Setup setup = setup(scenario);
+    if (trace != null) {
+      RunFlags.checkWritable("--trace", trace);
+    }
+    PageLog log = replay == null ? null : PageLog.read(replay, scenario);
+    if (log != null) {
+      scenario = log.fit(scenario);
+    }
+    Timeline timeline = new Timeline(scenario);
+    Workload workload =
+        log == null ? new PageGenerator(scenario, timeline, 0, 1) : log.replay(scenario, timeline);
+    Simulation simulation = new Simulation(scenario, timeline, workload, setup);
+    try (PrintWriter traced =
+        trace == null ? null : new PrintWriter(trace.toFile(), StandardCharsets.UTF_8)) {
+      if (traced != null) {
+        simulation.trace(traced, Units.durationNanos("1s"));
+      }
+      System.out.println(Window.HEADER);
+      Summary summary = simulation.run(window -> System.out.println(window.line()));
+      return finish(scenario, summary, simulation.healthyServers());
+    }
+  }
+
+  private int finish(Scenario scenario, Summary all, @Nullable Summary healthy) throws IOException {
+    if (healthy == null) {
+      return flags.finish(scenario, all, Map.of());
+    }
+    System.out.printf(
+        "%nCounting only the pages of healthy servers, %s%% of windows were over the goal.%n",
+        Summary.rounded(100 * healthy.windowsOverGoal()));
+    return flags.finish(
+        scenario, all, Map.of("healthy_windows_over_goal", healthy.windowsOverGoal()));
+  }
+
+  private Scenario resized(Scenario scenario) {
+    if (servers != null && (servers < 1 || servers > ScenarioReader.MAX_SERVERS)) {
+      throw new ConfigException("--servers: write a number from 1 to " + ScenarioReader.MAX_SERVERS);
+    }
+    Scenario scaled = servers == null ? scenario : scenario.scaledTo(servers);
+    try {
+      return cache == null ? scaled : scaled.withCache(ScenarioReader.cacheBytes(cache));
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--cache: cannot use '" + cache + "'; " + e.getMessage());
+    }
+  }
+
+  private Setup setup(Scenario scenario) {
+    String policy = flags.policy(POLICIES);
+    boolean caffeine = policy.equals(CAFFEINE);
+    if (caffeine && eviction == Eviction.LRU) {
+      throw new ConfigException("--eviction: Caffeine has its own eviction; remove this flag");
+    }
+    long cycleNanos = RunFlags.nanos("--cycle", cycle);
+    if (cycleNanos < Units.durationNanos("100ms")) {
+      throw new ConfigException("--cycle: write 100ms or longer");
+    }
+    boolean ours = !caffeine && eviction == Eviction.DEFAULT;
+    LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;
+    return new Setup(
+        caffeine ? "shared-lru" : policy,
+        allocatorSettings(scenario),
+        cycleNanos,
+        ours ? ArenaStore::sizesOnly : rival,
+        refresh == null ? ours : refresh == Switch.ON);
+  }
+
+  private AllocatorSettings allocatorSettings(Scenario scenario) {
+    for (String backend : shares.keySet()) {
+      if (scenario.backendIndex(backend) < 0) {
+        throw new ConfigException("--shares: " + file + " has no backend named '" + backend + "'");
+      }
+    }
+    try {
+      AllocatorSettings settings =
+          AllocatorSettings.of(scenario.goalNanos())
+              .withPooling(flags.pooled())
+              .withRobinHood(RunFlags.nanos("--tax-period", taxPeriod), tax);
+      for (BackendSpec backend : scenario.backends()) {
+        double share = shares.getOrDefault(backend.name(), 0.0);
+        settings = settings.withRule(backend.name(), BackendRule.FREE.withStaticShare(share));
+      }
+      return settings;
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("--shares, --tax or --tax-period: " + e.getMessage());
+    }
+  }
+}

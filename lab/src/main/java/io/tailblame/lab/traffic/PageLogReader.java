@@ -1,0 +1,162 @@
+package io.tailblame.lab.traffic;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.server.config.ConfigException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.math.BigDecimal;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Reads one page log, once. Lines may be out of order, since logs are usually written as pages end,
+ * and may have further fields, which are ignored.
+ */
+final class PageLogReader {
+  private static final long MAX_LOOKUPS = 200_000_000;
+  private static final long MAX_KEYS = 50_000_000;
+
+  /** The year 2223. Milliseconds since 1970 are far beyond it, and so cannot pass for seconds. */
+  private static final BigDecimal MAX_SECONDS = BigDecimal.valueOf(8_000_000_000L);
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper(
+              JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build())
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
+
+  private final Path file;
+  private final List<String> backends;
+  private final List<Map<String, Integer>> ids = new ArrayList<>();
+  private final List<List<Integer>> sizes = new ArrayList<>();
+  private long lookups;
+  private long keys;
+  private int line;
+
+  PageLogReader(Path file, Scenario scenario) {
+    this.file = file;
+    backends = scenario.backends().stream().map(BackendSpec::name).toList();
+    for (int backend = 0; backend < backends.size(); backend++) {
+      ids.add(new HashMap<>());
+      sizes.add(new ArrayList<>());
+    }
+  }
+
+  PageLog read() {
+    List<PageRequest> pages = new ArrayList<>();
+    try (InputStream in = Files.newInputStream(file);
+        JsonParser parser = JSON.createParser(in)) {
+      while (parser.nextToken() != null) {
+        line = parser.currentTokenLocation().getLineNr();
+        if (!parser.isExpectedStartObjectToken()) {
+          throw error("expected one JSON object on each line, with no array around them");
+        }
+        pages.add(page(JSON.readTree(parser)));
+      }
+    } catch (JsonProcessingException e) {
+      line = e.getLocation() == null ? line : e.getLocation().getLineNr();
+      throw error("this is not valid JSON in UTF-8: " + e.getOriginalMessage());
+    } catch (NoSuchFileException e) {
+      throw new ConfigException(file + ": there is no such file");
+    } catch (IOException e) {
+      throw new ConfigException(file + ": cannot read it (" + e + ")");
+    }
+    if (pages.isEmpty()) {
+      throw new ConfigException(file + ": the log has no pages");
+    }
+    pages.sort(Comparator.comparingLong(PageRequest::arrivalNanos));
+    return new PageLog(file, pages, sizes);
+  }
+
+  private PageRequest page(JsonNode page) {
+    JsonNode list = field(page, "lookups");
+    if (!list.isArray()) {
+      throw error("lookups: write a list of objects, each with a backend, a key and a size");
+    }
+    lookups += Math.max(1, list.size());
+    if (lookups > MAX_LOOKUPS) {
+      throw error("the log is over the limit of " + MAX_LOOKUPS + " lookups; cut it here");
+    }
+    int[] backendOf = new int[list.size()];
+    long[] idOf = new long[list.size()];
+    for (int i = 0; i < list.size(); i++) {
+      String backend = field(list.get(i), "backend").asText();
+      backendOf[i] = backends.indexOf(backend);
+      if (backendOf[i] < 0) {
+        throw error("backend: the scenario has no '" + backend + "'; it has " + backends);
+      }
+      idOf[i] = id(backendOf[i], list.get(i));
+    }
+    return new PageRequest(nanos(field(page, "time")), -1, backendOf, idOf);
+  }
+
+  /** A key keeps the size that it first had. */
+  private int id(int backend, JsonNode lookup) {
+    JsonNode key = field(lookup, "key");
+    if (key.isContainerNode() || key.asText().length() > Key.MAX_BYTES) {
+      throw error("key: write a string or a number, of up to " + Key.MAX_BYTES + " characters");
+    }
+    JsonNode size = field(lookup, "size");
+    if (!size.canConvertToExactIntegral()
+        || size.doubleValue() < 0
+        || size.doubleValue() > Value.MAX_BYTES) {
+      throw error("size: cannot use " + size + "; write bytes, from 0 to " + Value.MAX_BYTES);
+    }
+    Integer known = ids.get(backend).putIfAbsent(key.asText(), sizes.get(backend).size() + 1);
+    if (known != null) {
+      return known;
+    }
+    if (++keys > MAX_KEYS) {
+      throw error("the log is over the limit of " + MAX_KEYS + " distinct keys; cut it here");
+    }
+    sizes.get(backend).add(Math.max(1, size.intValue()));
+    return sizes.get(backend).size();
+  }
+
+  private long nanos(JsonNode time) {
+    String fix = "; write seconds as a number, or a time such as \"2025-11-28T09:30:00.125Z\"";
+    try {
+      BigDecimal seconds = time.isNumber() ? time.decimalValue() : seconds(time.asText());
+      if (seconds.signum() < 0 || seconds.compareTo(MAX_SECONDS) > 0 || seconds.scale() > 30) {
+        throw error("time: " + time + " is out of range" + fix);
+      }
+      return seconds.movePointRight(9).longValue();
+    } catch (DateTimeParseException e) {
+      throw error("time: cannot use " + time + fix);
+    }
+  }
+
+  private static BigDecimal seconds(String text) {
+    Instant instant = OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
+    return BigDecimal.valueOf(instant.getEpochSecond()).add(BigDecimal.valueOf(instant.getNano(), 9));
+  }
+
+  private JsonNode field(JsonNode object, String name) {
+    if (!object.hasNonNull(name)) {
+      throw error(name + ": missing; add it");
+    }
+    return object.get(name);
+  }
+
+  private ConfigException error(String problem) {
+    return new ConfigException(file + ":" + line + ": " + problem);
+  }
+}
