@@ -1,0 +1,103 @@
+package io.tailblame.allocator;
+
+import io.tailblame.attribution.HeatScale;
+import java.util.Arrays;
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * What one tier of one backend would miss at each size, learned from the servers' key samples.
+ *
+ * <p>Each class of heat has a density: the uses that a byte of it draws. Densities change slowly
+ * and are noisy, so they are averaged, and forced to rise with heat by pooling neighbours that
+ * disagree. The bytes in each class are taken as last reported. A cache of some size holds the
+ * densest classes, and misses the rest along with whatever no size would cure.
+ */
+final class MissCurve implements Memory {
+  private static final int CLASSES = HeatScale.CLASSES;
+
+  /** Decayed sums: of uses, and of bytes times the lookups that they were exposed to. */
+  private final double[] uses = new double[CLASSES];
+
+  private final double[] exposure = new double[CLASSES];
+  private double lookups;
+
+  private final double[] bytes = new double[CLASSES];
+  private final double[] density = new double[CLASSES];
+
+  /**
+   * Learns from a stretch of time.
+   *
+   * @param newLookups the backend's lookups in it, which misses are then counted against
+   * @param usesPerLookup how often this tier was asked for each of them
+   * @param sampledUses the uses by class, to be multiplied by {@code seconds}
+   * @param kept the weight left to earlier stretches
+   */
+  void learn(
+      double newLookups,
+      double usesPerLookup,
+      double[] sampledUses,
+      double seconds,
+      double[] sampledBytes,
+      double kept) {
+    lookups = lookups * kept + newLookups;
+    double uncounted = newLookups * usesPerLookup - Arrays.stream(sampledUses).sum() * seconds;
+    for (int heat = 0; heat < CLASSES; heat++) {
+      double newUses = heat == HeatScale.HOTTEST ? uncounted : sampledUses[heat] * seconds;
+      uses[heat] = uses[heat] * kept + newUses;
+      exposure[heat] = exposure[heat] * kept + sampledBytes[heat] * newLookups;
+      bytes[heat] = sampledBytes[heat];
+    }
+    uses[HeatScale.HOTTEST] = Math.max(0, uses[HeatScale.HOTTEST]);
+    fitDensities();
+  }
+
+  /** Returns the misses for each lookup that no size would cure. */
+  double incurable() {
+    return lookups > 0 ? (uses[HeatScale.UNSEEN] + uses[HeatScale.CHANGED]) / lookups : 0;
+  }
+
+  /** Returns the misses for each lookup, if every server kept this many bytes. */
+  double missesAt(double sizeBytes) {
+    double misses = incurable();
+    double left = sizeBytes;
+    for (int heat = HeatScale.HOTTEST; heat >= HeatScale.COLDEST; heat--) {
+      double held = Math.min(left, bytes[heat]);
+      misses += (bytes[heat] - held) * density[heat];
+      left -= held;
+    }
+    return misses;
+  }
+
+  /** Pools adjacent violators, from the coldest class up. */
+  private void fitDensities() {
+    int[] start = new int[CLASSES];
+    double[] pooledUses = new double[CLASSES];
+    double[] pooledExposure = new double[CLASSES];
+    int pools = 0;
+    for (int heat = HeatScale.COLDEST; heat < CLASSES; heat++) {
+      if (exposure[heat] <= 0) {
+        continue;
+      }
+      start[pools] = heat;
+      pooledUses[pools] = uses[heat];
+      pooledExposure[pools++] = exposure[heat];
+      while (pools > 1
+          && pooledUses[pools - 1] * pooledExposure[pools - 2]
+              <= pooledUses[pools - 2] * pooledExposure[pools - 1]) {
+        pools--;
+        pooledUses[pools - 1] += pooledUses[pools];
+        pooledExposure[pools - 1] += pooledExposure[pools];
+      }
+    }
+    for (int pool = 0; pool < pools; pool++) {
+      Arrays.fill(density, start[pool], CLASSES, pooledUses[pool] / pooledExposure[pool]);
+    }
+  }
+
+  @Override
+  public void exchange(DoubleUnaryOperator exchange) {
+    Memory.exchange(uses, exchange);
+    Memory.exchange(exposure, exchange);
+    lookups = exchange.applyAsDouble(lookups);
+  }
+}

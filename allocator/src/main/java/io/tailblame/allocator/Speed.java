@@ -1,0 +1,154 @@
+package io.tailblame.allocator;
+
+import io.tailblame.attribution.Counter;
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * What can be told of a backend from the latency of its fetches: how fast it is when well, how much
+ * slower it is now, and how much it can serve before it queues.
+ *
+ * <p>A slowdown stretches every latency, while a queue adds the same wait to all of them. So the
+ * ratio of the 10th to the 90th percentile tells the two apart. A backend that serves x fetches a
+ * second at s times its usual latency, with no queue, has proved that it could serve x·s when well.
+ * Once it does queue, what it had proved is taken as its ceiling, and its slowdown is read from how
+ * far its throughput falls short of that.
+ */
+final class Speed implements Memory {
+  private static final double ENOUGH_FETCHES = 60;
+  private static final double FEWEST_FETCHES = 8;
+  private static final double LONGEST_WINDOW_SECONDS = 5;
+
+  /** A median within this factor of the usual one is noise. */
+  private static final double CALM = 1.25;
+
+  private static final double BUNCHED = 1.6;
+  private static final double CALM_MEMORY_SECONDS = 60;
+  private static final double SLOW_MEMORY_SECONDS = 4 * 3600;
+  private static final double PROOF_MEMORY_SECONDS = 7 * 24 * 3600;
+
+  /** The 90th percentile of a normal distribution. */
+  private static final double Z90 = 1.2816;
+
+  private double usualNanos;
+
+  /** The logarithm of the usual 90th percentile over the 10th. */
+  private double usualSpread;
+
+  private double provenPerSecond;
+
+  /** The throughput, when well, at which it last queued; or 0. */
+  private double queuedAtPerSecond;
+
+  private double slowdown = 1;
+  private boolean queueing;
+  private double queueingSeconds;
+
+  /** A queue's first second looks like a slowdown, so a proof needs three windows in a row. */
+  private final double[] recentProofs = new double[3];
+
+  private double[] window = Latencies.empty();
+  private double windowSeconds;
+  private double windowFailures;
+
+  /** Takes an observation. Throughput is believed only if {@code wholeFleet} was heard. */
+  void learn(BackendObservation backend, double seconds, boolean wholeFleet) {
+    backend.fetchLatency().addTo(window, seconds);
+    windowFailures += backend.perSecond(Counter.FETCH_FAILURES) * seconds;
+    windowSeconds += seconds;
+    var fetches = new Latencies(window);
+    double count = fetches.perSecond();
+    if (count < ENOUGH_FETCHES && windowSeconds < LONGEST_WINDOW_SECONDS) {
+      return;
+    }
+    if (count >= FEWEST_FETCHES) {
+      judge(fetches, wholeFleet);
+    } else if (windowSeconds < CALM_MEMORY_SECONDS) {
+      return;
+    }
+    window = Latencies.empty();
+    windowSeconds = 0;
+    windowFailures = 0;
+  }
+
+  /** Returns its median latency when well, or 0 before enough fetches. */
+  double usualNanos() {
+    return usualNanos;
+  }
+
+  /** Returns how many times its usual time it takes to serve a fetch now, queueing aside. */
+  double slowdown() {
+    return slowdown;
+  }
+
+  boolean isQueueing() {
+    return queueing;
+  }
+
+  /** Returns the most fetches a second that it is known to manage when well. */
+  double provenPerSecond() {
+    return provenPerSecond;
+  }
+
+  /** Returns whether it has queued at about {@link #provenPerSecond}, so can do no more. */
+  boolean hasKnownCeiling() {
+    return queuedAtPerSecond * CALM > provenPerSecond;
+  }
+
+  /** Returns the part of its fetches that take longer than this when well, by a log-normal fit. */
+  double partOver(double nanos) {
+    if (usualNanos == 0) {
+      return 0;
+    }
+    double z = Math.log(nanos / usualNanos) * 2 * Z90 / Math.max(0.1, usualSpread);
+    return 1 / (1 + Math.exp(1.5976 * z + 0.070566 * z * z * z));
+  }
+
+  private void judge(Latencies fetches, boolean wholeFleet) {
+    double median = fetches.quantileNanos(0.5);
+    double spread = Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
+    if (usualNanos == 0 || median * CALM * CALM < usualNanos) {
+      usualNanos = median;
+      usualSpread = spread;
+    }
+    double stretch = median / usualNanos;
+    boolean failing = windowFailures > 0.01 * fetches.perSecond();
+    boolean bunched = usualSpread - spread > Math.log(BUNCHED);
+    // A queue that swings can spread latencies out again, so it lasts until they are back in reach.
+    boolean stillQueued = queueing && stretch > 2 * slowdown;
+    queueing = stretch > CALM * CALM && (bunched || failing || stillQueued);
+    double perSecond = fetches.perSecond() / windowSeconds;
+    provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
+    if (wholeFleet) {
+      prove(perSecond, queueing ? 1 : Math.max(1, stretch));
+    }
+    queueingSeconds = queueing ? queueingSeconds + windowSeconds : 0;
+    if (queueing) {
+      slowdown = Math.max(1, Math.min(stretch, provenPerSecond / perSecond));
+      if (wholeFleet && queueingSeconds > windowSeconds) {
+        queuedAtPerSecond = provenPerSecond;
+      }
+      return;
+    }
+    slowdown = stretch < CALM ? 1 : stretch;
+    double memory = stretch < CALM ? CALM_MEMORY_SECONDS : SLOW_MEMORY_SECONDS;
+    double news = 1 - Average.kept(windowSeconds, stretch * CALM < 1 ? 2 : memory);
+    usualNanos *= Math.pow(stretch, news);
+    usualSpread += (spread - usualSpread) * news;
+  }
+
+  private void prove(double perSecond, double stretch) {
+    recentProofs[2] = recentProofs[1];
+    recentProofs[1] = recentProofs[0];
+    recentProofs[0] = perSecond * stretch;
+    double sustained = Math.min(recentProofs[0], Math.min(recentProofs[1], recentProofs[2]));
+    provenPerSecond = Math.max(provenPerSecond, Math.max(perSecond, sustained));
+  }
+
+  @Override
+  public void exchange(DoubleUnaryOperator exchange) {
+    usualNanos = exchange.applyAsDouble(usualNanos);
+    usualSpread = exchange.applyAsDouble(usualSpread);
+    provenPerSecond = exchange.applyAsDouble(provenPerSecond);
+    queuedAtPerSecond = exchange.applyAsDouble(queuedAtPerSecond);
+  }
+}
