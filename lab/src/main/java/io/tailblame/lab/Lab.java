@@ -1,6 +1,7 @@
 package io.tailblame.lab;
 
-import io.tailblame.server.config.ConfigException;
+import io.tailblame.lab.sim.SimulateCommand;
+import io.tailblame.server.Main;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ScopeType;
@@ -18,23 +19,15 @@ public final class Lab {
   private Lab() {}
 
   public static void main(String[] arguments) {
-    System.exit(commandLine().execute(arguments));
+    System.exit(Main.run(commandLine(), arguments));
   }
 
   /** Returns the parser, with every command. */
   public static CommandLine commandLine() {
     CommandLine line = new CommandLine(new Lab());
     // One line for each command.
+    line.addSubcommand(new SimulateCommand());
 
-    return line.setCaseInsensitiveEnumValuesAllowed(true)
-        .setExpandAtFiles(false)
-        .setExecutionExceptionHandler(
-            (failure, command, parsed) -> {
-              if (!(failure instanceof ConfigException)) {
-                throw failure;
-              }
-              command.getErr().println(failure.getMessage());
-              return CommandLine.ExitCode.USAGE;
-            });
+    return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }
 }

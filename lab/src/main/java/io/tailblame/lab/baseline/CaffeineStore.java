@@ -45,7 +45,7 @@ public final class CaffeineStore implements Store {
 
     @Override
     public int hashCode() {
-      return (int) (key * 0x9E3779B97F4A7C15L >>> 32);
+      return (int) ((key * 0x9E3779B97F4A7C15L) >>> 32);
     }
   }
 

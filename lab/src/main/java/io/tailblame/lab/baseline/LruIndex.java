@@ -76,11 +76,11 @@ final class LruIndex {
   }
 
   private int home(int hash) {
-    return (int) (Integer.toUnsignedLong(hash) * slots.length >>> 32);
+    return (int) ((Integer.toUnsignedLong(hash) * slots.length) >>> 32);
   }
 
   private static int hash(long id) {
-    return (int) (id * 0x9E3779B97F4A7C15L >>> 32);
+    return (int) ((id * 0x9E3779B97F4A7C15L) >>> 32);
   }
 
   private static int hashIn(long slot) {

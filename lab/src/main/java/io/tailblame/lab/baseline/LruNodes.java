@@ -82,7 +82,10 @@ final class LruNodes {
   }
 
   void use(int node) {
-    set(node, USE_AND_SIZE, ++uses << USE_SHIFT | (get(node, USE_AND_SIZE) & ((1 << USE_SHIFT) - 1)));
+    set(
+        node,
+        USE_AND_SIZE,
+        ++uses << USE_SHIFT | (get(node, USE_AND_SIZE) & ((1 << USE_SHIFT) - 1)));
   }
 
   int older(int node) {

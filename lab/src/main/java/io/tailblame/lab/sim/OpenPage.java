@@ -79,7 +79,8 @@ final class OpenPage implements ValueSink {
             request.server(), request.ids()[i], token, request.arrivalNanos());
       }
     }
-    boolean slow = failed > 0 || world.nanos() - request.arrivalNanos() > world.scenario.goalNanos();
+    boolean slow =
+        failed > 0 || world.nanos() - request.arrivalNanos() > world.scenario.goalNanos();
     if (slow && world.lastWaitedFor != null) {
       world.lastWaitedFor.slowPagesBlocked++;
     }
@@ -100,7 +101,8 @@ final class OpenPage implements ValueSink {
     world.scores.page(server, arrivalNanos, latencyNanos, request.lookups(), failedLookups);
     if (world.healthyScores != null
         && !world.checker.faults().wasHit(server, arrivalNanos, world.nanos())) {
-      world.healthyScores.page(server, arrivalNanos, latencyNanos, request.lookups(), failedLookups);
+      world.healthyScores.page(
+          server, arrivalNanos, latencyNanos, request.lookups(), failedLookups);
     }
   }
 

@@ -18,4 +18,7 @@ public record Setup(
     AllocatorSettings allocator,
     long cycleNanos,
     LongFunction<Store> stores,
-    boolean refresh) {}
+    boolean refresh) {
+  /** The controller's own cycle, and the shortest. */
+  public static final long USUAL_CYCLE_NANOS = 1_000_000_000L;
+}

@@ -148,7 +148,7 @@ final class SimBackend {
   }
 
   private int keyCheck(long id) {
-    return (int) (((id << 7) + index) * 0x9E3779B97F4A7C15L >>> 32);
+    return (int) ((((id << 7) + index) * 0x9E3779B97F4A7C15L) >>> 32);
   }
 
   /** The answer to one key as it reaches its server, or with a size of 0 the refusal. */

@@ -8,6 +8,9 @@ import java.util.Map;
 
 /** The servers that pool their memory, and the network between them. */
 final class SimCell {
+  /** About what a message, or one result in it, takes on the wire besides keys and values. */
+  private static final int FIELDS_BYTES = 28;
+
   private final World world;
   private final Map<String, SimServer> members = new LinkedHashMap<>();
 
@@ -52,9 +55,14 @@ final class SimCell {
   }
 
   private static long wireBytes(PeerMessage message) {
-    long bytes = 0;
-    if (message instanceof PeerMessage.Reply reply) {
+    long bytes = FIELDS_BYTES;
+    if (message instanceof PeerMessage.Ask ask) {
+      for (PeerMessage.Wanted wanted : ask.wanted()) {
+        bytes += wanted.backend().length() + wanted.key().length();
+      }
+    } else if (message instanceof PeerMessage.Reply reply) {
       for (PeerMessage.Result result : reply.results()) {
+        bytes += FIELDS_BYTES;
         bytes += result instanceof PeerMessage.Found found ? found.value().sizeBytes() : 0;
       }
     }

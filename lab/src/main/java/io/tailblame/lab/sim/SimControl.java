@@ -1,75 +1,113 @@
 package io.tailblame.lab.sim;
 
-import io.tailblame.allocator.Allocator;
-import io.tailblame.allocator.Allocators;
-import io.tailblame.allocator.ReportMerger;
-import io.tailblame.attribution.Measurements;
+import io.tailblame.cluster.control.Controller;
+import io.tailblame.cluster.control.ControllerId;
+import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.Directive;
+import io.tailblame.cluster.control.Report;
+import io.tailblame.cluster.control.Reporter;
+import io.tailblame.cluster.control.Role;
+import io.tailblame.cluster.control.ServerId;
+import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
-import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
-import io.tailblame.policy.PolicyVersion;
-import java.util.List;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
-/** The controller, and the reports and policies that pass between it and the servers. */
+/** The shipping controller and reporters, and the network between them. */
 final class SimControl {
-  private static final long REPORT_NANOS = 1_000_000_000L;
+  private static final String NAME = "controller";
+
+  private record Link(SimServer server, SimServer.Run run, Reporter reporter) {}
+
+  private record Running(Host host, Controller controller) {}
 
   private final World world;
-  private final List<SimServer> servers;
   private final SplittableRandom random;
-  private final ReportMerger merger = new ReportMerger();
-  private final Allocator allocator;
-  private Policy policy = Policy.INITIAL;
-  private long reports;
+  private final Map<String, Link> links = new HashMap<>();
+  private @Nullable Running process;
 
-  SimControl(World world, List<SimServer> servers) {
+  SimControl(World world) {
     this.world = world;
-    this.servers = servers;
-    random = Seeds.random(world.scenario.seed(), "control", 0);
-    allocator = Allocators.create(world.setup.policy(), world.setup.allocator());
-    world.outside.repeat(0, world.setup.cycleNanos(), this::decide);
-  }
-
-  void connect(SimServer server, SimServer.Run run) {
-    long firstNanos = world.nanos() + random.nextLong(REPORT_NANOS);
-    run.host().repeat(firstNanos, REPORT_NANOS, () -> report(server, run));
-  }
-
-  private void report(SimServer server, SimServer.Run run) {
-    long nowNanos = world.nanos();
-    Measurements measured = run.engine().measure();
-    long sequence = ++reports;
-    long ageNanos = VirtualTime.HOP_NANOS + world.timeline.reportDelayNanos(server.index, nowNanos);
-    if (random.nextDouble() >= world.timeline.reportLoss(server.index, nowNanos)) {
-      world.outside.at(
-          nowNanos + ageNanos,
-          () ->
-              merger.accept(
-                  server.name, run.incarnation(), sequence, measured, ageNanos, world.nanos()));
+    random = Seeds.random(world.scenario.seed(), NAME, 0);
+    world.outside.at(0, this::followTimeline);
+    for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
+      world.outside.at(spell.startNanos(), this::kill);
+      world.outside.at(spell.endNanos(), this::followTimeline);
     }
   }
 
-  private void decide() {
-    if (world.timeline.controllerDown(world.nanos())) {
+  private void kill() {
+    if (process != null) {
+      process.host().kill();
+      process = null;
+      links.values().forEach(link -> link.run().host().deliver(() -> link.reporter().lost(NAME)));
+    }
+  }
+
+  private void followTimeline() {
+    if (process == null && !world.timeline.controllerDown(world.nanos())) {
+      Controller controller =
+          new Controller(
+              new ControllerId(NAME, random.nextLong()),
+              new ControllerSettings(world.setup.policy(), world.setup.allocator(), false),
+              this::direct,
+              world.nanos());
+      process = new Running(new Host(world.time), controller);
+      tick(process);
+    }
+  }
+
+  /** A cycle longer than the controller's own is made by holding back its ticks once it leads. */
+  private void tick(Running ticked) {
+    ticked.controller().tick(world.nanos());
+    long cycleNanos = world.setup.cycleNanos();
+    boolean heldBack =
+        cycleNanos > Setup.USUAL_CYCLE_NANOS && ticked.controller().status().role() == Role.LEADING;
+    ticked.host().schedule(heldBack ? cycleNanos : Controller.TICK_NANOS, () -> tick(ticked));
+  }
+
+  /** Starts the reports of a server that has just started. */
+  void connect(SimServer server, SimServer.Run run) {
+    Reporter reporter = new Reporter(new ServerId(server.name, run.incarnation(), "", null));
+    Link link = new Link(server, run, reporter);
+    links.put(server.name, link);
+    long everyNanos = Reporter.REPORT_EVERY_NANOS;
+    run.host().repeat(world.nanos() + random.nextLong(everyNanos), everyNanos, () -> report(link));
+  }
+
+  private void report(Link link) {
+    Running to = process;
+    long nowNanos = world.nanos();
+    if (to == null) {
       return;
     }
-    Allocation next = allocator.step(merger.observe(world.nanos()), policy.allocation()).allocation();
-    if (!next.equals(policy.allocation())) {
-      policy = new Policy(new PolicyVersion(policy.version().counter() + 1, "controller", 1), next);
+    Report report =
+        link.reporter()
+            .report(link.run().engine().policy(), link.run().engine().measure(), nowNanos);
+    int server = link.server().index;
+    if (random.nextDouble() >= world.timeline.reportLoss(server, nowNanos)) {
+      long delayNanos = VirtualTime.HOP_NANOS + world.timeline.reportDelayNanos(server, nowNanos);
+      to.host().schedule(delayNanos, () -> to.controller().receive(report, world.nanos()));
     }
-    Policy issued = policy;
-    for (SimServer server : servers) {
-      SimServer.Run run = server.run();
-      if (run != null) {
-        run.host()
-            .deliver(
-                () -> {
-                  server.save(issued);
-                  run.engine().apply(issued);
-                  server.audit();
-                });
-      }
+  }
+
+  private void direct(String server, Directive directive) {
+    Link link = links.get(server);
+    if (link != null) {
+      link.run().host().deliver(() -> obey(link, directive));
+    }
+  }
+
+  private void obey(Link link, Directive directive) {
+    link.reporter().receive(directive, world.nanos());
+    Policy policy = directive.policy();
+    if (policy != null && link.run().engine().apply(policy)) {
+      link.server().save(policy);
+      link.server().audit();
     }
   }
 }

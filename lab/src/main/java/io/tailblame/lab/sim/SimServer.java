@@ -2,7 +2,6 @@ package io.tailblame.lab.sim;
 
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.Engine;
-import io.tailblame.engine.PeerMessage;
 import io.tailblame.engine.Pool;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.policy.Policy;
@@ -90,7 +89,9 @@ final class SimServer {
     } else {
       current
           .host()
-          .at(world.nanos(), () -> page.start(current.engine(), current.backends(), arrival.keys()));
+          .at(
+              world.nanos(),
+              () -> page.start(current.engine(), current.backends(), arrival.keys()));
     }
   }
 

@@ -147,7 +147,8 @@ public final class SimulateCommand implements Callable<Integer> {
 
   private Scenario resized(Scenario scenario) {
     if (servers != null && (servers < 1 || servers > ScenarioReader.MAX_SERVERS)) {
-      throw new ConfigException("--servers: write a number from 1 to " + ScenarioReader.MAX_SERVERS);
+      throw new ConfigException(
+          "--servers: write a number from 1 to " + ScenarioReader.MAX_SERVERS);
     }
     Scenario scaled = servers == null ? scenario : scenario.scaledTo(servers);
     try {
@@ -164,8 +165,8 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ConfigException("--eviction: Caffeine has its own eviction; remove this flag");
     }
     long cycleNanos = RunFlags.nanos("--cycle", cycle);
-    if (cycleNanos < Units.durationNanos("100ms")) {
-      throw new ConfigException("--cycle: write 100ms or longer");
+    if (cycleNanos < Setup.USUAL_CYCLE_NANOS) {
+      throw new ConfigException("--cycle: write 1s or longer");
     }
     boolean ours = !caffeine && eviction == Eviction.DEFAULT;
     LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;

@@ -43,7 +43,7 @@ public final class Simulation {
       servers.add(new SimServer(world, index, backends, cellOf(index)));
       cellOf(index).add(servers.get(index));
     }
-    control = new SimControl(world, servers);
+    control = new SimControl(world);
   }
 
   private SimCell cellOf(int server) {

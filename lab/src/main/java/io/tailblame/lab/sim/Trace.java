@@ -26,8 +26,7 @@ final class Trace {
   private final long periodNanos;
   private final Totals[] before;
 
-  Trace(
-      World world, SimBackend[] backends, List<SimServer> servers, PrintWriter out, long period) {
+  Trace(World world, SimBackend[] backends, List<SimServer> servers, PrintWriter out, long period) {
     this.world = world;
     this.backends = backends;
     this.servers = servers;

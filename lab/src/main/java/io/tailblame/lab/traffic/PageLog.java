@@ -1,7 +1,6 @@
 package io.tailblame.lab.traffic;
 
 import io.tailblame.lab.scenario.Scenario;
-import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Units;

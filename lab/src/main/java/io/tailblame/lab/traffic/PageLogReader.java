@@ -146,7 +146,8 @@ final class PageLogReader {
 
   private static BigDecimal seconds(String text) {
     Instant instant = OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
-    return BigDecimal.valueOf(instant.getEpochSecond()).add(BigDecimal.valueOf(instant.getNano(), 9));
+    return BigDecimal.valueOf(instant.getEpochSecond())
+        .add(BigDecimal.valueOf(instant.getNano(), 9));
   }
 
   private JsonNode field(JsonNode object, String name) {
