@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Follows one page and, as it ends, blames whatever held it up the longest: a backend, the peers,
- * or something outside the cache.
+ * or something outside the cache, which is all the time that no miss explains.
  *
  * <p>A page is a chain of rounds, each of which waits for its slowest miss. That wait is charged to
  * the one who caused it, and the largest total takes the blame. Every other backend is recorded
@@ -111,8 +111,12 @@ public final class PageTrace {
 
   private void blame(long latencyNanos) {
     endRound();
+    long unexplainedNanos = latencyNanos;
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      unexplainedNanos -= wait.blockingNanos;
+    }
     Wait culprit = null;
-    long mostNanos = outsideNanos - 1;
+    long mostNanos = Math.max(outsideNanos, unexplainedNanos) - 1;
     for (Wait wait = waits; wait != null; wait = wait.next) {
       if (wait.blockingNanos > mostNanos) {
         culprit = wait;
