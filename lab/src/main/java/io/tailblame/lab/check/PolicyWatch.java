@@ -2,8 +2,6 @@ package io.tailblame.lab.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tailblame.lab.fleet.Fleet;
-import io.tailblame.lab.fleet.Role;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.time.Clock;
 import java.io.BufferedReader;
@@ -23,9 +21,11 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every server for its policy and shares with {@code INFO}, several times for each policy that
@@ -34,26 +34,29 @@ import java.util.stream.Collectors;
 public final class PolicyWatch implements AutoCloseable {
   private static final int INTERVAL_MILLIS = 100;
   private static final int TIMEOUT_MILLIS = 1000;
-  private static final byte[] INFO = "*1\r\n$4\r\nINFO\r\n".getBytes(UTF_8);
   private static final Pattern VERSION = Pattern.compile("policy_version:(\\d+)/(.*)/(-?\\d+)");
   private static final Pattern CAPACITY = Pattern.compile("capacity_bytes:(\\d+)");
+  private static final Pattern PEER_BYTES = Pattern.compile("peer_bytes_sent:(\\d+)");
   private static final Pattern BACKEND =
       Pattern.compile("backend_([^:\\s]+):target_bytes=(\\d+),held_bytes=(\\d+)");
 
   /** What one server said. */
   public record Status(
-      long askedNanos, PolicyVersion version, long capacityBytes, Map<String, Long> targetBytes) {}
+      long askedNanos,
+      PolicyVersion version,
+      long capacityBytes,
+      Map<String, Long> targetBytes,
+      long peerBytesSent) {}
 
   private final Checker checker;
+  private final @Nullable String secret;
+  private final LongAdder peerBytesSent = new LongAdder();
   private final Map<Integer, Status> latest = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> polls = new ArrayList<>();
 
-  public PolicyWatch(Fleet fleet, Checker checker) {
-    this(fleet.nodes(Role.SERVER).stream().map(fleet::clientAddress).toList(), checker);
-  }
-
-  PolicyWatch(List<InetSocketAddress> servers, Checker checker) {
+  public PolicyWatch(List<InetSocketAddress> servers, @Nullable String secret, Checker checker) {
+    this.secret = secret;
     this.checker = checker;
     for (int i = 0; i < servers.size(); i++) {
       int server = i;
@@ -72,6 +75,11 @@ public final class PolicyWatch implements AutoCloseable {
     return latest.values().stream().max(Comparator.comparing(Status::version));
   }
 
+  /** Returns how many bytes the servers have sent each other while they were watched. */
+  public long peerBytesSent() {
+    return peerBytesSent.sum();
+  }
+
   private Void poll(int server, InetSocketAddress address) throws InterruptedException {
     while (true) {
       try (Socket socket = new Socket()) {
@@ -79,9 +87,13 @@ public final class PolicyWatch implements AutoCloseable {
         socket.setSoTimeout(TIMEOUT_MILLIS);
         BufferedReader in =
             new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+        if (secret != null) {
+          socket.getOutputStream().write(command("AUTH", secret));
+          readLine(in);
+        }
         while (true) {
           long askedNanos = Clock.SYSTEM.nanos();
-          socket.getOutputStream().write(INFO);
+          socket.getOutputStream().write(command("INFO"));
           judge(server, readBulk(in), askedNanos);
           Thread.sleep(INTERVAL_MILLIS);
         }
@@ -89,6 +101,14 @@ public final class PolicyWatch implements AutoCloseable {
         Thread.sleep(INTERVAL_MILLIS);
       }
     }
+  }
+
+  private static byte[] command(String... words) {
+    StringBuilder text = new StringBuilder("*" + words.length + "\r\n");
+    for (String word : words) {
+      text.append("$").append(word.getBytes(UTF_8).length).append("\r\n" + word + "\r\n");
+    }
+    return text.toString().getBytes(UTF_8);
   }
 
   private static String readBulk(BufferedReader in) throws IOException {
@@ -121,7 +141,11 @@ public final class PolicyWatch implements AutoCloseable {
         askedNanos);
     Map<String, Long> targets =
         backends.stream().collect(Collectors.toMap(each -> each.group(1), each -> number(each, 2)));
-    latest.put(server, new Status(askedNanos, version, capacityBytes, new TreeMap<>(targets)));
+    long sent = number(find(PEER_BYTES, info).get(0), 1);
+    Status before =
+        latest.put(
+            server, new Status(askedNanos, version, capacityBytes, new TreeMap<>(targets), sent));
+    peerBytesSent.add(before == null ? 0 : Math.max(0, sent - before.peerBytesSent()));
   }
 
   private static List<MatchResult> find(Pattern pattern, String info) {
