@@ -59,7 +59,10 @@ final class Answerer {
         }
       } else {
         backend.recorder.peerLookup(key.hash(), -1);
-        backend.flights.join(new PeerWaiter(backend, key, index), dispatch);
+        Waiter waiter = new PeerWaiter(backend, key, index);
+        if (!backend.flights.joinForPeer(waiter, arrivedNanos, dispatch)) {
+          results.add(new Declined(index));
+        }
       }
     }
     network.send(asker, new Reply(ask.id(), results));

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.attribution.Counter;
 import io.tailblame.engine.PeerMessage.Ask;
 import io.tailblame.engine.PeerMessage.Found;
-import io.tailblame.engine.PeerMessage.Probe;
+import io.tailblame.engine.PeerMessage.Ping;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.engine.PeerMessage.Wanted;
@@ -154,13 +154,13 @@ final class Asker {
     dispatch.run();
   }
 
-  synchronized void onPong(String from) {
+  /** Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts. */
+  synchronized void onPong(String from, long pingedNanos) {
     Peer peer = peers.get(from);
-    if (peer == null) {
+    if (peer == null || pingedNanos != peer.pingedNanos) {
       return;
     }
     long nowNanos = scheduler.nanos();
-    long pingedNanos = peer.pingedNanos;
     peer.heardNanos = nowNanos;
     peer.pingedNanos = Peer.NO_PING;
     if (peer.prompt || pingedNanos == Peer.NO_PING) {
@@ -259,6 +259,6 @@ final class Asker {
 
   private void ping(Peer peer, long nowNanos) {
     peer.pingedNanos = nowNanos;
-    network.send(peer.name, Probe.PING);
+    network.send(peer.name, new Ping(nowNanos));
   }
 }

@@ -8,7 +8,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Work that was decided under a lock and must be done outside it. It also does the batching: one
- * fetch for each backend and one ask for each peer. One thread fills it and runs it, once.
+ * fetch for each backend and one ask for each peer. One thread fills it and runs it, and may add to
+ * it while it runs.
  */
 final class Dispatch {
   private static final Logger LOG = LoggerFactory.getLogger(Dispatch.class);
@@ -18,9 +19,11 @@ final class Dispatch {
 
   private final List<Group> groups = new ArrayList<>(0);
   private final List<Runnable> callbacks = new ArrayList<>(0);
+  private int groupsSent;
+  private boolean running;
 
   void fetch(Flight flight) {
-    for (int i = groups.size() - 1; i >= 0; i--) {
+    for (int i = groups.size() - 1; i >= groupsSent; i--) {
       Group group = groups.get(i);
       if (group.peer() == null && group.flights().get(0).backend == flight.backend) {
         group.flights().add(flight);
@@ -31,7 +34,7 @@ final class Dispatch {
   }
 
   void ask(Peer peer, Flight flight) {
-    for (int i = groups.size() - 1; i >= 0; i--) {
+    for (int i = groups.size() - 1; i >= groupsSent; i--) {
       Group group = groups.get(i);
       if (group.peer() == peer && group.flights().size() < PeerMessage.MAX_KEYS) {
         group.flights().add(flight);
@@ -59,11 +62,16 @@ final class Dispatch {
     callbacks.add(callback);
   }
 
+  /** Does the work, unless a caller further up the stack is doing it already. */
   void run() {
-    for (int i = 0; i < groups.size(); i++) {
-      Group group = groups.get(i);
+    if (running) {
+      return;
+    }
+    running = true;
+    while (groupsSent < groups.size()) {
+      Group group = groups.get(groupsSent++);
       if (group.peer() == null) {
-        SourceBatch.send(group.flights());
+        SourceBatch.send(group.flights(), this);
       } else {
         group.peer().asker.ask(group.peer(), group.flights());
       }

@@ -32,6 +32,11 @@ final class Flight {
   /** When the last of its waiters expires. */
   long wantedUntilNanos = Long.MIN_VALUE;
 
+  /** Its neighbours in a {@link FlightQueue}. */
+  @Nullable Flight older;
+
+  @Nullable Flight newer;
+
   private @Nullable Waiter waiters;
 
   Flight(Backend backend, Key key) {
@@ -51,6 +56,18 @@ final class Flight {
     waiters = null;
     wantedUntilNanos = Long.MIN_VALUE;
     return first;
+  }
+
+  /** Lets go of the waiters that have expired, each of which holds on to its whole page. */
+  void dropExpired(long nowNanos) {
+    Waiter waiter = takeWaiters();
+    while (waiter != null) {
+      Waiter next = waiter.next;
+      if (waiter.expiresNanos > nowNanos) {
+        add(waiter);
+      }
+      waiter = next;
+    }
   }
 
   boolean hasDirectWaiter() {

@@ -29,8 +29,9 @@ final class FlightTable {
   private final BackendRecorder recorder;
   private final Clock clock;
   private final Map<Key, Flight> flights = new HashMap<>();
-  private final Deque<Flight> queued = new ArrayDeque<>();
+  private final FlightQueue queued = new FlightQueue();
   private final Deque<SourceBatch> sent = new ArrayDeque<>();
+  private final Reach reach;
   private int fetchesInFlight;
   private boolean closed;
 
@@ -38,6 +39,7 @@ final class FlightTable {
     this.settings = settings;
     this.recorder = recorder;
     this.clock = clock;
+    this.reach = new Reach(settings.deadlineNanos());
   }
 
   synchronized int fetchesInFlight() {
@@ -55,8 +57,25 @@ final class FlightTable {
       dispatch.fail(waiter, failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
       return;
     }
+    if (flight.fetch == Fetch.QUEUED) {
+      // Back to the top, or a hot key would sink under newer ones and fail every lookup.
+      queued.remove(flight);
+      queued.add(flight);
+    }
     flight.add(waiter);
     seek(flight, waiter.direct, dispatch);
+  }
+
+  /** Joins a peer's request, unless the peer would do better to fetch for itself. */
+  synchronized boolean joinForPeer(Waiter waiter, long nowNanos, Dispatch dispatch) {
+    if (!reach.lost(nowNanos)) {
+      join(waiter, dispatch);
+      return true;
+    }
+    if (reach.takeTrial(nowNanos)) {
+      refresh(waiter.backend, waiter.key, true, dispatch);
+    }
+    return false;
   }
 
   /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
@@ -71,12 +90,15 @@ final class FlightTable {
 
   /** Takes the backend's answer. */
   synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
+    reach.answered(clock.nanos(), tookNanos, fetchesInFlight > 1);
     hand(flight, answer, flight.wastedOnPeerNanos > tookNanos, dispatch);
     endFetch(flight, dispatch);
   }
 
   /** Takes the backend's refusal. */
-  synchronized void fetchFailed(Flight flight, LookupException failure, Dispatch dispatch) {
+  synchronized void fetchFailed(
+      Flight flight, LookupException failure, long tookNanos, Dispatch dispatch) {
+    reach.answered(clock.nanos(), tookNanos, fetchesInFlight > 1);
     failWaiters(flight, failure, dispatch);
     endFetch(flight, dispatch);
   }
@@ -122,7 +144,8 @@ final class FlightTable {
   }
 
   /** Keeps a batch until it is answered or its lifetime ends. */
-  synchronized void track(SourceBatch batch) {
+  synchronized void track(SourceBatch batch, long nowNanos) {
+    reach.sent(nowNanos);
     sent.add(batch);
   }
 
@@ -140,15 +163,19 @@ final class FlightTable {
     while (!sent.isEmpty() && (sent.getFirst().ended() || sent.getFirst().overdue(nowNanos))) {
       dispatch.later(sent.removeFirst()::expire);
     }
-    while (!queued.isEmpty() && queued.getFirst().wantedUntilNanos <= nowNanos) {
-      abandon(queued.removeFirst());
+    for (Flight flight = queued.oldest(); flight != null; ) {
+      Flight newer = flight.newer;
+      flight.dropExpired(nowNanos);
+      if (!wanted(flight)) {
+        abandon(flight);
+      }
+      flight = newer;
     }
   }
 
   synchronized void close(Dispatch dispatch) {
     closed = true;
     flights.values().forEach(flight -> failWaiters(flight, removed(), dispatch));
-    queued.clear();
     sent.forEach(batch -> dispatch.later(batch::expire));
     sent.clear();
   }
@@ -166,8 +193,8 @@ final class FlightTable {
     } else if (fetchesInFlight < settings.maxFetches()) {
       startFetch(flight, dispatch);
     } else {
-      if (queued.size() == MAX_QUEUED) {
-        Flight oldest = queued.removeFirst();
+      Flight oldest = queued.oldest();
+      if (oldest != null && queued.size() == MAX_QUEUED) {
         failWaiters(oldest, failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
         abandon(oldest);
       }
@@ -183,9 +210,10 @@ final class FlightTable {
   }
 
   private void drainQueue(Dispatch dispatch) {
-    while (!queued.isEmpty() && fetchesInFlight < settings.maxFetches()) {
-      Flight flight = queued.removeLast();
+    Flight flight;
+    while (fetchesInFlight < settings.maxFetches() && (flight = queued.newest()) != null) {
       if (wanted(flight)) {
+        queued.remove(flight);
         startFetch(flight, dispatch);
       } else {
         abandon(flight);
@@ -215,6 +243,7 @@ final class FlightTable {
 
   private void carryOn(Flight flight, boolean direct, Dispatch dispatch) {
     if (wanted(flight)) {
+      flight.dropExpired(clock.nanos());
       seek(flight, direct || flight.hasDirectWaiter(), dispatch);
     } else {
       removeIfIdle(flight);
@@ -225,9 +254,10 @@ final class FlightTable {
     return flight.wantedUntilNanos != Long.MIN_VALUE && flight.wantedUntilNanos > clock.nanos();
   }
 
-  private void abandon(Flight unqueued) {
-    unqueued.fetch = Fetch.NONE;
-    removeIfIdle(unqueued);
+  private void abandon(Flight flight) {
+    queued.remove(flight);
+    flight.fetch = Fetch.NONE;
+    removeIfIdle(flight);
   }
 
   private void removeIfIdle(Flight flight) {

@@ -11,7 +11,7 @@ final class OpenAsk {
   final Peer peer;
   final long sentNanos;
 
-  /** When to ask again. A third of the shortest deadline leaves time for that to succeed. */
+  /** When to ask again. That leaves over half of the shortest deadline for a second try. */
   final long repeatNanos;
 
   private final @Nullable Flight[] flights;
@@ -27,7 +27,7 @@ final class OpenAsk {
     for (Flight flight : flights) {
       deadlineNanos = Math.min(deadlineNanos, flight.backend.settings.deadlineNanos());
     }
-    this.repeatNanos = sentNanos + deadlineNanos / 3;
+    this.repeatNanos = sentNanos + deadlineNanos * 2 / 5;
   }
 
   boolean acknowledged() {

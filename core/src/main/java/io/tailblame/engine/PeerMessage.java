@@ -25,11 +25,11 @@ public sealed interface PeerMessage {
    */
   record Reply(long id, List<Result> results) implements PeerMessage {}
 
-  /** Asks a silent peer for a sign of life, or gives one. */
-  enum Probe implements PeerMessage {
-    PING,
-    PONG
-  }
+  /** Asks a silent peer for a sign of life. */
+  record Ping(long token) implements PeerMessage {}
+
+  /** Answers the ping that had this token. */
+  record Pong(long token) implements PeerMessage {}
 
   /** One key of an ask. */
   record Wanted(String backend, Key key) {}

@@ -2,7 +2,8 @@ package io.tailblame.engine;
 
 import io.tailblame.data.Key;
 import io.tailblame.engine.PeerMessage.Ask;
-import io.tailblame.engine.PeerMessage.Probe;
+import io.tailblame.engine.PeerMessage.Ping;
+import io.tailblame.engine.PeerMessage.Pong;
 import io.tailblame.engine.PeerMessage.Reply;
 import java.util.Collection;
 import java.util.List;
@@ -50,10 +51,10 @@ public final class Pool {
       new Answerer(network, from, ask, engine.scheduler().nanos()).answerFrom(engine);
     } else if (message instanceof Reply reply) {
       asker.onReply(from, reply);
-    } else if (message == Probe.PING) {
-      network.send(from, Probe.PONG);
-    } else {
-      asker.onPong(from);
+    } else if (message instanceof Ping ping) {
+      network.send(from, new Pong(ping.token()));
+    } else if (message instanceof Pong pong) {
+      asker.onPong(from, pong.token());
     }
   }
 

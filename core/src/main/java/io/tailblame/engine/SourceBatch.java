@@ -31,6 +31,11 @@ final class SourceBatch implements Batch {
    */
   private volatile long sentNanos = Long.MAX_VALUE / 2;
 
+  private final Thread sender = Thread.currentThread();
+
+  /** The dispatch that is inside the source's {@code fetch}. Only the sender may touch it. */
+  private @Nullable Dispatch sending;
+
   private volatile int unanswered;
   private boolean lost;
   private boolean expired;
@@ -48,17 +53,19 @@ final class SourceBatch implements Batch {
     this.beganNanos = clock.nanos();
   }
 
-  /** Fetches flights of one backend. */
-  static void send(List<Flight> flights) {
+  /** Fetches flights of one backend, on behalf of a dispatch that is running. */
+  static void send(List<Flight> flights, Dispatch running) {
     Backend backend = flights.get(0).backend;
     SourceBatch batch = new SourceBatch(backend, flights);
     backend.recorder.fetchStarted(flights.size());
-    backend.flights.track(batch);
+    backend.flights.track(batch, batch.beganNanos);
+    batch.sending = running;
     try {
       backend.settings.source().fetch(batch);
     } catch (RuntimeException e) {
       batch.failAll("the source threw " + e.getClass().getName());
     }
+    batch.sending = null;
     batch.sentNanos = batch.clock.nanos();
   }
 
@@ -93,7 +100,7 @@ final class SourceBatch implements Batch {
       long tookNanos = recordEnd(false);
       Evidenced answer =
           backend.admit(flight.key, new Evidenced(value, beganNanos, position), validForNanos);
-      Dispatch dispatch = new Dispatch();
+      Dispatch dispatch = dispatch();
       backend.flights.fetched(flight, answer, tookNanos, dispatch);
       finish(dispatch);
     }
@@ -112,9 +119,8 @@ final class SourceBatch implements Batch {
   private void fail(int index, LookupException failure) {
     Flight flight = take(index);
     if (flight != null) {
-      recordEnd(true);
-      Dispatch dispatch = new Dispatch();
-      backend.flights.fetchFailed(flight, failure, dispatch);
+      Dispatch dispatch = dispatch();
+      backend.flights.fetchFailed(flight, failure, recordEnd(true), dispatch);
       finish(dispatch);
     }
   }
@@ -195,6 +201,14 @@ final class SourceBatch implements Batch {
     long tookNanos = clock.nanos() - beganNanos;
     backend.recorder.fetchEnded(tookNanos, failed);
     return tookNanos;
+  }
+
+  /**
+   * A source that answers inside {@code fetch} adds to the dispatch that called it. A new one would
+   * send the next queued batch from deeper in the stack, and so on until that overflowed.
+   */
+  private Dispatch dispatch() {
+    return Thread.currentThread().equals(sender) && sending != null ? sending : new Dispatch();
   }
 
   private void finish(Dispatch dispatch) {

@@ -105,7 +105,6 @@ class FetchCasesTest {
 
   @ParameterizedTest(name = "pooled: {0}")
   @ValueSource(booleans = {false, true})
-  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
   void aHotKeyOnAHungBackendDoesNotKeepItsFailedLookups(boolean pooled) {
     start(pooled, settings -> settings);
     hangTheBackend();
@@ -119,7 +118,6 @@ class FetchCasesTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
   void aHotKeyIsNotStarvedByLastingOverload() {
     start(false, settings -> settings.withMaxFetches(4));
     reader.fetchReplies.delay(20 * MS, 10 * MS);
@@ -138,7 +136,6 @@ class FetchCasesTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
   void aLongQueueDrainsThroughASourceThatFailsOnTheSpot() {
     start(false, settings -> settings);
     List<Batch> hung = new ArrayList<>();

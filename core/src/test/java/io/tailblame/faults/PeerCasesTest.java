@@ -115,7 +115,6 @@ class PeerCasesTest {
 
   @ParameterizedTest
   @EnumSource
-  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
   void aSickHomeCostsMillisecondsAndNoErrors(Mishap mishap) {
     Server asker = start("a");
     start("b");
@@ -127,7 +126,6 @@ class PeerCasesTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
   void aHomeThatIsCutOffFromTheBackendCostsNoErrors() {
     Server asker = start("a");
     Server home = start("b");

@@ -11,7 +11,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.PeerMessage;
-import io.tailblame.engine.PeerMessage.Probe;
+import io.tailblame.engine.PeerMessage.Pong;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.engine.Pool;
@@ -110,7 +110,7 @@ public final class Cell implements AutoCloseable {
   }
 
   private void send(String peer, PeerMessage message) {
-    boolean answers = message instanceof Reply || message == Probe.PONG;
+    boolean answers = message instanceof Reply || message instanceof Pong;
     Link link = (answers ? accepted : dialled).get(peer);
     if (link != null) {
       send(link, message);

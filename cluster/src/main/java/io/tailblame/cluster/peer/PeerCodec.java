@@ -9,7 +9,8 @@ import io.tailblame.engine.PeerMessage;
 import io.tailblame.engine.PeerMessage.Ask;
 import io.tailblame.engine.PeerMessage.Declined;
 import io.tailblame.engine.PeerMessage.Found;
-import io.tailblame.engine.PeerMessage.Probe;
+import io.tailblame.engine.PeerMessage.Ping;
+import io.tailblame.engine.PeerMessage.Pong;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.engine.PeerMessage.Wanted;
@@ -72,8 +73,10 @@ final class PeerCodec {
     } else if (message instanceof Reply reply) {
       out.writeByte(REPLY).writeLong(reply.id());
       Wire.writeList(out, reply.results(), PeerCodec::writeResult);
-    } else {
-      out.writeByte(message == Probe.PING ? PING : PONG);
+    } else if (message instanceof Ping ping) {
+      out.writeByte(PING).writeLong(ping.token());
+    } else if (message instanceof Pong pong) {
+      out.writeByte(PONG).writeLong(pong.token());
     }
   }
 
@@ -87,8 +90,8 @@ final class PeerCodec {
               Wire.readList(in, PeerMessage.MAX_KEYS, PeerCodec::readWanted));
       case REPLY ->
           new Reply(in.readLong(), Wire.readList(in, PeerMessage.MAX_KEYS, PeerCodec::readResult));
-      case PING -> Probe.PING;
-      case PONG -> Probe.PONG;
+      case PING -> new Ping(in.readLong());
+      case PONG -> new Pong(in.readLong());
       default -> throw new IllegalArgumentException("there is no peer message of kind " + kind);
     };
   }
