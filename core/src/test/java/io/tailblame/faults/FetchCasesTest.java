@@ -95,6 +95,17 @@ class FetchCasesTest {
   }
 
   @Test
+  void aBrokenConnectionDoesNotEndAFetch() {
+    start(false, settings -> settings);
+    reader.broken = 1;
+    assertThat(reader.read(origin, KEY).content).isEqualTo(Read.FAILED);
+    reader.broken = 0;
+    assertThat(reader.read(origin, KEY).content).isEqualTo(Read.FAILED);
+    time.pass(3 * SECOND);
+    assertThat(reader.read(origin, KEY).content).isEqualTo("v0");
+  }
+
+  @Test
   void anAnswerThatEveryoneGaveUpOnIsStillStored() {
     start(false, settings -> settings);
     reader.fetchReplies.delay(1800 * MS, 0);

@@ -245,6 +245,29 @@ class FreshnessCasesTest {
     assertThat(sentWhilePaused.content).isEqualTo("v2");
   }
 
+  @Test
+  void aSlowClockDoesNotStretchTheLease() {
+    reader = cell.start("a", 0.996, settings -> settings.withFeed(null));
+    reader.read(origin, KEY);
+    origin.write(KEY);
+    time.pass(1502 * MS);
+    assertThat(reader.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aFeedsAnswerIsAsOldAsItsRequest() {
+    start(Path.LOOKUP);
+    assertSettlesOn("v0");
+    reader.feedReplies.hold();
+    time.pass(300 * MS);
+    reader.feedRequests.lose(1);
+    origin.write(KEY);
+    time.pass(SECOND);
+    reader.feedReplies.heal();
+    time.pass(SECOND);
+    assertThat(reader.read(origin, KEY).content).isEqualTo("v1");
+  }
+
   private void start(Path path) {
     reader = cell.start("a", settings -> settings);
     boolean pooled = path == Path.PEER || path == Path.PEER_REFRESH;

@@ -96,6 +96,39 @@ class PeerCasesTest {
     assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
   }
 
+  @Test
+  void offsetsOfTwoEpochsAreNotCompared() {
+    Server asker = cell.start("a", settings -> settings.withRefresh(false));
+    Server home = start("b");
+    cell.join();
+    IntStream.range(0, 10).forEach(unused -> origin.write("other"));
+    time.pass(SECOND);
+    home.feedReplies.hold();
+    origin.restart();
+    time.pass(300 * MS);
+    home.read(origin, KEY);
+    origin.write(KEY);
+    time.pass(300 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v0");
+    time.pass(1700 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aPeersValueAgesWhileTheAskerIsPaused() {
+    Server asker = cell.start("a", settings -> settings.withFeed(null));
+    cell.start("b", settings -> settings.withFeed(null));
+    cell.join();
+    asker.send(origin, KEY);
+    asker.host.pause();
+    time.pass(5 * MS);
+    origin.write(KEY);
+    time.pass(SECOND);
+    asker.host.resume(cell.random);
+    time.pass(SECOND);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
   /**
    * Homes are ranked alike everywhere, so opposite views take a server that answers to two names.
    */
