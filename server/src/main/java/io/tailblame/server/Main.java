@@ -1,6 +1,6 @@
 package io.tailblame.server;
 
-import io.tailblame.server.config.Address;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.ConfigException;
 import java.net.InetSocketAddress;
 import java.util.function.Function;
@@ -25,7 +25,9 @@ public final class Main {
   public static int run(CommandLine commands, String... args) {
     commands.getCommandSpec().version("tailblame " + version());
     return commands
-        .registerConverter(InetSocketAddress.class, converter(Address::parse))
+        .addSubcommand(new ServerCommand())
+        .addSubcommand(new RelayCommand())
+        .registerConverter(Address.class, converter(Address::parse))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
               if (!(failure instanceof ConfigException)) {
@@ -42,12 +44,12 @@ public final class Main {
     return version == null ? "dev" : version;
   }
 
-  private static <T> ITypeConverter<T> converter(Function<String, T> parser) {
+  static <T> ITypeConverter<T> converter(Function<String, T> parser) {
     return text -> {
       try {
         return parser.apply(text);
       } catch (IllegalArgumentException e) {
-        throw new TypeConversionException("cannot use '" + text + "'; " + e.getMessage());
+        throw new TypeConversionException(String.valueOf(e.getMessage()));
       }
     };
   }

@@ -1,8 +1,9 @@
 package io.tailblame.server.config;
 
-import io.tailblame.policy.Share;
-import java.math.BigDecimal;
-import java.net.InetSocketAddress;
+import io.tailblame.allocator.BackendRule;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.source.Source;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,53 +13,43 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend of the fleet file. A pin is a floor and a ceiling that are equal.
- *
- * @param maxFetches null for the engine's default, as is {@code fetchLifetimeNanos}
- * @param item its place in the file, whose {@code source} section only {@link #connector} reads, so
- *     that a controller needs no backend's password
+ * One backend of the fleet file. Its {@code source} section is read only by {@link #connector}, so
+ * that a controller needs no backend's password.
  */
-public record BackendConfig(
-    String name,
-    long deadlineNanos,
-    @Nullable Integer maxFetches,
-    @Nullable Long fetchLifetimeNanos,
-    boolean pool,
-    boolean refresh,
-    List<InetSocketAddress> relays,
-    int floorMillionths,
-    int ceilingMillionths,
-    Field item) {
+public final class BackendConfig {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
-  private static final Pattern PERCENT = Pattern.compile("\\d{1,3}(\\.\\d{1,4})? *%");
+  private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,4})?) *%");
 
-  static BackendConfig from(Field item, Field deadline, List<InetSocketAddress> fleetRelays) {
-    Field pin = item.get("pin");
-    Field floor = item.get("floor");
-    Field ceiling = item.get("ceiling");
-    if (pin.present() && (floor.present() || ceiling.present())) {
-      throw pin.error("a pinned share has no floor or ceiling; remove one or the other");
-    }
-    int floorMillionths = millionths(pin.present() ? pin : floor.or("0%"));
-    int ceilingMillionths = millionths(pin.present() ? pin : ceiling.or("100%"));
-    if (floorMillionths > ceilingMillionths) {
-      throw floor.error("above the ceiling; lower it");
-    }
+  private final Field item;
+  private final String name;
+  private final long deadlineNanos;
+  private final @Nullable Integer maxFetches;
+  private final @Nullable Long fetchLifetimeNanos;
+  private final boolean refresh;
+  private final BackendRule rule;
+
+  BackendConfig(Field item, long fleetDeadlineNanos, boolean fleetPools) {
+    this.item = item;
+    name = item.get("name").parse(BackendConfig::checkName);
+    item.get("type").text();
     item.get("source").defer();
     item.get("feed").ifPresent(feed -> feed.choice(FeedRoute.class));
-    item.get("type").text();
-    Field relays = item.get("relays");
-    return new BackendConfig(
-        item.get("name").parse(BackendConfig::name),
-        deadlineNanos(item.get("deadline").present() ? item.get("deadline") : deadline),
-        item.get("max_fetches").ifPresent(field -> (int) field.integer(1, 1_000_000)),
-        item.get("fetch_lifetime").ifPresent(field -> duration(field, "1ms", "10m")),
-        item.get("pool").or("true").flag(),
-        item.get("refresh").or("true").flag(),
-        relays.present() ? Fleet.addresses(relays) : fleetRelays,
-        floorMillionths,
-        ceilingMillionths,
-        item);
+    Field deadline = item.get("deadline");
+    deadlineNanos = deadline.present() ? deadlineNanos(deadline) : fleetDeadlineNanos;
+    maxFetches = item.get("max_fetches").ifPresent(field -> (int) field.integer(1, 1_000_000));
+    fetchLifetimeNanos =
+        item.get("fetch_lifetime").ifPresent(field -> field.durationNanos("1ms", "10m"));
+    refresh = item.get("refresh").or("true").flag();
+    rule = readRule(item).withPooled(item.get("pool").or("true").flag() && fleetPools);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  /** Returns the limits on its share. */
+  public BackendRule rule() {
+    return rule;
   }
 
   /** Checks the {@code type} and {@code source} fields, and returns what they describe. */
@@ -69,11 +60,11 @@ public record BackendConfig(
     return item.get("source").required().read(type::configure);
   }
 
-  /** Returns how this backend's changes reach servers: through relays if there are any. */
-  public FeedRoute route(Connector connector) {
+  /** Returns how this backend's changes reach servers: through relays if the fleet has any. */
+  public FeedRoute route(Connector connector, boolean hasRelays) {
     FeedRoute most = connector.feed();
     Field feed = item.get("feed");
-    FeedRoute usual = most == FeedRoute.DIRECT && !relays.isEmpty() ? FeedRoute.RELAY : most;
+    FeedRoute usual = most == FeedRoute.DIRECT && hasRelays ? FeedRoute.RELAY : most;
     FeedRoute route = feed.or(usual.name()).choice(FeedRoute.class);
     if (route.compareTo(most) > 0) {
       throw feed.error(
@@ -81,10 +72,25 @@ public record BackendConfig(
               ? "the source section describes no feed; add one there, or write none"
               : "only a relay can read this kind of feed; write relay");
     }
-    if (route == FeedRoute.RELAY && relays.isEmpty()) {
+    if (route == FeedRoute.RELAY && !hasRelays) {
       throw feed.error("this feed needs a relay; list one under relays, or write feed: none");
     }
     return route;
+  }
+
+  /** Returns the engine's settings for it, as yet with no feed. */
+  public BackendSettings settings(Source source) {
+    BackendSettings settings =
+        BackendSettings.of(name, source)
+            .withDeadlineNanos(deadlineNanos)
+            .withPooled(rule.pooled())
+            .withRefresh(refresh);
+    if (maxFetches != null) {
+      settings = settings.withMaxFetches(maxFetches);
+    }
+    return fetchLifetimeNanos == null
+        ? settings
+        : settings.withFetchLifetimeNanos(fetchLifetimeNanos);
   }
 
   /** Returns whether a server can keep this backend open, with its entries, across an edit. */
@@ -93,49 +99,53 @@ public record BackendConfig(
   }
 
   private List<Object> opening() {
-    return List.of(
+    return Arrays.asList(
         deadlineNanos,
-        String.valueOf(maxFetches),
-        String.valueOf(fetchLifetimeNanos),
-        pool,
+        maxFetches,
+        fetchLifetimeNanos,
+        rule.pooled(),
         refresh,
-        relays,
         item.get("type").plain(),
-        item.get("feed").plain(),
         item.get("source").plain());
   }
 
-  /** A value is served only if its 2 s lease outlasts the deadline, so that must be well under. */
   static long deadlineNanos(Field field) {
-    return duration(field, "1ms", "1.5s");
+    return field.durationNanos("1ms", Units.formatDuration(BackendSettings.MAX_DEADLINE_NANOS));
   }
 
-  static long duration(Field field, String min, String max) {
-    long nanos = field.durationNanos();
-    if (nanos < Units.durationNanos(min) || nanos > Units.durationNanos(max)) {
-      throw field.error("out of range; write a duration from " + min + " to " + max);
+  private static BackendRule readRule(Field item) {
+    Field pin = item.get("pin");
+    Field floor = item.get("floor");
+    Field ceiling = item.get("ceiling");
+    BackendRule rule = BackendRule.FREE.withStaticShare(part(item.get("static_share").or("0%")));
+    if (pin.present()) {
+      if (floor.present() || ceiling.present()) {
+        throw pin.error("a pinned share has no floor or ceiling; remove one or the other");
+      }
+      return rule.pinnedAt(part(pin));
     }
-    return nanos;
+    double least = part(floor.or("0%"));
+    double most = part(ceiling.or("100%"));
+    if (least > most) {
+      throw floor.error("above the ceiling; lower it");
+    }
+    return rule.withLimits(least, most);
   }
 
-  private static String name(String text) {
+  private static String checkName(String text) {
     if (!NAME.matcher(text).matches()) {
       throw new IllegalArgumentException("write up to 64 letters, digits, '.', '-' or '_'");
     }
     return text;
   }
 
-  private static int millionths(Field field) {
+  private static double part(Field field) {
     return field.parse(
         text -> {
-          int millionths =
-              PERCENT.matcher(text).matches()
-                  ? new BigDecimal(text.replace("%", "").strip()).movePointRight(4).intValue()
-                  : Integer.MAX_VALUE;
-          if (millionths > Share.WHOLE) {
+          if (!PERCENT.matcher(text).matches()) {
             throw new IllegalArgumentException("write a share from 0% to 100%, such as 12.5%");
           }
-          return millionths;
+          return Double.parseDouble(text.replace("%", "")) / 100;
         });
   }
 }

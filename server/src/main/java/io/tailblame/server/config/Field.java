@@ -10,6 +10,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -146,8 +147,26 @@ public final class Field {
     }
   }
 
+  /** Runs a constructor, and reports its {@link IllegalArgumentException} here, quoting nothing. */
+  public <T> T build(Supplier<T> constructor) {
+    try {
+      return constructor.get();
+    } catch (IllegalArgumentException e) {
+      throw error(String.valueOf(e.getMessage()));
+    }
+  }
+
   public long durationNanos() {
     return parse(Units::durationNanos);
+  }
+
+  /** Returns a duration from {@code min} to {@code max}, which are written as a file would. */
+  public long durationNanos(String min, String max) {
+    long nanos = durationNanos();
+    if (nanos < Units.durationNanos(min) || nanos > Units.durationNanos(max)) {
+      throw invalid("write a duration from " + min + " to " + max);
+    }
+    return nanos;
   }
 
   public long sizeBytes() {

@@ -1,11 +1,16 @@
 package io.tailblame.server.config;
 
-import java.net.InetSocketAddress;
+import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.Allocators;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.link.Tls;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The fleet file, checked. Each field is described in docs/configuration.md. */
@@ -15,28 +20,15 @@ public record Fleet(
     String policy,
     boolean observeOnly,
     boolean pool,
-    Access access,
-    List<InetSocketAddress> controllers,
-    List<InetSocketAddress> relays,
-    Map<String, List<InetSocketAddress>> cells,
+    Security security,
+    List<Address> controllers,
+    List<Address> relays,
+    Map<String, List<Address>> cells,
     int maxConnections,
-    Map<String, BackendConfig> backends) {
+    Map<String, BackendConfig> backends,
+    Field top) {
   private static final long MIN_CACHE_BYTES = 8L << 20;
   private static final int MAX_BACKENDS = 256;
-  private static final int MIN_SECRET_CHARS = 16;
-  private static final List<String> POLICIES =
-      List.of("tail-blame", "robinhood", "static", "shared-lru");
-
-  /** Who may connect, and how. The same for every link. */
-  public record Access(@Nullable String secret, @Nullable Tls tls) {
-    @Override
-    public String toString() {
-      return "Access[secret " + (secret == null ? "unset" : "set") + ", tls " + tls + "]";
-    }
-  }
-
-  /** PEM files: this process's certificate chain and key, and the authority that it trusts. */
-  public record Tls(Path certificate, Path key, Path trust) {}
 
   /** Reads a fleet file. Each backend's {@code source} section is checked when it is first used. */
   public static Fleet read(Path file) {
@@ -56,64 +48,79 @@ public record Fleet(
     return bytes;
   }
 
-  private static Fleet from(Field top, Path file) {
-    top.get("version").or("1").choice(List.of("1"));
-    List<InetSocketAddress> relays = addresses(top.get("relays"));
-    Map<String, List<InetSocketAddress>> cells = new LinkedHashMap<>();
-    top.get("cells").entries().forEach((name, members) -> cells.put(name, addresses(members)));
-    return new Fleet(
-        top.get("cache").parse(Fleet::capacityBytes),
-        BackendConfig.duration(top.get("goal").or("150ms"), "1ms", "1m"),
-        top.get("policy").or("tail-blame").choice(POLICIES),
-        top.get("observe_only").or("false").flag(),
-        top.get("pool").or("true").flag(),
-        new Access(
-            top.get("secret").ifPresent(Fleet::secret),
-            top.get("tls").ifPresent(tls -> tls(tls, file))),
-        addresses(top.get("controllers")),
-        relays,
-        cells,
-        (int) top.get("max_connections").or("10000").integer(1, 1_000_000),
-        backends(top, relays));
+  /** Returns what a controller needs of this file. */
+  public AllocatorSettings allocatorSettings() {
+    AllocatorSettings settings = AllocatorSettings.of(goalNanos).withPooling(pool);
+    for (BackendConfig backend : backends.values()) {
+      settings = settings.withRule(backend.name(), backend.rule());
+    }
+    return settings;
   }
 
-  private static Map<String, BackendConfig> backends(Field top, List<InetSocketAddress> relays) {
+  /** Returns the fields that an edit changed, of those that are read only at the start. */
+  List<String> changesNeedingRestart(Fleet edited) {
+    return Stream.of("cache", "secret", "tls", "controllers", "relays", "cells", "max_connections")
+        .filter(name -> !top.get(name).plain().equals(edited.top.get(name).plain()))
+        .toList();
+  }
+
+  private static Fleet from(Field top, Path file) {
+    top.get("version").or("1").choice(List.of("1"));
+    Map<String, List<Address>> cells = new LinkedHashMap<>();
+    top.get("cells").entries().forEach((name, members) -> cells.put(name, addresses(members)));
+    boolean pool = top.get("pool").or("true").flag();
+    return new Fleet(
+        top.get("cache").parse(Fleet::capacityBytes),
+        top.get("goal").or("150ms").durationNanos("1ms", "1m"),
+        top.get("policy").or(Allocators.TAIL_BLAME).choice(Allocators.NAMES),
+        top.get("observe_only").or("false").flag(),
+        pool,
+        security(top, file),
+        addresses(top.get("controllers")),
+        addresses(top.get("relays")),
+        cells,
+        (int) top.get("max_connections").or("10000").integer(1, 1_000_000),
+        backends(top, pool),
+ top);
+  }
+
+  private static Map<String, BackendConfig> backends(Field top, boolean pool) {
     Field list = top.get("backends").required();
     if (list.list().size() > MAX_BACKENDS) {
       throw list.error("over the limit of " + MAX_BACKENDS + " backends; merge some");
     }
-    Field deadline = top.get("deadline").or("500ms");
-    BackendConfig.deadlineNanos(deadline);
+    long deadlineNanos = BackendConfig.deadlineNanos(top.get("deadline").or("500ms"));
     Map<String, BackendConfig> backends = new LinkedHashMap<>();
-    long reservedMillionths = 0;
+    AllocatorSettings fit = AllocatorSettings.of(1);
     for (Field item : list.list()) {
-      BackendConfig backend = BackendConfig.from(item, deadline, relays);
+      BackendConfig backend = new BackendConfig(item, deadlineNanos, pool);
       if (backends.put(backend.name(), backend) != null) {
         throw item.get("name").error("'" + backend.name() + "' is used twice; rename one");
       }
-      reservedMillionths += backend.floorMillionths();
-    }
-    if (reservedMillionths > 1_000_000) {
-      throw list.error("the pins and floors add up to more than 100%; lower some");
+      AllocatorSettings before = fit;
+      fit = item.build(() -> before.withRule(backend.name(), backend.rule()));
     }
     return backends;
   }
 
-  static List<InetSocketAddress> addresses(Field list) {
+  private static List<Address> addresses(Field list) {
     return list.list().stream().map(item -> item.parse(Address::parse)).toList();
   }
 
-  private static String secret(Field field) {
-    String secret = field.text().strip();
-    if (secret.length() < MIN_SECRET_CHARS) {
-      throw field.error("too short; use at least " + MIN_SECRET_CHARS + " random characters");
+  private static Security security(Field top, Path file) {
+    Field secret = top.get("secret");
+    Security security = Security.NONE;
+    if (secret.present()) {
+      security = secret.build(() -> Security.withSecret(secret.text()));
     }
-    return secret;
-  }
-
-  private static Tls tls(Field tls, Path file) {
-    return new Tls(
-        pem(tls.get("certificate"), file), pem(tls.get("key"), file), pem(tls.get("trust"), file));
+    Field tls = top.get("tls");
+    if (!tls.present()) {
+      return security;
+    }
+    Path certificate = pem(tls.get("certificate"), file);
+    Path key = pem(tls.get("key"), file);
+    Path trust = pem(tls.get("trust"), file);
+    return security.withTls(tls.build(() -> Tls.fromPem(certificate, key, trust)));
   }
 
   private static Path pem(Field field, Path file) {

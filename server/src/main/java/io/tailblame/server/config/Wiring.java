@@ -1,6 +1,7 @@
 package io.tailblame.server.config;
 
 import io.netty.channel.EventLoopGroup;
+import io.tailblame.cluster.link.Network;
 import io.tailblame.time.Scheduler;
 
 /** What a process lends to one backend's {@link Connector}. */
@@ -10,8 +11,12 @@ public interface Wiring {
   /** Returns the id of this server or relay, which stays the same across restarts. */
   String processId();
 
-  /** Returns the process's event loops. Their channels are those of {@code Transport}. */
-  EventLoopGroup loops();
+  /** Returns the process's event loops, with the fleet's secret and TLS settings. */
+  Network network();
+
+  default EventLoopGroup loops() {
+    return network().loops();
+  }
 
   Scheduler scheduler();
 

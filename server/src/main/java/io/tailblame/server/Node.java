@@ -1,0 +1,48 @@
+package io.tailblame.server;
+
+import io.tailblame.cluster.link.Network;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Wiring;
+import io.tailblame.time.Scheduler;
+
+/**
+ * What every kind of process has before it takes up its role.
+ *
+ * @param fleet the file as it was at the start
+ * @param resources closed when the process stops
+ */
+record Node(String id, Fleet fleet, Network network, Scheduler scheduler, Resources resources) {
+  <T extends AutoCloseable> T own(T resource) {
+    return resources.own(resource);
+  }
+
+  /** Returns what to lend to one backend, which keeps what it opens in {@code owner}. */
+  Wiring wiring(String backend, Resources owner) {
+    return new Wiring() {
+      @Override
+      public String backend() {
+        return backend;
+      }
+
+      @Override
+      public String processId() {
+        return id;
+      }
+
+      @Override
+      public Network network() {
+        return network;
+      }
+
+      @Override
+      public Scheduler scheduler() {
+        return scheduler;
+      }
+
+      @Override
+      public <T extends AutoCloseable> T own(T resource) {
+        return owner.own(resource);
+      }
+    };
+  }
+}

@@ -1,0 +1,21 @@
+package io.tailblame.server;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.net.HttpPort;
+import io.tailblame.server.status.Status;
+
+/** A server, controller or relay at work. Any thread may call it. */
+interface Role {
+  /** Returns where it listens. */
+  Address address();
+
+  /** Puts an edit of the fleet file in force, or throws and changes nothing. */
+  void apply(Fleet fleet);
+
+  Status status();
+
+  /** Adds pages of its own to the HTTP port. */
+  default void route(HttpPort http) {}
+}

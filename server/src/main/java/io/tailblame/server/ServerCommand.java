@@ -1,0 +1,65 @@
+package io.tailblame.server;
+
+import io.tailblame.cluster.link.Address;
+import io.tailblame.server.config.Fleet;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "server",
+    mixinStandardHelpOptions = true,
+    description = "Runs a cache that apps read with any Redis client.")
+final class ServerCommand extends Daemon {
+  @Option(
+      names = "--listen",
+      paramLabel = "ADDRESS",
+      description = "Where apps reach it. Default: ${DEFAULT-VALUE}.")
+  private Address listen = Address.loopback(6380);
+
+  @Option(
+      names = "--state",
+      paramLabel = "DIRECTORY",
+      description = "Where to keep the last policy across restarts.")
+  @Nullable Path state;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "SIZE",
+      converter = Capacity.class,
+      description = "This server's capacity, if it differs from the file's.")
+  @Nullable Long capacityBytes;
+
+  @Option(names = "--cell", paramLabel = "NAME", description = "The cell that it pools with.")
+  @Nullable String cell;
+
+  @Option(
+      names = "--peer-listen",
+      paramLabel = "ADDRESS",
+      description = "Where the other servers of its cell reach it.")
+  @Nullable Address peerListen;
+
+  static final class Capacity implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) throws Exception {
+      return Main.converter(Fleet::capacityBytes).convert(text);
+    }
+  }
+
+  @Override
+  Address listen() {
+    return listen;
+  }
+
+  @Override
+  int defaultThreads() {
+    return Runtime.getRuntime().availableProcessors();
+  }
+
+  @Override
+  Role start(Node node) {
+    return new ServerRole(node, this);
+  }
+}

@@ -1,0 +1,94 @@
+package io.tailblame.server;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tailblame.cluster.feed.FeedClient;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.engine.Engine;
+import io.tailblame.server.OpenBackends.Plan;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Units;
+import io.tailblame.server.config.Wiring;
+import io.tailblame.server.resp.RespServer;
+import io.tailblame.server.status.ServerStatus;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+import io.tailblame.store.ArenaStore;
+import java.security.SecureRandom;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A server: an engine, with its backends, its links to the fleet, and the port for apps. */
+final class ServerRole implements Role {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
+
+  private final Node node;
+  private final Engine engine;
+  private final @Nullable FeedClient relays;
+  private final OpenBackends backends;
+  private final RespServer resp;
+
+  ServerRole(Node node, ServerCommand flags) {
+    this.node = node;
+    Fleet fleet = node.fleet();
+    Map<String, Plan> plans = OpenBackends.plan(node, fleet);
+    long capacityBytes = Objects.requireNonNullElse(flags.capacityBytes, fleet.cacheBytes());
+    engine =
+        node.own(
+            new Engine(
+                new ArenaStore(capacityBytes), node.scheduler(), new SecureRandom().nextLong()));
+    relays =
+        fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
+    backends = node.own(new OpenBackends(node, this::open));
+    backends.match(plans);
+    resp =
+        node.own(
+            new RespServer(
+                node.network(),
+                flags.listen(),
+                engine,
+                fleet.maxConnections(),
+                clients -> ServerStatus.of(node.id(), engine, clients, 0).info()));
+    LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
+  }
+
+  private void open(Plan plan, Wiring wiring) {
+    String name = wiring.backend();
+    Source source = plan.connector().openSource(wiring);
+    ChangeFeed feed =
+        switch (plan.route()) {
+          case NONE -> null;
+          case RELAY -> Objects.requireNonNull(relays).feed(name);
+          case DIRECT -> plan.connector().openFeed(wiring);
+        };
+    engine.addBackend(plan.config().settings(source).withFeed(feed));
+    wiring.own(() -> engine.removeBackend(name));
+    if (feed == null) {
+      LOG.warn("Opened backend {}. It has no feed, so nothing of it stays cached for 2 s", name);
+    } else {
+      LOG.info("Opened backend {}", name);
+    }
+  }
+
+  @Override
+  public Address address() {
+    return resp.address();
+  }
+
+  @Override
+  public void apply(Fleet fleet) {
+    Map<String, Plan> plans = OpenBackends.plan(node, fleet);
+    try {
+      backends.match(plans);
+    } finally {
+      resp.backendsChanged();
+    }
+  }
+
+  @Override
+  public ServerStatus status() {
+    return ServerStatus.of(node.id(), engine, resp.clients(), 0);
+  }
+}

@@ -1,0 +1,88 @@
+package io.tailblame.server.config;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads the fleet file, and then each edit of it.
+ *
+ * <p>It compares contents rather than asking for file events, which miss a swapped link, as in a
+ * Kubernetes ConfigMap. An edit counts once two polls agree on it: half of a file that is being
+ * written can be valid, and would drop the entries of every backend in the other half.
+ */
+public final class FleetWatcher implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FleetWatcher.class);
+  private static final long POLL_MILLIS = 500;
+
+  private final Path file;
+  private final Fleet first;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tailblame-file", true));
+  private byte[] seen;
+  private byte[] tried;
+  private volatile String problem = "";
+
+  public FleetWatcher(Path file) {
+    this.file = file;
+    this.seen = Yaml.load(file);
+    this.tried = seen;
+    this.first = Fleet.parse(file, seen, System.getenv());
+  }
+
+  /** Returns the file as it was at the start. */
+  public Fleet first() {
+    return first;
+  }
+
+  /** Returns why the file as it now stands is not in force, or nothing if it is. */
+  public String problem() {
+    return problem;
+  }
+
+  /** Gives each edit to {@code apply}, which may refuse it with a {@link ConfigException}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A poll lets no exception out.
+  public void watch(Consumer<Fleet> apply) {
+    thread.scheduleWithFixedDelay(() -> poll(apply), POLL_MILLIS, POLL_MILLIS, MILLISECONDS);
+  }
+
+  void poll(Consumer<Fleet> apply) {
+    try {
+      byte[] before = seen;
+      seen = Yaml.load(file);
+      if (Arrays.equals(seen, before) && !Arrays.equals(seen, tried)) {
+        tried = seen;
+        Fleet edited = Fleet.parse(file, seen, System.getenv());
+        apply.accept(edited);
+        problem = "";
+        LOG.info("Applied an edit of {}", file);
+        for (String field : first.changesNeedingRestart(edited)) {
+          LOG.warn("The change to '{}' takes effect at the next restart", field);
+        }
+      }
+    } catch (RuntimeException e) {
+      String message = e instanceof ConfigException ? String.valueOf(e.getMessage()) : e.toString();
+      if (!message.equals(problem)) {
+        LOG.error("Ignored an edit, and kept the settings in force: {}", message);
+      }
+      problem = message;
+      tried = new byte[] {0};
+    }
+  }
+
+  /** Waits for an edit that is being applied, so that nothing is opened afterwards. */
+  @Override
+  public void close() throws InterruptedException {
+    thread.shutdown();
+    if (!thread.awaitTermination(10_000, MILLISECONDS)) {
+      LOG.warn("Stopping in the middle of an edit");
+    }
+  }
+}

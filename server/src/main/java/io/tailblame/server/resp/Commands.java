@@ -1,0 +1,93 @@
+package io.tailblame.server.resp;
+
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/** Checks one connection's requests, and hands each to what runs it. For its event loop only. */
+final class Commands {
+  private static final Pattern MILLIS = Pattern.compile("\\d{1,7}(\\.\\d{1,20})?");
+  private static final Set<String> WRITES =
+      Set.of(
+          ("APPEND COPY DECR DECRBY DEL EXPIRE EXPIREAT FLUSHALL FLUSHDB GETDEL GETEX GETSET HDEL"
+                  + " HINCRBY HMSET HSET HSETNX INCR INCRBY INCRBYFLOAT LPOP LPUSH MOVE MSET MSETNX"
+                  + " PERSIST PEXPIRE PEXPIREAT PSETEX RENAME RESTORE RPOP RPUSH SADD SET SETBIT"
+                  + " SETEX SETNX SETRANGE SREM UNLINK XADD ZADD ZREM")
+              .split(" "));
+
+  private final RequestReader request;
+  private final Encoder out;
+  private final Pages pages;
+  private final Session session;
+
+  Commands(RequestReader request, Encoder out, Pages pages, Session session) {
+    this.request = request;
+    this.out = out;
+    this.pages = pages;
+    this.session = session;
+  }
+
+  /** Runs the current request, writing its reply or leaving gaps in it. */
+  void run(Reply reply) throws ProtocolException {
+    String name = request.word(0);
+    if (name.equals("POST") || name.equals("HOST:")) {
+      // A web page can make a browser send HTTP to loopback, with commands in the body.
+      throw new ProtocolException("this port speaks the Redis protocol, not HTTP");
+    }
+    if (request.count() - 1 > Limits.KEYS_PER_COMMAND && !WRITES.contains(name)) {
+      out.error("TOOLARGE a command takes at most " + Limits.KEYS_PER_COMMAND + " keys");
+    } else if (!session.allows(name)) {
+      out.error("NOAUTH Authentication required.");
+    } else {
+      dispatch(name, reply);
+    }
+  }
+
+  private void dispatch(String name, Reply reply) {
+    switch (name) {
+      case "GET" -> {
+        if (session.takes(1, 1)) {
+          pages.lookUp(reply, false, false);
+        }
+      }
+      case "MGET", "TB.FRESH" -> {
+        if (session.takes(1, Limits.KEYS_PER_COMMAND)) {
+          pages.lookUp(reply, true, name.equals("TB.FRESH"));
+        }
+      }
+      case "TB.DROP" -> {
+        if (session.takes(1, Limits.KEYS_PER_COMMAND)) {
+          pages.drop();
+        }
+      }
+      case "TB.BEGIN" -> {
+        if (session.takes(0, 0)) {
+          pages.begin();
+          out.ok();
+        }
+      }
+      case "TB.END" -> {
+        if (session.takes(0, 1)) {
+          endPage(request.count() == 1 ? "0" : request.text(1));
+        }
+      }
+      default -> {
+        if (WRITES.contains(name)) {
+          out.error(
+              "ERR writes go to the backend, not to this read-through cache. To see a write at"
+                  + " once, follow it with TB.DROP key");
+        } else if (!session.run(name)) {
+          out.error("ERR unknown command '" + request.text(0) + "'; read with GET or MGET");
+        }
+      }
+    }
+  }
+
+  private void endPage(String outsideMillis) {
+    if (MILLIS.matcher(outsideMillis).matches()) {
+      pages.end((long) (Double.parseDouble(outsideMillis) * 1e6));
+      out.ok();
+    } else {
+      out.error("ERR TB.END takes the milliseconds spent on uncached calls, such as 12.5");
+    }
+  }
+}

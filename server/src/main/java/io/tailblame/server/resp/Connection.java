@@ -1,0 +1,285 @@
+package io.tailblame.server.resp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.DecoderException;
+import java.io.IOException;
+import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One client. Its state belongs to its event loop; {@link #heldBytes}, {@link #evict} and {@link
+ * #drain} are for any thread.
+ *
+ * <p>Everything that can happen to it (input, an answered page, a finished write) leads to {@link
+ * #pump}, which starts commands while the {@link Outbox} has room and sends what is ready. When
+ * there is no room it stops reading, and TCP pushes back on the client.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
+final class Connection extends ChannelInboundHandlerAdapter {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+
+  /** After this many batches, the loop's other connections get a turn. */
+  private static final int BATCHES_A_TURN = 4;
+
+  private static final int READ_AHEAD_BYTES = 64 << 10;
+
+  /** Closing with input unread resets the connection, and the client may lose our last words. */
+  private static final long LINGER_MILLIS = 200;
+
+  private final Sidecar sidecar;
+  private final Channel channel;
+  private final RequestReader request = new RequestReader();
+  private final Encoder out;
+  private final Outbox outbox;
+  private final Pages pages;
+  private final Session session;
+  private final Commands commands;
+
+  /** A batch is with Netty, or another turn is already queued. */
+  private boolean suspended;
+
+  /** No more input will be taken; what has been taken is still answered. */
+  private boolean ending;
+
+  private boolean refusing;
+  private boolean closed;
+  private volatile long heldBytes;
+
+  Connection(Sidecar sidecar, Channel channel) {
+    this.sidecar = sidecar;
+    this.channel = channel;
+    this.out = new Encoder(channel.alloc());
+    this.outbox = new Outbox(channel, sidecar, out);
+    this.pages =
+        new Pages(sidecar, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
+    this.session = new Session(sidecar, request, out);
+    this.commands = new Commands(request, out, pages, session);
+  }
+
+  void start() {
+    if (!sidecar.clients().admit(this)) {
+      refuse("ERR max number of clients reached");
+      pump();
+    } else if (!session.authenticated()) {
+      Future<?> timer = afterPatience(this::dropIfUnauthenticated);
+      channel.closeFuture().addListener(done -> timer.cancel(false));
+    }
+  }
+
+  long heldBytes() {
+    return heldBytes;
+  }
+
+  void evict() {
+    channel.eventLoop().execute(() -> drop("it held the most memory when clients held too much"));
+  }
+
+  void drain() {
+    channel.eventLoop().execute(this::end);
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext unused, Object message) {
+    ByteBuf bytes = (ByteBuf) message;
+    try {
+      if (!ending) {
+        request.add(bytes);
+      }
+    } finally {
+      bytes.release();
+    }
+    pump();
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext unused, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      end();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext unused) {
+    closed = true;
+    ending = true;
+    sidecar.clients().remove(this);
+    if (!outbox.anyWaiting()) {
+      pages.end(0);
+    }
+    outbox.discard();
+    request.clear();
+    out.rest();
+    account();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext unused, Throwable failure) {
+    fail(failure);
+  }
+
+  private void fail(Throwable failure) {
+    if (failure instanceof IOException || failure instanceof DecoderException) {
+      LOG.debug("Client {} failed: {}", channel.remoteAddress(), failure.getClass());
+    } else {
+      LOG.error("Closing client {} after a fault", channel.remoteAddress(), failure);
+    }
+    close();
+  }
+
+  private void fill(Reply reply) {
+    if (closed) {
+      reply.finish();
+      pages.end(0);
+      return;
+    }
+    guarded(
+        () -> {
+          outbox.fill(reply);
+          pump();
+        });
+  }
+
+  private void end() {
+    ending = true;
+    guarded(this::pump);
+  }
+
+  private void resume() {
+    suspended = false;
+    outbox.sent();
+    guarded(this::pump);
+  }
+
+  /** Gives a task the treatment that Netty gives a handler: a fault ends this connection alone. */
+  private void guarded(Runnable task) {
+    try {
+      task.run();
+    } catch (RuntimeException | OutOfMemoryError e) {
+      fail(e);
+    }
+  }
+
+  private void pump() {
+    if (closed) {
+      return;
+    }
+    boolean starved = false;
+    for (int batches = 0; !suspended; batches++) {
+      if (batches == BATCHES_A_TURN) {
+        suspended = true;
+        channel.eventLoop().schedule(this::resume, 0, MILLISECONDS);
+        break;
+      }
+      starved = startCommands();
+      if (!outbox.canSend()) {
+        break;
+      }
+      send();
+    }
+    if (!outbox.anyWaiting()) {
+      out.rest();
+    }
+    account();
+    boolean read = ending || (starved && !suspended) || request.unparsedBytes() < READ_AHEAD_BYTES;
+    if (read != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(read);
+    }
+    if (ending && !suspended && outbox.isEmpty()) {
+      closed = true;
+      channel.eventLoop().schedule(this::close, refusing ? LINGER_MILLIS : 0, MILLISECONDS);
+    }
+  }
+
+  /** Returns whether it stopped for want of input. The rounds of one page run one at a time. */
+  private boolean startCommands() {
+    while (outbox.hasRoom() && !(pages.inPage() && outbox.anyWaiting())) {
+      try {
+        if (!request.next(
+            session.authenticated() ? Limits.REQUEST_BYTES : Limits.SMALL_REQUEST_BYTES)) {
+          return true;
+        }
+        Reply reply = new Reply(out.protocol());
+        try {
+          commands.run(reply);
+        } finally {
+          outbox.add(reply);
+        }
+      } catch (ProtocolException e) {
+        sidecar.clients().dropped.increment();
+        refuse("ERR Protocol error: " + e.getMessage());
+      }
+      if (session.quitting()) {
+        ending = true;
+        request.clear();
+      }
+    }
+    return false;
+  }
+
+  private void send() {
+    ChannelFuture written = outbox.send();
+    if (written.isSuccess()) {
+      outbox.sent();
+      return;
+    }
+    suspended = true;
+    Future<?> timer = afterPatience(() -> drop("it is not reading its replies"));
+    written.addListener(
+        done -> {
+          timer.cancel(false);
+          channel.eventLoop().execute(done.isSuccess() ? this::resume : this::close);
+        });
+  }
+
+  private void refuse(String error) {
+    Reply reply = new Reply(out.protocol());
+    out.error(error);
+    outbox.add(reply);
+    request.clear();
+    ending = true;
+    refusing = true;
+  }
+
+  private void dropIfUnauthenticated() {
+    if (!session.authenticated()) {
+      refuse("NOAUTH Authentication required, and none came in time.");
+      guarded(this::pump);
+    }
+  }
+
+  /** Closes without a word, since the client is in the middle of a reply or a request. */
+  private void drop(String reason) {
+    if (!closed) {
+      sidecar.clients().dropped.increment();
+      LOG.warn("Closed client {}: {}", channel.remoteAddress(), reason);
+      close();
+    }
+  }
+
+  private void close() {
+    closed = true;
+    ending = true;
+    channel.close();
+  }
+
+  private Future<?> afterPatience(Runnable task) {
+    return channel.eventLoop().schedule(task, sidecar.limits().patience().toMillis(), MILLISECONDS);
+  }
+
+  private void account() {
+    long held = request.heldBytes() + outbox.heldBytes();
+    long delta = held - heldBytes;
+    if (delta != 0) {
+      heldBytes = held;
+      sidecar.clients().charge(delta);
+    }
+  }
+}

@@ -1,0 +1,60 @@
+package io.tailblame.server.resp;
+
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+
+/** The round behind one reply, and what must be checked and counted when that reply is sent. */
+final class Lookups {
+  private static final String LATE =
+      "TIMEOUT the reply was held up until this value might have been stale; ask again";
+
+  private final Page page;
+  private final boolean ownsPage;
+  private final Round round;
+  private final int keys;
+  private final boolean array;
+  private long freshUntilNanos;
+  private long answeredNanos;
+
+  Lookups(Page page, boolean ownsPage, Round round, int keys, boolean array) {
+    this.page = page;
+    this.ownsPage = ownsPage;
+    this.round = round;
+    this.keys = keys;
+    this.array = array;
+  }
+
+  void answered(long nowNanos) {
+    answeredNanos = nowNanos;
+    freshUntilNanos = round.freshUntilNanos();
+  }
+
+  boolean freshAt(long nowNanos) {
+    return nowNanos < freshUntilNanos;
+  }
+
+  /** Writes the reply to send instead of one that is no longer fresh. */
+  void writeLate(Encoder out) {
+    if (array) {
+      out.array(keys);
+    }
+    for (int i = 0; i < keys; i++) {
+      out.error(LATE);
+    }
+  }
+
+  /** Blames the time since the answer on no backend, and returns it. */
+  long countWaitInLine(long nowNanos) {
+    long waitNanos = nowNanos - answeredNanos;
+    if (ownsPage) {
+      page.addOutsideWait(waitNanos);
+    }
+    return waitNanos;
+  }
+
+  void finish() {
+    if (ownsPage) {
+      page.close();
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.tailblame.server.resp;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's replies, in the order of their commands. For its event loop only.
+ *
+ * <p>Replies go to the socket in batches, and a batch only once the kernel has taken all of the one
+ * before. So replies wait here, where their leases can still be checked, and not in Netty's queue.
+ */
+final class Outbox {
+  /** Small enough to be still in the processor's cache when the kernel copies it. */
+  private static final int BATCH_BYTES = 256 << 10;
+
+  private final Channel channel;
+  private final Sidecar sidecar;
+  private final Encoder out;
+  private final ArrayDeque<Reply> replies = new ArrayDeque<>();
+  private final Consumer<ByteBuf> writer = this::write;
+  private @Nullable ByteBuf last;
+  private long queuedBytes;
+  private long sendingBytes;
+  private int waiting;
+
+  Outbox(Channel channel, Sidecar sidecar, Encoder out) {
+    this.channel = channel;
+    this.sidecar = sidecar;
+    this.out = out;
+  }
+
+  /** Queues a reply, with whatever of it is still in the encoder. */
+  void add(Reply reply) {
+    reply.take(out);
+    reply.inLine = waiting > 0;
+    replies.add(reply);
+    queuedBytes += reply.heldBytes();
+    waiting += reply.waiting() ? 1 : 0;
+  }
+
+  /** Completes a reply whose misses have all ended. */
+  void fill(Reply reply) {
+    long before = reply.heldBytes();
+    reply.fill(out, sidecar.now());
+    queuedBytes += reply.heldBytes() - before;
+    waiting--;
+  }
+
+  /** Returns whether another command may start. */
+  boolean hasRoom() {
+    return replies.size() < Limits.PIPELINE_DEPTH
+        && queuedBytes < (canSend() ? BATCH_BYTES : Limits.PIPELINE_BYTES);
+  }
+
+  boolean anyWaiting() {
+    return waiting > 0;
+  }
+
+  boolean isEmpty() {
+    return replies.isEmpty();
+  }
+
+  long heldBytes() {
+    return queuedBytes + sendingBytes;
+  }
+
+  boolean canSend() {
+    Reply first = replies.peek();
+    return first != null && !first.waiting();
+  }
+
+  /** Sends a batch, given that it {@link #canSend}. Call {@link #sent} when the future is done. */
+  ChannelFuture send() {
+    long nowNanos = sidecar.now();
+    while (canSend() && sendingBytes < BATCH_BYTES) {
+      Reply reply = replies.remove();
+      queuedBytes -= reply.heldBytes();
+      sendingBytes += reply.heldBytes();
+      Lookups lookups = reply.lookups;
+      if (lookups != null) {
+        finish(reply, lookups, nowNanos);
+      }
+      reply.send(writer);
+    }
+    ByteBuf end = last;
+    last = null;
+    return channel.writeAndFlush(end);
+  }
+
+  void sent() {
+    sendingBytes = 0;
+  }
+
+  /** Drops every reply. One that is waiting must be finished by whoever hears of its answer. */
+  void discard() {
+    for (Reply reply : replies) {
+      reply.discard();
+      if (!reply.waiting()) {
+        reply.finish();
+      }
+    }
+    replies.clear();
+    queuedBytes = 0;
+    sendingBytes = 0;
+  }
+
+  private void finish(Reply reply, Lookups lookups, long nowNanos) {
+    if (!lookups.freshAt(nowNanos)) {
+      sidecar.clients().lateReplies.increment();
+      reply.discard();
+      lookups.writeLate(out);
+      reply.take(out);
+    }
+    if (reply.inLine) {
+      sidecar.clients().pipelineWaitNanos.add(lookups.countWaitInLine(nowNanos));
+    }
+    lookups.finish();
+  }
+
+  /** Holds back the last buffer, so that only it needs a future. */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void write(ByteBuf buffer) {
+    if (last != null) {
+      channel.write(last, channel.voidPromise());
+    }
+    last = buffer;
+  }
+}

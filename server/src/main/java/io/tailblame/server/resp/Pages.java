@@ -1,0 +1,158 @@
+package io.tailblame.server.resp;
+
+import io.tailblame.data.Key;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one connection's commands that name keys. For its event loop only. */
+final class Pages {
+  /** A key that points into a larger request is copied, as its fetch would keep it all alive. */
+  private static final int MAX_SHARED_BYTES = 16 << 10;
+
+  private final Sidecar sidecar;
+  private final RequestReader request;
+  private final Encoder out;
+  private final Consumer<Reply> answered;
+  private @Nullable Page open;
+  private long openedNanos;
+
+  /** Keeps the compiler from dropping the loads that warm the processor's cache. */
+  long touched;
+
+  /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
+  Pages(Sidecar sidecar, RequestReader request, Encoder out, Consumer<Reply> answered) {
+    this.sidecar = sidecar;
+    this.request = request;
+    this.out = out;
+    this.answered = answered;
+  }
+
+  /** A key as a client wrote it, split. */
+  private record Target(Backend backend, Key key) {}
+
+  /** Runs the request's keys as one round. */
+  void lookUp(Reply reply, boolean array, boolean skipCache) {
+    @Nullable Target[] targets = targets();
+    if (targets.length > 1 && !skipCache) {
+      warm(targets);
+    }
+    if (open != null && sidecar.now() - openedNanos > sidecar.limits().patience().toNanos()) {
+      end(0);
+    }
+    Page page = open == null ? sidecar.engine().openPage() : open;
+    Round round = page.round();
+    Lookups lookups = new Lookups(page, open == null, round, targets.length, array);
+    reply.lookups = lookups;
+    out.setRoom(sidecar.limits().replyBytes());
+    if (array) {
+      out.array(targets.length);
+    }
+    for (int i = 0; i < targets.length; i++) {
+      Target target = targets[i];
+      if (target == null) {
+        out.error(refusal(i + 1));
+        continue;
+      }
+      Miss miss =
+          skipCache
+              ? round.lookupFresh(target.backend(), target.key())
+              : round.lookup(target.backend(), target.key(), out);
+      if (miss == null) {
+        out.acceptValue();
+      } else {
+        reply.await(miss, out);
+      }
+    }
+    if (reply.waiting()) {
+      round.send(() -> answered.accept(reply));
+    } else {
+      round.send(() -> {});
+      lookups.answered(sidecar.now());
+    }
+  }
+
+  /** Drops the request's keys, or none if any is wrong. */
+  void drop() {
+    @Nullable Target[] targets = targets();
+    int wrong = Arrays.asList(targets).indexOf(null);
+    if (wrong >= 0) {
+      out.error(refusal(wrong + 1));
+      return;
+    }
+    for (Target target : targets) {
+      if (target != null) {
+        target.backend().drop(target.key());
+      }
+    }
+    out.ok();
+  }
+
+  boolean inPage() {
+    return open != null;
+  }
+
+  void begin() {
+    end(0);
+    open = sidecar.engine().openPage();
+    openedNanos = sidecar.now();
+  }
+
+  /** Ends the page that {@link #begin} opened, if any. None of its rounds may be waiting. */
+  void end(long outsideNanos) {
+    if (open != null) {
+      if (outsideNanos > 0) {
+        open.addOutsideWait(outsideNanos);
+      }
+      open.close();
+      open = null;
+    }
+  }
+
+  private @Nullable Target[] targets() {
+    BackendTable backends = sidecar.backends();
+    byte[] array = request.array();
+    @Nullable Target[] targets = new Target[request.count() - 1];
+    for (int i = 0; i < targets.length; i++) {
+      int from = request.offset(i + 1);
+      int to = from + request.length(i + 1);
+      BackendTable.Entry entry = backends.find(array, from, to);
+      if (entry != null && to - from - entry.prefix.length <= Key.MAX_BYTES) {
+        from += entry.prefix.length;
+        Key key =
+            array.length <= MAX_SHARED_BYTES
+                ? Key.wrap(array, from, to - from)
+                : Key.wrap(Arrays.copyOfRange(array, from, to));
+        targets[i] = new Target(entry.backend, key);
+      }
+    }
+    return targets;
+  }
+
+  /** A hit is two dependent misses of the processor's cache. Done for all keys at once, they overlap. */
+  private void warm(@Nullable Target[] targets) {
+    long sum = 0;
+    for (Target target : targets) {
+      sum += target == null ? 0 : target.backend().touchIndex(target.key());
+    }
+    for (Target target : targets) {
+      sum += target == null ? 0 : target.backend().touchEntry(target.key());
+    }
+    touched += sum;
+  }
+
+  private String refusal(int argument) {
+    int from = request.offset(argument);
+    if (sidecar.backends().find(request.array(), from, from + request.length(argument)) != null) {
+      return "TOOLARGE the key is over the limit of " + Key.MAX_BYTES + " bytes";
+    }
+    String text = request.text(argument);
+    return text.contains(":")
+        ? "NOBACKEND no backend is named '" + text.substring(0, text.indexOf(':')) + "'"
+        : "NOBACKEND a key starts with its backend's name and a colon, as in reviews:17";
+  }
+}

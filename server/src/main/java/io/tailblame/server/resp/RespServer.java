@@ -1,0 +1,69 @@
+package io.tailblame.server.resp;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.engine.Engine;
+import io.tailblame.server.net.Port;
+import io.tailblame.time.Clock;
+import java.time.Duration;
+import java.util.function.Function;
+
+/** The port that apps read pages from. Any thread but an event loop may call it. */
+public final class RespServer implements AutoCloseable {
+  /** Longer than the longest deadline, so that every page in flight is answered. */
+  private static final Duration DRAIN = Duration.ofSeconds(2);
+
+  private final Sidecar sidecar;
+  private final Port port;
+
+  /**
+   * Starts to listen.
+   *
+   * @param info gives the lines of {@code INFO}
+   */
+  public RespServer(
+      Network network, Address address, Engine engine, int maxConnections, Function<Clients, String> info) {
+    this(
+        network,
+        address,
+        new Sidecar(
+            engine, network.security(), Limits.standard(maxConnections), info));
+  }
+
+  RespServer(Network network, Address address, Sidecar sidecar) {
+    this.sidecar = sidecar;
+    this.port = new Port(network, address, (channel, count) -> serve(sidecar, channel));
+  }
+
+  static void serve(Sidecar sidecar, Channel channel) {
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    Connection connection = new Connection(sidecar, channel);
+    channel.pipeline().addLast(connection);
+    connection.start();
+  }
+
+  public Address address() {
+    return port.address();
+  }
+
+  public Clients clients() {
+    return sidecar.clients();
+  }
+
+  /** Must be called after a backend is added to the engine or removed from it. */
+  public void backendsChanged() {
+    sidecar.backendsChanged();
+  }
+
+  /** Frees the port, answers the commands that have arrived, and closes every connection. */
+  @Override
+  public void close() {
+    port.stopAccepting();
+    sidecar.clients().drain();
+    port.closeWithin(DRAIN);
+  }
+}

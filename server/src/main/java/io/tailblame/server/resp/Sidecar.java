@@ -1,0 +1,57 @@
+package io.tailblame.server.resp;
+
+import io.tailblame.cluster.link.Security;
+import io.tailblame.engine.Engine;
+import io.tailblame.time.Clock;
+import java.util.function.Function;
+
+/** What all the connections of one server share. Any thread may call it. */
+final class Sidecar {
+  private final Engine engine;
+  private final Security security;
+  private final Limits limits;
+  private final Clients clients;
+  private final Function<Clients, String> info;
+  private volatile BackendTable backends;
+
+  Sidecar(Engine engine, Security security, Limits limits, Function<Clients, String> info) {
+    this.engine = engine;
+    this.security = security;
+    this.limits = limits;
+    this.clients = new Clients(limits);
+    this.info = info;
+    this.backends = new BackendTable(engine.backends());
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
+  long now() {
+    return engine.scheduler().nanos();
+  }
+
+  Security security() {
+    return security;
+  }
+
+  Limits limits() {
+    return limits;
+  }
+
+  Clients clients() {
+    return clients;
+  }
+
+  String info() {
+    return info.apply(clients);
+  }
+
+  BackendTable backends() {
+    return backends;
+  }
+
+  void backendsChanged() {
+    backends = new BackendTable(engine.backends());
+  }
+}

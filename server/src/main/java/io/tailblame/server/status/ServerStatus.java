@@ -1,0 +1,215 @@
+package io.tailblame.server.status;
+
+import io.micrometer.core.instrument.MeterRegistry;
+import io.tailblame.attribution.BackendMeasurements;
+import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.LatencyScale;
+import io.tailblame.attribution.Measurements;
+import io.tailblame.engine.Engine;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.server.config.Units;
+import io.tailblame.server.resp.Clients;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * A server. Counts are since it started, and all targets and bytes held are from one instant.
+ *
+ * @param pagesWithinSeconds for each of a scale of latencies, how many pages took less
+ */
+public record ServerStatus(
+    String id,
+    PolicyVersion policy,
+    long capacityBytes,
+    long pages,
+    long failedPages,
+    Map<String, Long> pagesWithinSeconds,
+    long peerBytesSent,
+    ClientStatus clients,
+    Map<String, BackendStatus> backends)
+    implements Status {
+  /** The figures of {@link Clients}. */
+  public record ClientStatus(
+      int connections,
+      long heldBytes,
+      long refused,
+      long dropped,
+      long lateReplies,
+      double pipelineWaitSeconds) {}
+
+  /** One backend. Its feed's age is negative if it has none. */
+  public record BackendStatus(
+      long targetBytes,
+      long heldBytes,
+      long entries,
+      long evictions,
+      long lookups,
+      long hits,
+      long expired,
+      long failedLookups,
+      long fetches,
+      long fetchFailures,
+      long fetchesInFlight,
+      double fetchSeconds,
+      long filledBytes,
+      long peerAsks,
+      long peerHits,
+      double feedAgeSeconds,
+      long feedResets) {
+    static BackendStatus of(BackendMeasurements backend) {
+      return new BackendStatus(
+          backend.usage().targetBytes(),
+          backend.usage().heldBytes(),
+          backend.usage().entries(),
+          backend.usage().evictions(),
+          backend.count(Counter.LOOKUPS),
+          backend.count(Counter.HITS),
+          backend.count(Counter.EXPIRED),
+          backend.count(Counter.FAILED_LOOKUPS),
+          backend.count(Counter.FETCHES),
+          backend.count(Counter.FETCH_FAILURES),
+          backend.fetchesInFlight(),
+          backend.count(Counter.FETCH_MICROS) / 1e6,
+          backend.count(Counter.FILLED_BYTES),
+          backend.count(Counter.PEER_ASKS),
+          backend.count(Counter.PEER_HITS),
+          backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
+          backend.count(Counter.FEED_RESETS));
+    }
+
+    private double perLookup(long count) {
+      return lookups == 0 ? 0 : (double) count / lookups;
+    }
+
+    private void register(Meters meters) {
+      meters.with("result", "hit").counter("cache.gets", hits);
+      meters.with("result", "miss").counter("cache.gets", Math.max(0, lookups - hits));
+      meters
+          .gauge("cache.size", entries)
+          .counter("cache.evictions", evictions)
+          .gauge("tailblame.target.bytes", targetBytes)
+          .gauge("tailblame.held.bytes", heldBytes)
+          .counter("tailblame.expired", expired)
+          .counter("tailblame.failed.lookups", failedLookups)
+          .counter("tailblame.fetches", fetches)
+          .counter("tailblame.fetch.failures", fetchFailures)
+          .counter("tailblame.fetch.seconds", fetchSeconds)
+          .gauge("tailblame.fetches.in.flight", fetchesInFlight)
+          .counter("tailblame.peer.asks", peerAsks)
+          .counter("tailblame.peer.hits", peerHits)
+          .counter("tailblame.feed.resets", feedResets);
+      if (feedAgeSeconds >= 0) {
+        meters.gauge("tailblame.feed.age.seconds", feedAgeSeconds);
+      }
+    }
+  }
+
+  public static ServerStatus of(String id, Engine engine, Clients clients, long peerBytesSent) {
+    Measurements now = engine.measure();
+    Map<String, BackendStatus> backends = new TreeMap<>();
+    now.backends().forEach((name, backend) -> backends.put(name, BackendStatus.of(backend)));
+    Map<String, Long> within = new LinkedHashMap<>();
+    long pages = 0;
+    for (int bucket = 0; bucket < LatencyScale.BUCKETS; bucket++) {
+      pages += now.pages().get(bucket);
+      boolean last = bucket == LatencyScale.BUCKETS - 1;
+      within.put(last ? "+Inf" : String.valueOf(LatencyScale.startNanos(bucket + 1) / 1e9), pages);
+    }
+    return new ServerStatus(
+        id,
+        engine.policy().version(),
+        now.capacityBytes(),
+        pages,
+        now.failedPages(),
+        within,
+        peerBytesSent,
+        new ClientStatus(
+            clients.connections(),
+            clients.heldBytes(),
+            clients.refused(),
+            clients.dropped(),
+            clients.lateReplies(),
+            clients.pipelineWaitNanos() / 1e9),
+        backends);
+  }
+
+  @Override
+  public void register(MeterRegistry registry) {
+    Meters meters =
+        new Meters(registry)
+            .gauge("tailblame.policy.version", policy.counter())
+            .gauge("tailblame.capacity.bytes", capacityBytes)
+            .counter("tailblame.pages", pages)
+            .counter("tailblame.failed.pages", failedPages)
+            .counter("tailblame.peer.sent.bytes", peerBytesSent)
+            .gauge("tailblame.clients", clients.connections())
+            .gauge("tailblame.clients.held.bytes", clients.heldBytes())
+            .counter("tailblame.clients.refused", clients.refused())
+            .counter("tailblame.clients.dropped", clients.dropped())
+            .counter("tailblame.late.replies", clients.lateReplies())
+            .counter("tailblame.pipeline.wait.seconds", clients.pipelineWaitSeconds());
+    pagesWithinSeconds.forEach(
+        (bound, count) -> meters.with("le", bound).counter("tailblame.pages.within", count));
+    backends.forEach((name, backend) -> backend.register(meters.backend(name)));
+  }
+
+  /** Returns the lines of the Redis protocol's {@code INFO}. */
+  public String info() {
+    StringBuilder out = new StringBuilder("redis_mode:standalone\r\nrole:master\r\nloading:0\r\n");
+    out.append("\r\n# Tailblame\r\nid:").append(id);
+    out.append("\r\nconnected_clients:").append(clients.connections());
+    out.append("\r\npages:").append(pages).append("\r\nfailed_pages:").append(failedPages);
+    out.append("\r\npipeline_wait_ms:").append((long) (1e3 * clients.pipelineWaitSeconds()));
+    out.append("\r\npeer_bytes_sent:").append(peerBytesSent);
+    out.append("\r\npolicy_version:").append(policy.counter());
+    out.append('/').append(policy.controller()).append('/').append(policy.incarnation());
+    out.append("\r\ncapacity_bytes:").append(capacityBytes).append("\r\n");
+    backends.forEach(
+        (name, each) ->
+            out.append("backend_" + name + ":target_bytes=" + each.targetBytes())
+                .append(",held_bytes=" + each.heldBytes() + ",entries=" + each.entries())
+                .append(",lookups=" + each.lookups() + ",hits=" + each.hits())
+                .append(",fetches=" + each.fetches() + ",failed=" + each.failedLookups() + "\r\n"));
+    return out.toString();
+  }
+
+  @Override
+  public String describe() {
+    Text text = new Text();
+    text.line(
+        "server %s: a cache of %s, %s, %d clients"
+            .formatted(
+                id,
+                Units.formatSize(capacityBytes),
+                policy.counter() == 0
+                    ? "no policy yet"
+                    : "policy " + policy.counter() + " from " + policy.controller(),
+                clients.connections()));
+    text.line(
+        "since it started: %s pages, %s failed, %s lost behind slower pages on shared connections"
+            .formatted(
+                Text.count(pages),
+                Text.count(failedPages),
+                Text.duration(clients.pipelineWaitSeconds())));
+    text.line("").row("backend", "target", "held", "lookups", "hits", "failed", "feed age");
+    backends.forEach(
+        (name, each) ->
+            text.row(
+                name,
+                Units.formatSize(each.targetBytes()),
+                Units.formatSize(each.heldBytes()),
+                Text.count(each.lookups()),
+                Text.percent(each.perLookup(each.hits())),
+                Text.count(each.failedLookups()),
+                Text.feed(each.feedAgeSeconds())));
+    backends.forEach(
+        (name, each) ->
+            text.noteFeed(
+                name,
+                each.feedAgeSeconds(),
+                each.perLookup(each.hits()),
+                each.perLookup(each.expired())));
+    return text.toString();
+  }
+}

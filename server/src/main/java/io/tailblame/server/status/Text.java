@@ -1,0 +1,79 @@
+package io.tailblame.server.status;
+
+import io.tailblame.server.config.Units;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/** Builds a status for people to read. */
+final class Text {
+  private static final double EXPIRED_FEED_SECONDS = 2;
+
+  private final StringBuilder out = new StringBuilder();
+  private final List<String[]> rows = new ArrayList<>();
+
+  Text line(String line) {
+    endTable();
+    out.append(line).append('\n');
+    return this;
+  }
+
+  /** Adds a row to a table, whose first column is set to the left and the rest to the right. */
+  Text row(String... cells) {
+    rows.add(cells);
+    return this;
+  }
+
+  @Override
+  public String toString() {
+    endTable();
+    return out.toString();
+  }
+
+  static String percent(double part) {
+    return String.format(Locale.ROOT, "%.1f%%", 100 * part);
+  }
+
+  static String count(double number) {
+    return String.format(Locale.ROOT, "%,.0f", number);
+  }
+
+  static String duration(double seconds) {
+    return Units.formatDuration((long) (seconds * 1e9));
+  }
+
+  static String feed(double ageSeconds) {
+    if (ageSeconds < 0) {
+      return "none";
+    }
+    return ageSeconds < EXPIRED_FEED_SECONDS ? duration(ageSeconds) : "SILENT";
+  }
+
+  /** Says what a backend loses for want of a working feed. */
+  void noteFeed(String backend, double ageSeconds, double hitRatio, double expiredRatio) {
+    if (ageSeconds < 0) {
+      line(
+          "%s has no feed: %s of its lookups found an entry too old to serve. With one it would hit up to %s, not %s."
+              .formatted(
+                  backend,
+                  percent(expiredRatio),
+                  percent(hitRatio + expiredRatio),
+                  percent(hitRatio)));
+    } else if (ageSeconds >= EXPIRED_FEED_SECONDS) {
+      line(backend + "'s feed is silent, so its lookups go to the backend until the feed is back.");
+    }
+  }
+
+  private void endTable() {
+    for (String[] row : rows) {
+      for (int column = 0; column < row.length; column++) {
+        int at = column;
+        int width = rows.stream().mapToInt(each -> each[at].length()).max().orElse(0);
+        String padding = " ".repeat(width - row[column].length());
+        out.append(column == 0 ? row[column] + padding : "  " + padding + row[column]);
+      }
+      out.append('\n');
+    }
+    rows.clear();
+  }
+}
