@@ -60,7 +60,7 @@ abstract class Daemon implements Callable<Integer> {
     return 2;
   }
 
-  @Nullable Address defaultHttp(Address listening) {
+  @Nullable Address defaultHttp() {
     return null;
   }
 
@@ -76,7 +76,9 @@ abstract class Daemon implements Callable<Integer> {
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "tailblame-stop"));
     System.out.println(
-        "ready on " + running.address() + (running.http() == null ? "" : " http " + running.http()));
+        "ready on "
+            + running.address()
+            + (running.http() == null ? "" : " http " + running.http()));
     new CountDownLatch(1).await();
     return 0;
   }
@@ -105,7 +107,7 @@ abstract class Daemon implements Callable<Integer> {
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     Resources roleResources = resources.own(new Resources());
     Role role = start(new Node(id(), watcher.first(), network, scheduler, roleResources));
-    Address httpAddress = http == null ? defaultHttp(role.address()) : http;
+    Address httpAddress = http == null ? defaultHttp() : http;
     if (httpAddress != null) {
       httpAddress = serveHttp(httpAddress, role, watcher, resources, roleResources);
     }
@@ -118,10 +120,12 @@ abstract class Daemon implements Callable<Integer> {
       Address address, Role role, FleetWatcher watcher, Resources resources, Resources early) {
     Network network = resources.own(new Network(watcher.first().security(), 1));
     AtomicBoolean ready = new AtomicBoolean(true);
-    Prometheus prometheus =
-        resources.own(new Prometheus());
+    Prometheus prometheus = resources.own(new Prometheus());
     HttpPort port = resources.own(new HttpPort(network, address, ready::get));
-    port.route("/metrics", Prometheus.CONTENT_TYPE, () -> prometheus.scrape(role.status(), watcher.problem().isEmpty()));
+    port.route(
+        "/metrics",
+        Prometheus.CONTENT_TYPE,
+        () -> prometheus.scrape(role::register, watcher.problem().isEmpty()));
     port.route("/status", "application/json", () -> Json.write(role.status()));
     role.route(port);
     // Readiness is withdrawn first, and health is served until the role has drained.

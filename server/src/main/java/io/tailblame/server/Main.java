@@ -2,7 +2,6 @@ package io.tailblame.server;
 
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.ConfigException;
-import java.net.InetSocketAddress;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -26,7 +25,9 @@ public final class Main {
     commands.getCommandSpec().version("tailblame " + version());
     return commands
         .addSubcommand(new ServerCommand())
+        .addSubcommand(new ControllerCommand())
         .addSubcommand(new RelayCommand())
+        .addSubcommand(new StatusCommand())
         .registerConverter(Address.class, converter(Address::parse))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {

@@ -1,6 +1,5 @@
 package io.tailblame.server;
 
-import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.feed.Mirror;
 import io.tailblame.cluster.link.Address;
@@ -10,6 +9,7 @@ import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.server.status.RelayStatus;
+import io.tailblame.source.Changes;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,7 +27,8 @@ final class RelayRole implements Role {
 
   RelayRole(Node node, Address listen) {
     if (node.fleet().relays().isEmpty()) {
-      throw new ConfigException("no server would read this relay; list it under relays in the file");
+      throw new ConfigException(
+          "no server would read this relay; list it under relays in the file");
     }
     Map<String, Plan> plans = OpenBackends.plan(node, node.fleet());
     this.node = node;
@@ -59,10 +60,19 @@ final class RelayRole implements Role {
     backends.match(OpenBackends.plan(node, fleet));
   }
 
+  /** Asks as a server would: for a position, and then for the changes since. */
+  private static long ageNanos(Mirror mirror) {
+    return mirror
+        .changesSince(null)
+        .thenCompose(start -> mirror.changesSince(start.to()))
+        .handle((changes, failure) -> failure == null ? changes.ageNanos() : Changes.NO_EVIDENCE)
+        .getNow(Changes.NO_EVIDENCE);
+  }
+
   @Override
   public RelayStatus status() {
     Map<String, Double> ages = new TreeMap<>();
-    mirrors.forEach((name, mirror) -> ages.put(name, mirror.ageNanos() / 1e9));
+    mirrors.forEach((name, mirror) -> ages.put(name, ageNanos(mirror) / 1e9));
     return new RelayStatus(node.id(), ages);
   }
 }

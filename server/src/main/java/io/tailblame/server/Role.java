@@ -16,6 +16,11 @@ interface Role {
 
   Status status();
 
+  /** Registers its meters for one scrape. */
+  default void register(MeterRegistry registry) {
+    status().register(registry);
+  }
+
   /** Adds pages of its own to the HTTP port. */
   default void route(HttpPort http) {}
 }

@@ -1,8 +1,13 @@
 package io.tailblame.server;
 
+import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
@@ -23,29 +28,54 @@ final class ServerCommand extends Daemon {
       names = "--state",
       paramLabel = "DIRECTORY",
       description = "Where to keep the last policy across restarts.")
-  @Nullable Path state;
+  private @Nullable Path state;
 
   @Option(
       names = "--capacity",
       paramLabel = "SIZE",
       converter = Capacity.class,
       description = "This server's capacity, if it differs from the file's.")
-  @Nullable Long capacityBytes;
+  private @Nullable Long capacityBytes;
 
-  @Option(names = "--cell", paramLabel = "NAME", description = "The cell that it pools with.")
-  @Nullable String cell;
+  @Option(
+      names = "--cell",
+      paramLabel = "NAME",
+      description = "The cell that it pools with. Default: ${DEFAULT-VALUE}.")
+  private String cell = "default";
 
   @Option(
       names = "--peer-listen",
       paramLabel = "ADDRESS",
       description = "Where the other servers of its cell reach it.")
-  @Nullable Address peerListen;
+  private @Nullable Address peerListen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "ADDRESS",
+      description = "Where they should dial, if that is not --peer-listen.")
+  private @Nullable Address advertise;
 
   static final class Capacity implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) throws Exception {
       return Main.converter(Fleet::capacityBytes).convert(text);
     }
+  }
+
+  long capacityBytes(Fleet fleet) {
+    return capacityBytes == null ? fleet.cacheBytes() : capacityBytes;
+  }
+
+  FleetSettings membership(Node node) {
+    Map<String, List<Address>> cells = node.fleet().cells();
+    if (peerListen != null && !cells.isEmpty() && !cells.containsKey(cell)) {
+      throw new ConfigException("give --cell one of the file's cells: " + cells.keySet());
+    }
+    CellSettings pooling =
+        peerListen == null
+            ? null
+            : new CellSettings(cell, peerListen, advertise, cells.getOrDefault(cell, List.of()));
+    return new FleetSettings(node.id(), node.fleet().controllers(), state, pooling);
   }
 
   @Override

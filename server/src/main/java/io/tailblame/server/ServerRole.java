@@ -1,13 +1,18 @@
 package io.tailblame.server;
 
 import io.micrometer.core.instrument.MeterRegistry;
+import io.tailblame.cluster.FleetMember;
+import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Engine;
+import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.config.Wiring;
+import io.tailblame.server.resp.Clients;
 import io.tailblame.server.resp.RespServer;
 import io.tailblame.server.status.ServerStatus;
 import io.tailblame.source.ChangeFeed;
@@ -28,13 +33,15 @@ final class ServerRole implements Role {
   private final Engine engine;
   private final @Nullable FeedClient relays;
   private final OpenBackends backends;
+  private final FleetMember member;
   private final RespServer resp;
 
   ServerRole(Node node, ServerCommand flags) {
     this.node = node;
     Fleet fleet = node.fleet();
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
-    long capacityBytes = Objects.requireNonNullElse(flags.capacityBytes, fleet.cacheBytes());
+    FleetSettings membership = flags.membership(node);
+    long capacityBytes = flags.capacityBytes(fleet);
     engine =
         node.own(
             new Engine(
@@ -43,6 +50,7 @@ final class ServerRole implements Role {
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
     backends = node.own(new OpenBackends(node, this::open));
     backends.match(plans);
+    member = node.own(FleetMember.join(engine, node.network(), membership));
     resp =
         node.own(
             new RespServer(
@@ -50,7 +58,7 @@ final class ServerRole implements Role {
                 flags.listen(),
                 engine,
                 fleet.maxConnections(),
-                clients -> ServerStatus.of(node.id(), engine, clients, 0).info()));
+                clients -> status(clients).info()));
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
   }
 
@@ -89,6 +97,17 @@ final class ServerRole implements Role {
 
   @Override
   public ServerStatus status() {
-    return ServerStatus.of(node.id(), engine, resp.clients(), 0);
+    return status(resp.clients());
+  }
+
+  private ServerStatus status(Clients clients) {
+    Cell cell = member.cell();
+    return ServerStatus.of(node.id(), engine, clients, cell == null ? 0 : cell.sentBytes());
+  }
+
+  @Override
+  public void register(MeterRegistry registry) {
+    status().register(registry);
+    new CacheMetrics(engine).bindTo(registry);
   }
 }

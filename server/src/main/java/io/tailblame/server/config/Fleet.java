@@ -21,6 +21,7 @@ public record Fleet(
     boolean observeOnly,
     boolean pool,
     Security security,
+    @Nullable Path trust,
     List<Address> controllers,
     List<Address> relays,
     Map<String, List<Address>> cells,
@@ -46,6 +47,11 @@ public record Fleet(
       throw new IllegalArgumentException("write at least " + Units.formatSize(MIN_CACHE_BYTES));
     }
     return bytes;
+  }
+
+  /** Returns the secret itself, for a client of this fleet. */
+  public @Nullable String secret() {
+    return top.get("secret").ifPresent(field -> field.text().strip());
   }
 
   /** Returns what a controller needs of this file. */
@@ -76,12 +82,13 @@ public record Fleet(
         top.get("observe_only").or("false").flag(),
         pool,
         security(top, file),
+        top.get("tls").ifPresent(tls -> pem(tls.get("trust"), file)),
         addresses(top.get("controllers")),
         addresses(top.get("relays")),
         cells,
         (int) top.get("max_connections").or("10000").integer(1, 1_000_000),
         backends(top, pool),
- top);
+        top);
   }
 
   private static Map<String, BackendConfig> backends(Field top, boolean pool) {

@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -27,7 +26,9 @@ public final class Port {
   private final Channel channel;
   private final Address address;
 
-  /** Starts to listen. {@code setUp} is given each connection, on its event loop, and their number. */
+  /**
+   * Starts to listen. {@code setUp} is given each connection, on its event loop, and their number.
+   */
   public Port(Network network, Address address, ObjIntConsumer<Channel> setUp) {
     Tls tls = network.security().tls();
     ChannelFuture bound =

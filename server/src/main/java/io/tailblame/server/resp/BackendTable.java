@@ -20,7 +20,8 @@ final class BackendTable {
     }
 
     private boolean starts(byte[] array, int from, int to) {
-      return Arrays.equals(prefix, 0, prefix.length, array, from, Math.min(to, from + prefix.length));
+      return Arrays.equals(
+          prefix, 0, prefix.length, array, from, Math.min(to, from + prefix.length));
     }
   }
 
@@ -53,7 +54,7 @@ final class BackendTable {
     for (int at = from; at < to && array[at] != ':'; at++) {
       hash = 31 * hash + array[at];
     }
-    return (hash * 0x9E3779B9 >>> 16) & (slots.length - 1);
+    return ((hash * 0x9E3779B9) >>> 16) & (slots.length - 1);
   }
 
   private int nextSlot(int slot) {

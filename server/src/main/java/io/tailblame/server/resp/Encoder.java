@@ -15,8 +15,8 @@ import java.util.List;
  * Writes one connection's replies into chunks of direct memory. For its event loop only.
  *
  * <p>As a {@link ValueSink} it lets the store copy a value straight into the buffer that the socket
- * will send. Such a value lies past {@code position}, where it counts for nothing and is overwritten
- * by whatever comes next, until {@link #acceptValue} says that the lookup was a hit.
+ * will send. Such a value lies past {@code position}, where it counts for nothing and is
+ * overwritten by whatever comes next, until {@link #acceptValue} says that the lookup was a hit.
  */
 final class Encoder implements ValueSink {
   private static final int FIRST_CHUNK_BYTES = 16 << 10;

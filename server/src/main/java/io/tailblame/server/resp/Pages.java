@@ -133,7 +133,10 @@ final class Pages {
     return targets;
   }
 
-  /** A hit is two dependent misses of the processor's cache. Done for all keys at once, they overlap. */
+  /**
+   * A hit is two dependent misses of the processor's cache. Done for all keys at once, they
+   * overlap.
+   */
   private void warm(@Nullable Target[] targets) {
     long sum = 0;
     for (Target target : targets) {

@@ -1,14 +1,11 @@
 package io.tailblame.server.resp;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.net.Port;
-import io.tailblame.time.Clock;
 import java.time.Duration;
 import java.util.function.Function;
 
@@ -26,12 +23,15 @@ public final class RespServer implements AutoCloseable {
    * @param info gives the lines of {@code INFO}
    */
   public RespServer(
-      Network network, Address address, Engine engine, int maxConnections, Function<Clients, String> info) {
+      Network network,
+      Address address,
+      Engine engine,
+      int maxConnections,
+      Function<Clients, String> info) {
     this(
         network,
         address,
-        new Sidecar(
-            engine, network.security(), Limits.standard(maxConnections), info));
+        new Sidecar(engine, network.security(), Limits.standard(maxConnections), info));
   }
 
   RespServer(Network network, Address address, Sidecar sidecar) {

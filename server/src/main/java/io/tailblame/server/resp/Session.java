@@ -64,7 +64,8 @@ final class Session {
       case "SELECT" -> given(1, 1, this::select);
       case "CLIENT" -> given(1, 3, this::client);
       case "CONFIG" -> given(2, Limits.KEYS_PER_COMMAND, this::config);
-      case "INFO" -> out.bulk("# Server\r\nredis_version:" + REDIS_VERSION + "\r\n" + sidecar.info());
+      case "INFO" ->
+          out.bulk("# Server\r\nredis_version:" + REDIS_VERSION + "\r\n" + sidecar.info());
       case "COMMAND" -> command();
       case "CLUSTER" -> out.error("ERR This instance has cluster support disabled");
       case "READONLY", "READWRITE" -> out.ok();

@@ -2,7 +2,6 @@ package io.tailblame.server.resp;
 
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
-import io.tailblame.time.Clock;
 import java.util.function.Function;
 
 /** What all the connections of one server share. Any thread may call it. */

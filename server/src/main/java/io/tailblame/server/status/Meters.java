@@ -19,12 +19,12 @@ record Meters(MeterRegistry registry, Tags tags) {
     return with("cache", name);
   }
 
-  Meters counter(String name, double total) {
-    registry.counter(name, tags).increment(total);
+  Meters counter(String name, Number total) {
+    registry.counter(name, tags).increment(total.doubleValue());
     return this;
   }
 
-  Meters gauge(String name, double value) {
+  Meters gauge(String name, Number value) {
     Gauge.builder(name, () -> value).tags(tags).register(registry);
     return this;
   }

@@ -1,5 +1,6 @@
 package io.tailblame.server.status;
 
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
@@ -12,9 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A process's metrics in Prometheus's text format. Any thread may call it.
  *
- * <p>The cache counts everything for its reports anyway, so no meter is on a lookup's path. Each
- * scrape fills a new registry from one {@link Status}: its figures agree with each other, and a
- * backend that has been removed leaves no meter behind. The JVM's meters start at the first scrape.
+ * <p>Each scrape fills a new registry, so a backend that has been removed leaves no meter behind.
+ * The JVM's meters start at the first scrape.
  */
 public final class Prometheus implements AutoCloseable {
   public static final String CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8";
@@ -22,8 +22,8 @@ public final class Prometheus implements AutoCloseable {
   private @Nullable PrometheusMeterRegistry jvm;
   private @Nullable JvmGcMetrics collections;
 
-  /** Returns the metrics of the JVM and {@code status}, and whether the fleet file is in force. */
-  public synchronized String scrape(Status status, boolean fileInForce) {
+  /** Returns the metrics of the JVM and {@code figures}, and whether the fleet file is in force. */
+  public synchronized String scrape(MeterBinder figures, boolean fileInForce) {
     if (jvm == null) {
       jvm = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       collections = new JvmGcMetrics();
@@ -34,7 +34,7 @@ public final class Prometheus implements AutoCloseable {
       new UptimeMetrics().bindTo(jvm);
     }
     PrometheusMeterRegistry now = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    status.register(now);
+    figures.bindTo(now);
     new Meters(now).gauge("tailblame.file.in.force", fileInForce ? 1 : 0);
     String text = now.scrape() + jvm.scrape();
     now.close();

@@ -3,28 +3,21 @@ package io.tailblame.server.status;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.attribution.BackendMeasurements;
 import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.LatencyScale;
 import io.tailblame.attribution.Measurements;
 import io.tailblame.engine.Engine;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.resp.Clients;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
-/**
- * A server. Counts are since it started, and all targets and bytes held are from one instant.
- *
- * @param pagesWithinSeconds for each of a scale of latencies, how many pages took less
- */
+/** A server. Counts are since it started, and all targets and bytes held are from one instant. */
 public record ServerStatus(
     String id,
     PolicyVersion policy,
     long capacityBytes,
     long pages,
     long failedPages,
-    Map<String, Long> pagesWithinSeconds,
     long peerBytesSent,
     ClientStatus clients,
     Map<String, BackendStatus> backends)
@@ -43,15 +36,12 @@ public record ServerStatus(
       long targetBytes,
       long heldBytes,
       long entries,
-      long evictions,
       long lookups,
       long hits,
       long expired,
       long failedLookups,
       long fetches,
-      long fetchFailures,
       long fetchesInFlight,
-      double fetchSeconds,
       long filledBytes,
       long peerAsks,
       long peerHits,
@@ -62,15 +52,12 @@ public record ServerStatus(
           backend.usage().targetBytes(),
           backend.usage().heldBytes(),
           backend.usage().entries(),
-          backend.usage().evictions(),
           backend.count(Counter.LOOKUPS),
           backend.count(Counter.HITS),
           backend.count(Counter.EXPIRED),
           backend.count(Counter.FAILED_LOOKUPS),
           backend.count(Counter.FETCHES),
-          backend.count(Counter.FETCH_FAILURES),
           backend.fetchesInFlight(),
-          backend.count(Counter.FETCH_MICROS) / 1e6,
           backend.count(Counter.FILLED_BYTES),
           backend.count(Counter.PEER_ASKS),
           backend.count(Counter.PEER_HITS),
@@ -81,48 +68,18 @@ public record ServerStatus(
     private double perLookup(long count) {
       return lookups == 0 ? 0 : (double) count / lookups;
     }
-
-    private void register(Meters meters) {
-      meters.with("result", "hit").counter("cache.gets", hits);
-      meters.with("result", "miss").counter("cache.gets", Math.max(0, lookups - hits));
-      meters
-          .gauge("cache.size", entries)
-          .counter("cache.evictions", evictions)
-          .gauge("tailblame.target.bytes", targetBytes)
-          .gauge("tailblame.held.bytes", heldBytes)
-          .counter("tailblame.expired", expired)
-          .counter("tailblame.failed.lookups", failedLookups)
-          .counter("tailblame.fetches", fetches)
-          .counter("tailblame.fetch.failures", fetchFailures)
-          .counter("tailblame.fetch.seconds", fetchSeconds)
-          .gauge("tailblame.fetches.in.flight", fetchesInFlight)
-          .counter("tailblame.peer.asks", peerAsks)
-          .counter("tailblame.peer.hits", peerHits)
-          .counter("tailblame.feed.resets", feedResets);
-      if (feedAgeSeconds >= 0) {
-        meters.gauge("tailblame.feed.age.seconds", feedAgeSeconds);
-      }
-    }
   }
 
   public static ServerStatus of(String id, Engine engine, Clients clients, long peerBytesSent) {
     Measurements now = engine.measure();
     Map<String, BackendStatus> backends = new TreeMap<>();
     now.backends().forEach((name, backend) -> backends.put(name, BackendStatus.of(backend)));
-    Map<String, Long> within = new LinkedHashMap<>();
-    long pages = 0;
-    for (int bucket = 0; bucket < LatencyScale.BUCKETS; bucket++) {
-      pages += now.pages().get(bucket);
-      boolean last = bucket == LatencyScale.BUCKETS - 1;
-      within.put(last ? "+Inf" : String.valueOf(LatencyScale.startNanos(bucket + 1) / 1e9), pages);
-    }
     return new ServerStatus(
         id,
         engine.policy().version(),
         now.capacityBytes(),
-        pages,
+        now.pages().sum(),
         now.failedPages(),
-        within,
         peerBytesSent,
         new ClientStatus(
             clients.connections(),
@@ -136,22 +93,14 @@ public record ServerStatus(
 
   @Override
   public void register(MeterRegistry registry) {
-    Meters meters =
-        new Meters(registry)
-            .gauge("tailblame.policy.version", policy.counter())
-            .gauge("tailblame.capacity.bytes", capacityBytes)
-            .counter("tailblame.pages", pages)
-            .counter("tailblame.failed.pages", failedPages)
-            .counter("tailblame.peer.sent.bytes", peerBytesSent)
-            .gauge("tailblame.clients", clients.connections())
-            .gauge("tailblame.clients.held.bytes", clients.heldBytes())
-            .counter("tailblame.clients.refused", clients.refused())
-            .counter("tailblame.clients.dropped", clients.dropped())
-            .counter("tailblame.late.replies", clients.lateReplies())
-            .counter("tailblame.pipeline.wait.seconds", clients.pipelineWaitSeconds());
-    pagesWithinSeconds.forEach(
-        (bound, count) -> meters.with("le", bound).counter("tailblame.pages.within", count));
-    backends.forEach((name, backend) -> backend.register(meters.backend(name)));
+    new Meters(registry)
+        .counter("tailblame.peer.sent.bytes", peerBytesSent)
+        .gauge("tailblame.clients", clients.connections())
+        .gauge("tailblame.clients.held.bytes", clients.heldBytes())
+        .counter("tailblame.clients.refused", clients.refused())
+        .counter("tailblame.clients.dropped", clients.dropped())
+        .counter("tailblame.late.replies", clients.lateReplies())
+        .counter("tailblame.pipeline.wait.seconds", clients.pipelineWaitSeconds());
   }
 
   /** Returns the lines of the Redis protocol's {@code INFO}. */

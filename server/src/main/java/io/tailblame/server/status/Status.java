@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "format")
 @JsonSubTypes({
   @JsonSubTypes.Type(value = ServerStatus.class, name = "server/1"),
+  @JsonSubTypes.Type(value = FleetStatus.class, name = "controller/1"),
   @JsonSubTypes.Type(value = RelayStatus.class, name = "relay/1")
 })
 public interface Status {

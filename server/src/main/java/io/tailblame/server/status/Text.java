@@ -34,8 +34,8 @@ final class Text {
     return String.format(Locale.ROOT, "%.1f%%", 100 * part);
   }
 
-  static String count(double number) {
-    return String.format(Locale.ROOT, "%,.0f", number);
+  static String count(Number number) {
+    return String.format(Locale.ROOT, "%,.0f", number.doubleValue());
   }
 
   static String duration(double seconds) {

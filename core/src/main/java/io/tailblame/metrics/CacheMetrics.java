@@ -1,0 +1,128 @@
+package io.tailblame.metrics;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Tags;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.tailblame.attribution.BackendMeasurements;
+import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.LatencyScale;
+import io.tailblame.attribution.Measurements;
+import io.tailblame.engine.Engine;
+import java.util.Map;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/**
+ * An engine's meters, with each backend as a cache under Micrometer's usual names. Thread-safe.
+ *
+ * <p>The engine counts all this for its reports anyway, so no meter is on a lookup's path. Binding
+ * covers the backends of the moment: bind again after adding one.
+ */
+public final class CacheMetrics implements MeterBinder {
+  /** The meters of one scrape share one measurement. */
+  private static final long REUSE_NANOS = 100_000_000;
+
+  private static final Map<String, Counter> COUNTERS =
+      Map.of(
+          "tailblame.expired", Counter.EXPIRED,
+          "tailblame.failed.lookups", Counter.FAILED_LOOKUPS,
+          "tailblame.fetches", Counter.FETCHES,
+          "tailblame.fetch.failures", Counter.FETCH_FAILURES,
+          "tailblame.refreshes", Counter.REFRESHES,
+          "tailblame.peer.asks", Counter.PEER_ASKS,
+          "tailblame.peer.hits", Counter.PEER_HITS,
+          "tailblame.peer.bypasses", Counter.PEER_BYPASSES,
+          "tailblame.feed.resets", Counter.FEED_RESETS);
+
+  private final Engine engine;
+  private Measurements latest;
+
+  public CacheMetrics(Engine engine) {
+    this.engine = engine;
+    this.latest = engine.measure();
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    Meters all = new Meters(registry, Tags.empty());
+    all.gauge("tailblame.policy.version", now -> engine.policy().version().counter());
+    all.gauge("tailblame.capacity.bytes", Measurements::capacityBytes);
+    all.counter("tailblame.pages", now -> now.pages().sum());
+    all.counter("tailblame.failed.pages", Measurements::failedPages);
+    for (int bucket = 1; bucket <= LatencyScale.BUCKETS; bucket++) {
+      int below = bucket;
+      String bound =
+          below == LatencyScale.BUCKETS
+              ? "+Inf"
+              : String.valueOf(LatencyScale.startNanos(below) / 1e9);
+      all.with("le", bound)
+          .counter(
+              "tailblame.pages.within",
+              now -> IntStream.range(0, below).mapToLong(now.pages()::get).sum());
+    }
+    engine.backends().forEach(backend -> bind(all.with("cache", backend.name()), backend.name()));
+  }
+
+  private static void bind(Meters meters, String name) {
+    meters.with("result", "hit").counter("cache.gets", of(name, b -> b.count(Counter.HITS)));
+    meters
+        .with("result", "miss")
+        .counter("cache.gets", of(name, b -> b.count(Counter.LOOKUPS) - b.count(Counter.HITS)));
+    meters.counter(
+        "cache.puts",
+        of(name, b -> b.count(Counter.FETCHES_ENDED) - b.count(Counter.FETCH_FAILURES)));
+    meters.counter("cache.evictions", of(name, b -> b.usage().evictions()));
+    meters.gauge("cache.size", of(name, b -> b.usage().entries()));
+    meters.gauge("tailblame.target.bytes", of(name, b -> b.usage().targetBytes()));
+    meters.gauge("tailblame.held.bytes", of(name, b -> b.usage().heldBytes()));
+    meters.gauge("tailblame.fetches.in.flight", of(name, BackendMeasurements::fetchesInFlight));
+    meters.counter("tailblame.fetch.seconds", of(name, b -> b.count(Counter.FETCH_MICROS) / 1e6));
+    meters.gauge(
+        "tailblame.feed.age.seconds",
+        of(name, b -> b.feedAgeNanos() < 0 ? Double.NaN : b.feedAgeNanos() / 1e9));
+    COUNTERS.forEach((meter, counter) -> meters.counter(meter, of(name, b -> b.count(counter))));
+  }
+
+  private static ToDoubleFunction<Measurements> of(
+      String name, ToDoubleFunction<BackendMeasurements> figure) {
+    return now -> {
+      BackendMeasurements backend = now.backends().get(name);
+      return backend == null ? 0 : figure.applyAsDouble(backend);
+    };
+  }
+
+  private synchronized Measurements current() {
+    if (engine.scheduler().nanos() - latest.nanos() > REUSE_NANOS) {
+      latest = engine.measure();
+    }
+    return latest;
+  }
+
+  private final class Meters {
+    private final MeterRegistry registry;
+    private final Tags tags;
+
+    Meters(MeterRegistry registry, Tags tags) {
+      this.registry = registry;
+      this.tags = tags;
+    }
+
+    Meters with(String tag, String value) {
+      return new Meters(registry, tags.and(tag, value));
+    }
+
+    void gauge(String name, ToDoubleFunction<Measurements> figure) {
+      Gauge.builder(name, engine, unused -> figure.applyAsDouble(current()))
+          .tags(tags)
+          .register(registry);
+    }
+
+    void counter(String name, ToDoubleFunction<Measurements> figure) {
+      FunctionCounter.builder(name, engine, unused -> Math.max(0, figure.applyAsDouble(current())))
+          .tags(tags)
+          .register(registry);
+    }
+  }
+}
