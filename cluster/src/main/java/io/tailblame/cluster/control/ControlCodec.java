@@ -48,7 +48,8 @@ public final class ControlCodec {
 
   public static void writeDirective(ByteBuf out, Directive directive) {
     writeController(out, directive.controller());
-    out.writeBoolean(directive.leading()).writeLong(directive.tickNanos());
+    Wire.writeCount(out, directive.leads());
+    out.writeLong(directive.tickNanos());
     Wire.writeOptional(out, directive.policy(), ControlCodec::writePolicy);
     Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
     out.writeBoolean(directive.wantsLearned());
@@ -58,7 +59,7 @@ public final class ControlCodec {
   public static Directive readDirective(ByteBuf in) {
     return new Directive(
         readController(in),
-        in.readBoolean(),
+        Wire.readCount(in, Integer.MAX_VALUE),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readPolicy),
         Wire.readOptional(in, ControlCodec::readLearned),
@@ -122,12 +123,16 @@ public final class ControlCodec {
 
   private static void writeEcho(ByteBuf out, Echo echo) {
     writeController(out, echo.controller());
-    out.writeBoolean(echo.leading()).writeLong(echo.tickNanos()).writeLong(echo.heldNanos());
+    Wire.writeCount(out, echo.leads());
+    out.writeLong(echo.tickNanos()).writeLong(echo.heldNanos());
   }
 
   private static Echo readEcho(ByteBuf in) {
     return new Echo(
-        readController(in), in.readBoolean(), Wire.readNonNegative(in), Wire.readNonNegative(in));
+        readController(in),
+        Wire.readCount(in, Integer.MAX_VALUE),
+        Wire.readNonNegative(in),
+        Wire.readNonNegative(in));
   }
 
   private static void writeLearned(ByteBuf out, Learned learned) {

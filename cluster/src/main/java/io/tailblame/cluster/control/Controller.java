@@ -37,6 +37,7 @@ public final class Controller {
 
   private final ControllerId self;
   private final Outbox outbox;
+  private final int roundsPerDecision;
   private final Roster roster = new Roster();
   private final ReportMerger merger = new ReportMerger();
   private final Election election;
@@ -47,6 +48,17 @@ public final class Controller {
   private Status status;
 
   public Controller(ControllerId self, ControllerSettings settings, Outbox outbox, long nowNanos) {
+    this(self, settings, outbox, nowNanos, 1);
+  }
+
+  /** Makes a controller that decides only once in so many rounds, to show what staleness costs. */
+  public Controller(
+      ControllerId self,
+      ControllerSettings settings,
+      Outbox outbox,
+      long nowNanos,
+      int roundsPerDecision) {
+    this.roundsPerDecision = roundsPerDecision;
     this.self = self;
     this.outbox = outbox;
     this.election = new Election(self, nowNanos);
@@ -112,6 +124,14 @@ public final class Controller {
     roundNanos = nowNanos;
     rounds++;
     roster.forgetSilent(nowNanos);
+    if (election.role() != before || rounds % roundsPerDecision == 0) {
+      decide(nowNanos);
+    }
+    directAll(nowNanos);
+    return true;
+  }
+
+  private void decide(long nowNanos) {
     Observation observation = merger.observe(nowNanos);
     Decision decision =
         election.role() == Role.LISTENING
@@ -123,9 +143,7 @@ public final class Controller {
           new Policy(
               new PolicyVersion(counter, self.name(), self.incarnation()), decision.allocation());
     }
-    directAll(nowNanos);
     status = status(observation, decision, nowNanos);
-    return true;
   }
 
   private void directAll(long nowNanos) {
@@ -164,7 +182,7 @@ public final class Controller {
         server.name(),
         new Directive(
             self,
-            role == Role.LEADING,
+            election.leads(),
             nowNanos,
             sendsPolicy ? newest : null,
             learned,

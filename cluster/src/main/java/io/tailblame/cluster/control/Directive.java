@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a controller tells a server, once a second. Any directive may be lost, late or out of order.
  *
+ * @param leads how many servers the controller hears, if it leads; otherwise 0
  * @param tickNanos the controller's clock, for the server to echo
  * @param policy the newest that the controller knows, if the server seems to lack it
  * @param learned something for the server to keep
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record Directive(
     ControllerId controller,
-    boolean leading,
+    int leads,
     long tickNanos,
     @Nullable Policy policy,
     @Nullable Learned learned,

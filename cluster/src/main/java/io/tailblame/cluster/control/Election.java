@@ -2,6 +2,7 @@ package io.tailblame.cluster.control;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.cluster.control.Report.Echo;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,7 +24,8 @@ final class Election {
 
   private final ControllerId self;
   private Role role = Role.LISTENING;
-  private @Nullable ControllerId rival;
+  private @Nullable Echo rival;
+  private int leads;
   private long tickedNanos;
   private long listeningSinceNanos;
   private long caughtUpNanos = NEVER;
@@ -48,16 +50,30 @@ final class Election {
       caughtUpNanos = NEVER;
     }
     tickedNanos = nowNanos;
+    int heard = roster.heard(nowNanos).size();
     rival = cutOff ? null : roster.rival(self);
     if (nowNanos < caughtUpNanos) {
       role = Role.LISTENING;
     } else if (observeOnly) {
       role = Role.OBSERVING;
-    } else if (rival == null || (role == Role.LEADING && self.outranks(rival))) {
+    } else if (rival == null || (role == Role.LEADING && prevails(rival, heard))) {
       role = Role.LEADING;
     } else {
       role = Role.STANDBY;
     }
+    leads = role == Role.LEADING ? heard : 0;
+  }
+
+  /**
+   * A rival that hears over twice as many servers cannot see this one leading, so will not yield.
+   */
+  private boolean prevails(Echo claim, int heard) {
+    return self.outranks(claim.controller()) && claim.leads() <= 2 * heard;
+  }
+
+  /** Returns the value for {@link Directive#leads()}. */
+  int leads() {
+    return leads;
   }
 
   Role role() {
@@ -68,6 +84,6 @@ final class Election {
     if (role == Role.LEADING) {
       return self.name();
     }
-    return rival == null ? null : rival.name();
+    return rival == null ? null : rival.controller().name();
   }
 }

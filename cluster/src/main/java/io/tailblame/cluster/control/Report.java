@@ -28,8 +28,8 @@ public record Report(
    * A controller's latest directive, as the server saw it. From it that controller learns the
    * report's age without comparing clocks, and the others learn who leads.
    *
-   * @param tickNanos the directive's own
+   * @param leads the directive's own, as is {@code tickNanos}
    * @param heldNanos how long the server had held the directive when it made the report
    */
-  public record Echo(ControllerId controller, boolean leading, long tickNanos, long heldNanos) {}
+  public record Echo(ControllerId controller, int leads, long tickNanos, long heldNanos) {}
 }

@@ -24,7 +24,7 @@ public final class Reporter {
 
   private static final long ECHOED_FOR_NANOS = SECONDS.toNanos(60);
 
-  private record Heard(boolean leading, long tickNanos, long receivedNanos) {}
+  private record Heard(int leads, long tickNanos, long receivedNanos) {}
 
   private final ServerId self;
   private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
@@ -41,7 +41,7 @@ public final class Reporter {
     if (before == null || directive.tickNanos() >= before.tickNanos()) {
       controllers.remove(directive.controller());
       controllers.put(
-          directive.controller(), new Heard(directive.leading(), directive.tickNanos(), nowNanos));
+          directive.controller(), new Heard(directive.leads(), directive.tickNanos(), nowNanos));
     }
     if (controllers.size() > MAX_CONTROLLERS) {
       controllers.remove(controllers.keySet().iterator().next());
@@ -81,8 +81,7 @@ public final class Reporter {
   }
 
   private static Echo echo(ControllerId controller, Heard heard, long nowNanos) {
-    return new Echo(
-        controller, heard.leading(), heard.tickNanos(), nowNanos - heard.receivedNanos());
+    return new Echo(controller, heard.leads(), heard.tickNanos(), nowNanos - heard.receivedNanos());
   }
 
   private long learnedSteps() {

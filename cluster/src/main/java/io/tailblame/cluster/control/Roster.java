@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.engine.Pool;
 import io.tailblame.policy.PolicyVersion;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The servers that a controller knows, each as of its latest report. One thread at a time. */
 final class Roster {
-  static final int MAX_CELL_LISTED = 128;
+  static final int MAX_CELL_LISTED = Pool.MAX_MEMBERS;
 
   private static final int MAX_SERVERS = 16_384;
   private static final long HEARD_NANOS = SECONDS.toNanos(5);
@@ -95,25 +96,27 @@ final class Roster {
     return !entries.isEmpty() && nowNanos - newestNanos <= HEARD_NANOS;
   }
 
-  /** Returns the highest-ranked other controller that at least half of the servers see leading. */
-  @Nullable ControllerId rival(ControllerId self) {
+  /**
+   * Returns the claim of the highest-ranked other controller that at least half of the servers see
+   * leading.
+   */
+  @Nullable Echo rival(ControllerId self) {
+    List<Entry> voters =
+        entries.values().stream()
+            .filter(entry -> newestNanos - entry.receivedNanos() <= VOTING_NANOS)
+            .toList();
     Map<ControllerId, Integer> votes = new HashMap<>();
-    int voters = 0;
-    for (Entry entry : entries.values()) {
-      if (newestNanos - entry.receivedNanos() <= VOTING_NANOS) {
-        voters++;
-        for (Echo echo : entry.echoes()) {
-          if (echo.leading() && echo.heldNanos() <= CLAIM_NANOS) {
-            votes.merge(echo.controller(), 1, Integer::sum);
-          }
+    Echo best = null;
+    for (Entry voter : voters) {
+      for (Echo echo : voter.echoes()) {
+        ControllerId rival = echo.controller();
+        if (echo.leads() > 0
+            && echo.heldNanos() <= CLAIM_NANOS
+            && !rival.equals(self)
+            && 2 * votes.merge(rival, 1, Integer::sum) >= voters.size()
+            && (best == null || rival.outranks(best.controller()))) {
+          best = echo;
         }
-      }
-    }
-    votes.remove(self);
-    ControllerId best = null;
-    for (Map.Entry<ControllerId, Integer> vote : votes.entrySet()) {
-      if (2 * vote.getValue() >= voters && (best == null || vote.getKey().outranks(best))) {
-        best = vote.getKey();
       }
     }
     return best;

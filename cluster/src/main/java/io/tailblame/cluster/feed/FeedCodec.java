@@ -6,6 +6,7 @@ import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,10 @@ final class FeedCodec {
   static final int MAX_POLLS = 4096;
 
   /** The most keys in an answer, which bounds what reading one can allocate. */
-  static final int MAX_KEYS = 1 << 19;
+  static final int MAX_KEYS = 1 << 18;
+
+  /** Answers are added to a frame until it has this many bytes, so under {@link #MAX_KEYS} keys. */
+  static final int FULL_FRAME_BYTES = 2 * MAX_KEYS;
 
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
   private static final int ANSWER_OVERHEAD_BYTES = 64;
@@ -80,13 +84,19 @@ final class FeedCodec {
         });
   }
 
-  static List<Answer> readAnswers(ByteBuf frame) {
-    return Wire.readList(
-        frame,
-        MAX_POLLS,
-        in ->
-            new Answer(
-                in.readLong(), Wire.readOptional(in, FeedCodec::readChanges), Wire.readText(in)));
+  static List<Answer> readAnswers(ByteBuf in) {
+    List<Answer> answers = new ArrayList<>();
+    int keys = 0;
+    for (int left = Wire.readCount(in, MAX_POLLS); left > 0; left--) {
+      if (keys > MAX_KEYS) {
+        throw new IllegalArgumentException("a frame goes on after " + keys + " keys");
+      }
+      long id = in.readLong();
+      Changes changes = Wire.readOptional(in, FeedCodec::readChanges);
+      keys += changes == null ? 0 : changes.keys().size();
+      answers.add(new Answer(id, changes, Wire.readText(in)));
+    }
+    return answers;
   }
 
   private static void writeChanges(ByteBuf out, Changes changes) {

@@ -29,7 +29,6 @@ import org.jspecify.annotations.Nullable;
 public final class FeedServer implements AutoCloseable {
   private static final int MAX_WAITING_A_FEED = 8192;
   private static final long MAX_WAIT_SECONDS = 3;
-  private static final int FULL_FRAME_BYTES = 1 << 20;
 
   private record Offer(ChangeFeed feed, Semaphore room) {}
 
@@ -65,7 +64,7 @@ public final class FeedServer implements AutoCloseable {
       } else {
         answer.thenAccept(late -> send(link, List.of(late), late.maxBytes()));
       }
-      if (readyBytes >= FULL_FRAME_BYTES) {
+      if (readyBytes >= FeedCodec.FULL_FRAME_BYTES) {
         if (!send(link, ready, readyBytes)) {
           return;
         }

@@ -119,7 +119,9 @@ public final class Cell implements AutoCloseable {
 
   private void send(Link link, PeerMessage message) {
     long bytes = PeerCodec.expectedBytes(message);
-    if (bytes > PeerCodec.MAX_FRAME_BYTES && message instanceof Reply reply) {
+    if (bytes > PeerCodec.MAX_FRAME_BYTES
+        && message instanceof Reply reply
+        && reply.results().size() > 1) {
       for (Result result : reply.results()) {
         send(link, new Reply(reply.id(), List.of(result)));
       }
@@ -134,8 +136,8 @@ public final class Cell implements AutoCloseable {
   }
 
   private synchronized void updateMembers() {
-    Set<String> names = new TreeSet<>(dialled.names());
-    names.add(self);
+    Set<String> names = new TreeSet<>(List.of(self));
+    dialled.names().stream().takeWhile(name -> names.size() < Pool.MAX_MEMBERS).forEach(names::add);
     if (!members.equals(List.copyOf(names))) {
       members = List.copyOf(names);
       pool.setMembers(members);

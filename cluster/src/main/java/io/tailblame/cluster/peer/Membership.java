@@ -7,6 +7,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.engine.Pool;
 import io.tailblame.time.Clock;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Membership {
   private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
-  private static final int MAX_DISCOVERED = 128;
+  private static final int MAX_DISCOVERED = Pool.MAX_MEMBERS - 1;
   private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
 
   private final String self;
@@ -71,7 +72,7 @@ final class Membership {
       discovered.put(name, new Discovered(address));
     } else if (!warned) {
       warned = true;
-      LOG.error("The cell has over {} servers, so some are left out: split it", MAX_DISCOVERED);
+      LOG.error("The cell has over {} servers, so some are left out: split it", Pool.MAX_MEMBERS);
     }
   }
 

@@ -1,0 +1,197 @@
+package io.tailblame.cluster;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.BackendRule;
+import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.Role;
+import io.tailblame.cluster.control.Status;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.Share;
+import io.tailblame.source.Batch;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.time.SystemScheduler;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Engines, controllers and cells on real sockets. */
+class FleetTest {
+  private static final Address ANY_PORT = Address.loopback(0);
+  private static final CellSettings EAST = CellSettings.of("east", ANY_PORT);
+
+  @TempDir Path directory;
+
+  private final Network network = new Network(Security.withSecret("a secret for one test"), 2);
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final List<AutoCloseable> opened = new ArrayList<>();
+  private final AtomicInteger nextKey = new AtomicInteger();
+  private volatile int valueBytes = 100;
+
+  @AfterEach
+  void close() throws Exception {
+    for (AutoCloseable each : opened) {
+      each.close();
+    }
+    scheduler.close();
+    network.close();
+  }
+
+  private static ControllerSettings wanting(double share) {
+    AllocatorSettings settings =
+        AllocatorSettings.of(MILLISECONDS.toNanos(150))
+            .withPooling(true)
+            .withRule("a", BackendRule.FREE.pinnedAt(share))
+            .withRule("b", BackendRule.FREE);
+    return new ControllerSettings("static", settings, false);
+  }
+
+  private ControllerNode controller(String name, double share) {
+    ControllerNode node = new ControllerNode(network, ANY_PORT, name, wanting(share));
+    opened.add(node);
+    return node;
+  }
+
+  /** A server whose backend fills each value with the server's own initial. */
+  private final class Server {
+    final Engine engine;
+    final Backend backend;
+    final FleetMember member;
+    final byte initial;
+
+    Server(FleetSettings settings, long capacityBytes) {
+      initial = (byte) settings.name().charAt(0);
+      engine = new Engine(new ArenaStore(capacityBytes), scheduler, nextKey.incrementAndGet());
+      backend =
+          engine.addBackend(
+              BackendSettings.of("a", this::fetch).withDeadlineNanos(MILLISECONDS.toNanos(1000)));
+      member = FleetMember.join(engine, network, settings);
+      opened.addAll(List.of(member, engine));
+    }
+
+    Server(String name, List<Address> controllers, CellSettings cell) {
+      this(FleetSettings.of(name, controllers).withCell(cell), 8 << 20);
+    }
+
+    private void fetch(Batch batch) {
+      byte[] bytes = new byte[valueBytes];
+      Arrays.fill(bytes, initial);
+      for (int i = 0; i < batch.keys().size(); i++) {
+        batch.answer(i, Value.wrap(bytes));
+      }
+    }
+
+    boolean runs(int millionths) {
+      Share share = engine.policy().allocation().shares().get("a");
+      return share != null && share.millionths() == millionths;
+    }
+
+    boolean sees(String... names) {
+      return member.cell().members().equals(List.of(names));
+    }
+
+    /** Looks up some new keys, and returns whether one came whole from that server's backend. */
+    boolean readsFrom(Server home) {
+      List<Miss> misses = new ArrayList<>();
+      Page page = engine.openPage();
+      Round round = page.round();
+      for (int i = 0; i < 4; i++) {
+        misses.add(round.lookup(backend, Key.of("k" + nextKey.incrementAndGet()), new HeapSink()));
+      }
+      CompletableFuture<Void> answered = new CompletableFuture<>();
+      round.send(() -> answered.complete(null));
+      answered.join();
+      page.close();
+      byte[] expected = new byte[valueBytes];
+      Arrays.fill(expected, home.initial);
+      return misses.stream()
+          .anyMatch(miss -> miss.value() != null && Arrays.equals(miss.value().bytes(), expected));
+    }
+  }
+
+  @Test
+  void policiesFollowSettingsTakeoversAndRestarts() {
+    ControllerNode first = controller("first", 0.25);
+    ControllerNode second = controller("second", 0.25);
+    List<Address> both = List.of(first.address(), second.address());
+    FleetSettings saving = FleetSettings.of("small", both).withStateDirectory(directory);
+    Server small = new Server(saving, 8 << 20);
+    Server large = new Server(FleetSettings.of("large", both), 16 << 20);
+    Await.until("both run the policy", () -> small.runs(250_000) && large.runs(250_000));
+    Await.until(
+        "one stands by",
+        () -> first.status().role() == Role.STANDBY || second.status().role() == Role.STANDBY);
+    ControllerNode standby = first.status().role() == Role.STANDBY ? first : second;
+    assertThat(standby.status().servers())
+        .extracting(Status.Server::capacityBytes)
+        .containsExactly(16L << 20, 8L << 20);
+    assertThat(small.member.controllers()).containsExactly("first", "second");
+
+    standby.configure(wanting(0.5));
+    (standby.equals(first) ? second : first).close();
+    Await.until("the standby takes over", () -> small.runs(500_000) && large.runs(500_000));
+    assertThat(standby.history()).extracting(each -> each.role()).contains(Role.STANDBY);
+
+    Policy last = small.engine.policy();
+    small.member.close();
+    Await.until("it is forgotten", () -> standby.status().servers().size() == 1);
+    standby.close();
+    assertThat(new Server(saving, 8 << 20).engine.policy()).isEqualTo(last);
+  }
+
+  @Test
+  void controllersFormCellsThatOutliveThem() {
+    ControllerNode controller = controller("c", 0.5);
+    List<Address> controllers = List.of(controller.address());
+    Server p = new Server("p", controllers, EAST);
+    Server q = new Server("q", controllers, EAST);
+    Server w = new Server("w", controllers, CellSettings.of("west", ANY_PORT));
+    Await.until("the cell forms", () -> p.sees("p", "q") && q.sees("p", "q"));
+    Await.until("each reads from the other", () -> p.readsFrom(q) && q.readsFrom(p));
+    assertThat(w.member.cell().members()).containsExactly("w");
+    assertThat(p.member.cell().sentBytes()).isPositive();
+
+    controller.close();
+    q.member.close();
+    Await.until("its peer notices", () -> p.sees("p"));
+    assertThat(p.readsFrom(p)).isTrue();
+    Server again =
+        new Server("q", controllers, CellSettings.of("east", q.member.cell().advertised()));
+    Await.until("it is taken back", () -> p.sees("p", "q") && again.sees("p", "q"));
+  }
+
+  @Test
+  void seedsFormACellThatCarriesTheLongestValue() {
+    Server p = new Server("p", List.of(), EAST);
+    List<Address> seeds = List.of(p.member.cell().advertised());
+    Server w = new Server("w", List.of(), CellSettings.of("west", ANY_PORT).withSeeds(seeds));
+    Server q = new Server("q", List.of(), EAST.withSeeds(seeds));
+    Await.until("the seed learns of its peer", () -> p.readsFrom(q));
+    valueBytes = Value.MAX_BYTES;
+
+    Await.until("a whole value crosses", () -> q.readsFrom(p));
+    assertThat(w.member.cell().members()).containsExactly("w");
+    assertThat(p.member.cell().members()).doesNotContain("w");
+  }
+}

@@ -1,0 +1,101 @@
+package io.tailblame.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SavedPolicyTest {
+  @TempDir Path directory;
+
+  private final List<Policy> applied = new CopyOnWriteArrayList<>();
+
+  private static Policy policy(long counter) {
+    return new Policy(
+        new PolicyVersion(counter, "c", 1),
+        new Allocation(Allocation.Mode.HARD, Map.of("a", new Share((int) counter, 0, true))));
+  }
+
+  @Test
+  void savesBeforeItAppliesAndRefusesWhatIsNotNewer() throws IOException {
+    PolicyFile file = new PolicyFile(directory.resolve("new/state"));
+    List<Policy> onDisk = new CopyOnWriteArrayList<>();
+    try (PolicyKeeper keeper = new PolicyKeeper(file, policy -> onDisk.add(file.load()))) {
+      keeper.offer(policy(5));
+      Await.until("it is applied", () -> onDisk.size() == 1);
+      List.of(4, 5, 6, 3).forEach(counter -> keeper.offer(policy(counter)));
+      Await.until("the newer one is applied", () -> onDisk.size() == 2);
+    }
+    assertThat(onDisk).containsExactly(policy(5), policy(6));
+
+    try (PolicyKeeper restarted = new PolicyKeeper(file, applied::add)) {
+      assertThat(applied).containsExactly(policy(6));
+      restarted.offer(policy(2));
+    }
+    assertThat(file.load()).isEqualTo(policy(6));
+  }
+
+  @Test
+  void appliesNothingThatItCannotSaveAndThenCatchesUp() throws IOException {
+    PolicyFile file = new PolicyFile(directory);
+    Path obstacle = Files.createDirectory(directory.resolve("policy.new"));
+    try (PolicyKeeper keeper = new PolicyKeeper(file, applied::add)) {
+      for (int counter = 1; counter < 1000; counter++) {
+        keeper.offer(policy(counter));
+      }
+      assertThatThrownBy(() -> file.save(policy(1))).isInstanceOf(IOException.class);
+      assertThat(applied).isEmpty();
+
+      Files.delete(obstacle);
+      keeper.offer(policy(1000));
+      Await.until("it is applied", () -> applied.contains(policy(1000)));
+    }
+  }
+
+  @Test
+  void anEmptyDamagedOrHugeFileMakesANewServer() throws IOException {
+    PolicyFile file = new PolicyFile(directory);
+    assertThat(file.load()).isEqualTo(Policy.INITIAL);
+    for (int bytes : new int[] {0, 3, 100, 8 << 20}) {
+      Files.write(directory.resolve("policy"), new byte[bytes]);
+      assertThat(file.load()).isEqualTo(Policy.INITIAL);
+    }
+    file.save(policy(1));
+    assertThat(file.load()).isEqualTo(policy(1));
+  }
+
+  @Test
+  void namesAFormatFromALaterRelease() {
+    ByteBuffer later = ByteBuffer.wrap(saved()).put(4, (byte) 2);
+    CRC32C crc = new CRC32C();
+    crc.update(later.array(), 0, later.limit() - 4);
+    later.putInt(later.limit() - 4, (int) crc.getValue());
+
+    assertThatThrownBy(() -> PolicyFile.decode(later.array())).hasMessageContaining("format 2");
+  }
+
+  @Test
+  void noDamageGivesADifferentPolicy() {
+    Fuzz.parser(
+        List.of(saved()),
+        input -> assertThat(PolicyFile.decode(ByteBufUtil.getBytes(input))).isEqualTo(policy(9)));
+  }
+
+  private static byte[] saved() {
+    return Fuzz.bytes(out -> out.writeBytes(PolicyFile.encode(policy(9))));
+  }
+}

@@ -1,0 +1,123 @@
+package io.tailblame.cluster.control;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.Allocators;
+import io.tailblame.attribution.BackendRecorder;
+import io.tailblame.attribution.PageTrace;
+import io.tailblame.attribution.Recorder;
+import io.tailblame.cluster.Fuzz;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Wire;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.store.Store;
+import io.tailblame.store.Tier;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class ControlCodecTest {
+  private static final long SECOND = 1_000_000_000L;
+  private static final ControllerId CONTROLLER = new ControllerId("c", -5);
+  private static final ServerId SERVER = new ServerId("s", 9, "east", Address.loopback(7300));
+  private static final Learned LEARNED = new Learned(Allocators.TAIL_BLAME, 3, new byte[] {1, 2});
+  private static final Policy POLICY =
+      new Policy(
+          new PolicyVersion(12, "c", -5),
+          new Allocation(
+              Allocation.Mode.LENDING,
+              Map.of("a", new Share(700_000, 1, true), "é", new Share(300_000, 0, false))));
+
+  private static byte[] report(long second) {
+    Store store = ArenaStore.sizesOnly(64 << 20);
+    store.open("a");
+    Recorder recorder = new Recorder(1);
+    BackendRecorder backend = recorder.open("a");
+    for (long i = 0; i < 10 * second; i++) {
+      PageTrace page = recorder.startPage();
+      page.lookup(backend, i, Tier.HOME, -1);
+      page.waited(backend, 5_000_000, false);
+      page.endRound();
+      page.finish(5_000_000, false);
+    }
+    Report report =
+        new Report(
+            SERVER,
+            second,
+            POLICY,
+            List.of(new Report.Echo(CONTROLLER, 40, 0, 0)),
+            recorder.measure(store, second * SECOND),
+            3,
+            LEARNED,
+            false);
+    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report));
+  }
+
+  @Test
+  void aReportSurvivesTheWire() {
+    byte[] bytes = report(1);
+    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes));
+
+    assertThat(read.server()).isEqualTo(SERVER);
+    assertThat(read.applied()).isEqualTo(POLICY);
+    assertThat(Fuzz.bytes(out -> ControlCodec.writeReport(out, read))).isEqualTo(bytes);
+  }
+
+  @Test
+  void noReportThatParsesCanStopAControllersRound() {
+    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1)));
+    var settings =
+        new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(SECOND), false);
+    Fuzz.parser(
+        List.of(report(2)),
+        input -> {
+          Report second = ControlCodec.readReport(input);
+          try {
+            Controller controller = new Controller(CONTROLLER, settings, (to, directive) -> {}, 0);
+            controller.receive(first, 0);
+            controller.tick(SECOND);
+            controller.receive(second, SECOND);
+            controller.tick(2 * SECOND);
+            assertThat(controller.status().nanos()).isEqualTo(2 * SECOND);
+          } catch (RuntimeException e) {
+            throw new IllegalStateException(e);
+          }
+        });
+  }
+
+  @Test
+  void aDirectiveSurvivesTheWireAndFuzzing() {
+    Directive directive = new Directive(CONTROLLER, 40, 77, POLICY, LEARNED, true, List.of(SERVER));
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive));
+
+    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes)))
+        .usingRecursiveComparison()
+        .isEqualTo(directive);
+    Fuzz.parser(List.of(bytes), ControlCodec::readDirective);
+  }
+
+  @Test
+  void refusesAPolicyThatDoesNotFit() {
+    byte[] bytes =
+        Fuzz.bytes(
+            out -> {
+              Wire.writeText(out.writeLong(1), "c");
+              out.writeLong(1).writeByte(0).writeByte(2);
+              for (String backend : List.of("a", "b")) {
+                Wire.writeText(out, backend);
+                Wire.writeCount(out, 500_001);
+                out.writeZero(2);
+              }
+            });
+
+    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes)))
+        .hasMessageContaining("shares sum to 1000002");
+  }
+}

@@ -1,0 +1,187 @@
+package io.tailblame.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.Unpooled;
+import io.tailblame.cluster.Await;
+import io.tailblame.cluster.Fuzz;
+import io.tailblame.cluster.Tap;
+import io.tailblame.cluster.feed.FeedCodec.Answer;
+import io.tailblame.cluster.feed.FeedCodec.Poll;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class FeedTest {
+  private static final Position START = new Position(7, 0);
+
+  private final Network network = new Network(Security.NONE, 2);
+  private final FeedServer server = new FeedServer(network, Address.loopback(0));
+  private final ChangeLog log = ChangeLog.origin(START.epoch(), 1 << 30);
+
+  @AfterEach
+  void close() {
+    network.close();
+  }
+
+  private ChangeFeed read(String backend, Address... addresses) {
+    return new FeedClient(network, List.of(addresses)).feed(backend);
+  }
+
+  /** Asks until the feed answers. */
+  private static Changes ask(ChangeFeed feed, Position since) {
+    List<Changes> answers = new ArrayList<>();
+    Await.until(
+        "the feed answers",
+        () -> feed.changesSince(since).thenApply(answers::add).exceptionally(e -> false).join());
+    return answers.get(0);
+  }
+
+  @Test
+  void givesWhatTheFeedItselfWould() {
+    server.offer("reviews", log);
+    ChangeFeed remote = read("reviews", server.address());
+    log.append(Key.of("a"));
+    log.append(Key.wrap(new byte[] {0, (byte) 0xff}));
+
+    assertThat(ask(remote, null)).isEqualTo(log.read(null));
+    assertThat(ask(remote, START)).isEqualTo(log.read(START));
+  }
+
+  @Test
+  void aHungOrBrokenFeedHoldsUpNoOther() {
+    CompletableFuture<Changes> hung = new CompletableFuture<>();
+    server.offer("hung", since -> hung);
+    server.offer(
+        "broken",
+        since -> {
+          throw new IllegalStateException("out of order");
+        });
+    server.offer("sound", log);
+    FeedClient client = new FeedClient(network, List.of(server.address()));
+    ask(client.feed("sound"), START);
+
+    CompletableFuture<Changes> waiting = client.feed("hung").changesSince(START);
+    assertThat(ask(client.feed("sound"), START).ageNanos()).isZero();
+    assertThatThrownBy(client.feed("broken").changesSince(START)::join)
+        .hasMessageContaining("out of order");
+    assertThatThrownBy(client.feed("absent").changesSince(START)::join)
+        .hasMessageContaining("no feed is offered for absent");
+    assertThatThrownBy(waiting::join).hasMessageContaining("did not answer");
+    assertThat(hung).isCancelled();
+  }
+
+  @Test
+  void anAnswerTooLargeForAFrameIsAFreshStart() {
+    server.offer("reviews", log);
+    Position end = log.append(1, Collections.nCopies(20_000, Key.wrap(new byte[Key.MAX_BYTES])));
+
+    assertThat(ask(read("reviews", server.address()), START)).isEqualTo(Changes.startAt(end));
+  }
+
+  @Test
+  void aKeyTooLongToCacheDoesNotBreakTheFeed() {
+    server.offer("reviews", log);
+    log.append(1, List.of(Key.wrap(new byte[Key.MAX_BYTES + 1]), Key.of("a")));
+
+    assertThat(ask(read("reviews", server.address()), START).keys()).containsExactly(Key.of("a"));
+  }
+
+  @Test
+  void twentyFeedsComeBackAfterABlackHole() throws Exception {
+    try (Tap tap = new Tap(server.address())) {
+      FeedClient client = new FeedClient(network, List.of(tap.address()));
+      List<ChangeFeed> feeds = new ArrayList<>();
+      for (int i = 0; i < 20; i++) {
+        server.offer("b" + i, log);
+        feeds.add(client.feed("b" + i));
+      }
+      ask(feeds.get(0), START);
+      tap.cut(true);
+      log.append(Key.of("during"));
+      for (var lost : feeds.stream().map(feed -> feed.changesSince(START)).toList()) {
+        assertThatThrownBy(lost::join).hasMessageContaining("link");
+      }
+      tap.cut(false);
+      log.append(Key.of("after"));
+
+      for (ChangeFeed feed : feeds) {
+        assertThat(ask(feed, START).keys()).containsExactly(Key.of("during"), Key.of("after"));
+      }
+    }
+  }
+
+  @Test
+  void leavesARelayThatHangsFailsOrIsStale() {
+    FeedServer other = new FeedServer(network, Address.loopback(0));
+    List<FeedServer> relays = List.of(server, other);
+    ChangeFeed remote = read("reviews", server.address(), other.address());
+    Changes stale = new Changes(START, START, List.of(), SECONDS.toNanos(5), false);
+    List<ChangeFeed> faults =
+        List.of(
+            since -> CompletableFuture.completedFuture(stale),
+            since -> CompletableFuture.failedFuture(new IllegalStateException()),
+            since -> new CompletableFuture<>());
+    int bad = 0;
+    for (ChangeFeed fault : faults) {
+      for (int turn = 0; turn < 2; turn++, bad = 1 - bad) {
+        relays.get(bad).offer("reviews", fault);
+        relays.get(1 - bad).offer("reviews", log);
+        Await.until("fresh evidence comes", () -> ask(remote, START).ageNanos() == 0);
+      }
+    }
+  }
+
+  @Test
+  void aPollThatFailsEverywhereIsTriedOnceOnEachRelay() {
+    FeedServer other = new FeedServer(network, Address.loopback(0));
+    AtomicInteger polls = new AtomicInteger();
+    ChangeFeed failing =
+        since ->
+            CompletableFuture.failedFuture(
+                new IllegalStateException("#" + polls.incrementAndGet()));
+    server.offer("reviews", failing);
+    other.offer("reviews", failing);
+    ChangeFeed remote = read("reviews", server.address(), other.address());
+
+    Await.until(
+        "one poll reaches both",
+        () -> {
+          polls.set(0);
+          assertThatThrownBy(remote.changesSince(START)::join).hasMessageContaining("IOException");
+          return polls.get() == 2;
+        });
+  }
+
+  @Test
+  void messagesSurviveTheWireAndFuzzing() {
+    List<Poll> polls = List.of(new Poll(1, "réviews", null), new Poll(2, "b", START));
+    log.append(3, List.of(Key.of("a"), Key.of(""), Key.of("b".repeat(200))));
+    List<Answer> answers =
+        List.of(
+            Answer.of(1, log.read(null)), Answer.of(2, log.read(START)), Answer.failed(3, "no"));
+    byte[] pollBytes = Fuzz.bytes(out -> FeedCodec.writePolls(out, polls));
+    byte[] answerBytes = Fuzz.bytes(out -> FeedCodec.writeAnswers(out, answers));
+
+    assertThat(FeedCodec.readPolls(Unpooled.wrappedBuffer(pollBytes))).isEqualTo(polls);
+    assertThat(FeedCodec.readAnswers(Unpooled.wrappedBuffer(answerBytes))).isEqualTo(answers);
+    Fuzz.parser(List.of(pollBytes), FeedCodec::readPolls);
+    Fuzz.parser(List.of(answerBytes), FeedCodec::readAnswers);
+  }
+}

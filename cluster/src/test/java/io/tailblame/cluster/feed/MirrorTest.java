@@ -1,0 +1,141 @@
+package io.tailblame.cluster.feed;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.cluster.VirtualTime;
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.Test;
+
+class MirrorTest {
+  private static final Position START = new Position(1, 0);
+
+  private final VirtualTime time = new VirtualTime();
+  private ChangeLog backend = ChangeLog.origin(START.epoch(), 1 << 20);
+  private boolean cut;
+  private int polls;
+
+  /** Returns a way to a feed that takes this long each way, and loses everything while cut. */
+  private ChangeFeed link(ChangeFeed feed, LongSupplier delayMillis) {
+    return since -> {
+      polls++;
+      CompletableFuture<Changes> result = new CompletableFuture<>();
+      if (!cut) {
+        time.schedule(
+            MILLISECONDS.toNanos(delayMillis.getAsLong()),
+            () -> {
+              var unused =
+                  feed.changesSince(since)
+                      .thenAccept(
+                          changes ->
+                              time.schedule(
+                                  MILLISECONDS.toNanos(delayMillis.getAsLong()),
+                                  () -> result.complete(changes)));
+            });
+      }
+      return result;
+    };
+  }
+
+  private Mirror relay() {
+    return Mirror.follow("b", link(since -> backend.changesSince(since), () -> 1), time);
+  }
+
+  @Test
+  void aCutOffRelayNeverSaysNoChangesFreshly() {
+    Mirror relay = relay();
+    time.runMillis(1000);
+    cut = true;
+    time.runMillis(5);
+    backend.append(Key.of("a"));
+    time.runMillis(2000);
+
+    Changes stale = relay.changesSince(START).join();
+    assertThat(stale.keys()).isEmpty();
+    assertThat(stale.ageNanos()).isGreaterThan(MILLISECONDS.toNanos(2000));
+
+    cut = false;
+    time.runMillis(2500);
+    Changes healed = relay.changesSince(START).join();
+    assertThat(healed.keys()).containsExactly(Key.of("a"));
+    assertThat(healed.ageNanos()).isLessThan(MILLISECONDS.toNanos(200));
+  }
+
+  @Test
+  void readersDoNotAddToTheBackendsLoad() {
+    Mirror relay = relay();
+    time.runMillis(1000);
+    int before = polls;
+    for (int i = 0; i < 1000; i++) {
+      assertThat(relay.changesSince(START)).isCompleted();
+    }
+
+    assertThat(polls).isEqualTo(before);
+  }
+
+  @Test
+  void aRestartedRelayDoesNotMakeItsReadersStartAfresh() {
+    backend.append(Key.of("while it was down"));
+    Mirror relay = relay();
+    time.runMillis(500);
+    CompletableFuture<Changes> answer = relay.changesSince(START);
+    time.runMillis(10);
+
+    assertThat(answer).isCompletedWithValue(backend.read(START));
+  }
+
+  @Test
+  void aNewEpochReachesItsReaders() {
+    Mirror relay = relay();
+    time.runMillis(500);
+    backend = ChangeLog.origin(2, 1 << 20);
+    time.runMillis(500);
+    CompletableFuture<Changes> answer = relay.changesSince(START);
+    time.runMillis(10);
+
+    assertThat(answer).isCompletedWithValue(Changes.startAt(new Position(2, 0)));
+  }
+
+  @Test
+  void stackedRelaysVouchOnlyForWhatTheyPassOn() {
+    SplittableRandom random = new SplittableRandom(1);
+    LongSupplier delay = () -> random.nextInt(10) == 0 ? random.nextInt(1500) : random.nextInt(20);
+    Mirror first = Mirror.follow("b", link(backend, delay), time);
+    List<Mirror> relays = List.of(first, Mirror.follow("b", link(first, delay), time));
+    List<Long> writtenNanos = new ArrayList<>();
+    Set<Key> seen = new HashSet<>();
+    Position at = START;
+    int vouched = 0;
+    time.runMillis(10_000);
+    for (int step = 0; step < 20_000; step++) {
+      time.runMillis(1 + random.nextInt(20));
+      cut = random.nextInt(200) == 0 ? !cut : cut;
+      backend.append(Key.of("k" + writtenNanos.size()));
+      writtenNanos.add(time.nanos());
+
+      Changes changes = relays.get(random.nextInt(2)).changesSince(at).join();
+      assertThat(changes.from()).isEqualTo(at);
+      seen.addAll(changes.keys());
+      at = changes.to();
+      assertThat((long) seen.size()).isEqualTo(at.offset());
+      if (changes.ageNanos() != Changes.NO_EVIDENCE && seen.size() < writtenNanos.size()) {
+        assertThat(writtenNanos.get(seen.size()))
+            .as("the first write not passed on")
+            .isGreaterThanOrEqualTo(time.nanos() - changes.ageNanos());
+        vouched++;
+      }
+    }
+    assertThat(vouched).isGreaterThan(10_000);
+  }
+}

@@ -1,0 +1,241 @@
+package io.tailblame.cluster.link;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.tailblame.cluster.Await;
+import io.tailblame.cluster.Fuzz;
+import io.tailblame.cluster.Tap;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SecurityTest {
+  private static final Protocol PROTOCOL = new Protocol("test", 1, 1024);
+  private static final String SECRET = "correct horse battery staple";
+  private static final Security FLEET = Security.withSecret(SECRET);
+  private static final Security STRANGER = Security.withSecret("some other long secret");
+
+  private static Certificates ours;
+  private static Certificates theirs;
+
+  @BeforeAll
+  static void makeCertificates(@TempDir Path directory) throws Exception {
+    ours = Certificates.create(directory, "ours");
+    theirs = Certificates.create(directory, "theirs");
+  }
+
+  /** One end of a link, with no socket. */
+  private static final class End {
+    final EmbeddedChannel channel = new EmbeddedChannel(false, false);
+    final Inbox inbox = new Inbox();
+    final Connection connection;
+
+    End(Protocol protocol, Security security, boolean dialling) {
+      connection = new Connection(channel, protocol, "end", security, dialling, inbox);
+      try {
+        channel.register();
+      } catch (Exception e) {
+        throw new AssertionError(e);
+      }
+    }
+
+    boolean passTo(End other) {
+      channel.runPendingTasks();
+      ByteBuf bytes = channel.readOutbound();
+      if (bytes != null && other.channel.isActive()) {
+        other.channel.writeInbound(bytes);
+      } else if (bytes != null) {
+        bytes.release();
+      }
+      return bytes != null;
+    }
+
+    End meet(End other) {
+      for (boolean moved = true; moved; ) {
+        moved = passTo(other);
+        moved |= other.passTo(this);
+      }
+      return this;
+    }
+  }
+
+  private static void assertRefused(Security dialler, Security listener, String reason) {
+    End listening = new End(PROTOCOL, listener, false);
+    End dialling = new End(PROTOCOL, dialler, true).meet(listening);
+
+    assertThat(dialling.inbox.opened).isEmpty();
+    assertThat(listening.inbox.opened).isEmpty();
+    assertThat(dialling.connection.failure()).contains(reason);
+  }
+
+  @Test
+  void opensOnlyWithTheSameSecretAtBothEnds() {
+    End listening = new End(PROTOCOL, Security.withSecret(" " + SECRET + "\r\n"), false);
+    assertThat(new End(PROTOCOL, FLEET, true).meet(listening).inbox.opened).hasSize(1);
+
+    assertRefused(STRANGER, FLEET, "same secret");
+    assertRefused(Security.NONE, FLEET, "same secret");
+    assertRefused(FLEET, Security.NONE, "same secret");
+  }
+
+  @Test
+  void refusesAnotherProtocol() {
+    End dialling = new End(new Protocol("other", 1, 1024), FLEET, true);
+
+    assertThat(dialling.meet(new End(PROTOCOL, FLEET, false)).connection.failure())
+        .contains("'test', not 'other'");
+  }
+
+  @Test
+  void refusesItsOwnMessagesSentBack() {
+    End dialling = new End(PROTOCOL, FLEET, true);
+
+    assertThat(dialling.meet(dialling).inbox.opened).isEmpty();
+  }
+
+  @Test
+  void refusesAProofMadeForAnotherCertificate() {
+    Queue<byte[]> up = new ArrayDeque<>();
+    Queue<byte[]> down = new ArrayDeque<>();
+    Handshake dialler = new Handshake(PROTOCOL, "a", FLEET, true, up::add);
+    Handshake listener = new Handshake(PROTOCOL, "b", FLEET, false, down::add);
+    dialler.start();
+    listener.start();
+    dialler.receive(Unpooled.wrappedBuffer(down.remove()), new byte[] {1});
+    listener.receive(Unpooled.wrappedBuffer(up.remove()), new byte[] {2});
+
+    assertThatThrownBy(() -> listener.receive(Unpooled.wrappedBuffer(up.remove()), new byte[] {2}))
+        .isInstanceOf(IllegalArgumentException.class);
+  }
+
+  @Test
+  void keepsTheSecretOffTheWireAndRefusesARecording() throws Exception {
+    Inbox listening = new Inbox();
+    try (Network network = new Network(FLEET, 1)) {
+      Address address = network.listen(Address.loopback(0), PROTOCOL, "b", listening).address();
+      byte[] recording = exchange(network, address, listening);
+      assertThat(new String(recording, ISO_8859_1)).contains("a value").doesNotContain(SECRET);
+
+      try (Socket replay = new Socket(address.host(), address.port())) {
+        replay.getOutputStream().write(recording);
+        replay.getInputStream().readAllBytes();
+      }
+      assertThat(listening.opened).hasSize(1);
+      assertThat(listening.frames).hasSize(1);
+    }
+  }
+
+  @Test
+  void hidesFramesUnderTls() throws Exception {
+    Inbox listening = new Inbox();
+    try (Network network = new Network(FLEET.withTls(ours.trusting(ours)), 1)) {
+      Address address = network.listen(Address.loopback(0), PROTOCOL, "b", listening).address();
+
+      assertThat(new String(exchange(network, address, listening), ISO_8859_1))
+          .doesNotContain("a value", "TBLM");
+    }
+  }
+
+  /** Sends one frame through a tap, and returns all that the dialler put on the wire. */
+  private static byte[] exchange(Network network, Address address, Inbox listening)
+      throws Exception {
+    Inbox dialling = new Inbox();
+    try (Tap tap = new Tap(address);
+        Dialer dialer = network.dial(List.of(tap.address()), PROTOCOL, "a", dialling)) {
+      Inbox.send(dialling.awaitLink(0), "a value");
+      Await.until("it arrives", () -> listening.frames.contains("a value"));
+      return tap.fromDialler();
+    }
+  }
+
+  @Test
+  void tlsNeedsATrustedCertificateAndStillTheSecret() {
+    Tls tls = ours.trusting(ours);
+
+    assertRefused(FLEET.withTls(tls), FLEET.withTls(theirs.trusting(ours)), "PKIX");
+    assertRefused(STRANGER.withTls(tls), FLEET.withTls(tls), "same secret");
+    assertRefused(FLEET.withTls(tls), FLEET, "TLS");
+  }
+
+  @Test
+  void namesAPemFileThatHoldsSomethingElse() {
+    assertThatThrownBy(() -> Tls.fromPem(ours.key(), ours.key(), ours.certificate()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("ours.key");
+  }
+
+  @Test
+  void staysOnLoopbackWithoutASecret() throws Exception {
+    Address everywhere = new Address("0.0.0.0", 0);
+    InetAddress elsewhere = InetAddress.getByAddress(new byte[] {(byte) 192, 0, 2, 1});
+
+    assertThatThrownBy(() -> Security.NONE.checkBind(everywhere)).hasMessageContaining("secret");
+    assertThat(FLEET.checkBind(everywhere).getAddress().isAnyLocalAddress()).isTrue();
+    assertThat(Security.NONE.allows(new InetSocketAddress(elsewhere, 1))).isFalse();
+  }
+
+  @Test
+  void checksPasswordsAndRefusesShortSecrets() {
+    assertThat(FLEET.matches(SECRET.getBytes(UTF_8))).isTrue();
+    assertThat(FLEET.matches(new byte[0])).isFalse();
+    assertThat(Security.NONE.matches(new byte[0])).isFalse();
+    assertThatThrownBy(() -> Security.withSecret("hunter2")).hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void fuzzedHandshakesNeverOpenALink() {
+    byte[] recording =
+        Fuzz.bytes(
+            out -> {
+              End dialling = new End(PROTOCOL, FLEET, true);
+              new End(PROTOCOL, FLEET, false).passTo(dialling);
+              dialling.channel.runPendingTasks();
+              dialling.channel.outboundMessages().forEach(bytes -> out.writeBytes((ByteBuf) bytes));
+              dialling.channel.finishAndReleaseAll();
+            });
+    Fuzz.parser(
+        List.of(recording),
+        input -> {
+          End listening = new End(PROTOCOL, FLEET, false);
+          listening.channel.writeInbound(input);
+          listening.channel.finishAndReleaseAll();
+          assertThat(listening.inbox.opened).isEmpty();
+        });
+  }
+
+  @Test
+  void fuzzedFramesStayWithinTheLimit() {
+    byte[] frames =
+        Fuzz.bytes(
+            out -> {
+              for (int length : new int[] {3, 0, 20, 1}) {
+                out.writeInt(length).writeByte(1).writeZero(length);
+              }
+            });
+    Fuzz.parser(
+        List.of(frames),
+        input -> {
+          End dialling = new End(PROTOCOL, FLEET, true);
+          End listening = new End(PROTOCOL, FLEET, false).meet(dialling);
+          int bytes = input.readableBytes();
+          listening.channel.writeInbound(input);
+          listening.channel.finishAndReleaseAll();
+          dialling.channel.finishAndReleaseAll();
+          assertThat(String.join("", listening.inbox.frames).length()).isLessThanOrEqualTo(bytes);
+          assertThat(listening.inbox.closed).hasSize(1);
+        });
+  }
+}
