@@ -1,5 +1,8 @@
 package io.tailblame.lab;
 
+import io.tailblame.lab.bench.BenchCommand;
+import io.tailblame.lab.bench.DemoCommand;
+import io.tailblame.lab.bench.UpCommand;
 import io.tailblame.lab.sim.SimulateCommand;
 import io.tailblame.server.Main;
 import picocli.CommandLine;
@@ -26,6 +29,9 @@ public final class Lab {
   public static CommandLine commandLine() {
     CommandLine line = new CommandLine(new Lab());
     // One line for each command.
+    line.addSubcommand(new DemoCommand());
+    line.addSubcommand(new UpCommand());
+    line.addSubcommand(new BenchCommand());
     line.addSubcommand(new SimulateCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);

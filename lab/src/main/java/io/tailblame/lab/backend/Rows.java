@@ -1,0 +1,100 @@
+package io.tailblame.lab.backend;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The keys of one backend that have been written. For one thread at a time.
+ *
+ * <p>Each write is appended to a file before it returns, so a killed process loses none. The file
+ * is not synced: it need not outlive the machine.
+ */
+final class Rows implements Closeable {
+  enum Kind {
+    /** The value is the one that {@link Values} makes for this version. */
+    MADE,
+    GIVEN,
+    DELETED
+  }
+
+  @SuppressWarnings("ArrayRecordComponent") // Rows are never compared.
+  record Row(long version, Kind kind, byte[] given) {}
+
+  static final byte[] NOTHING = {};
+
+  private static final int FORMAT = 1;
+  private static final int HEADING_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
+
+  private final Map<Long, Row> rows = new HashMap<>();
+  private final FileChannel file;
+
+  Rows(Path path) throws IOException {
+    file = FileChannel.open(path, CREATE, READ, WRITE);
+    if (file.size() == 0) {
+      append(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT));
+      return;
+    }
+    ByteBuffer saved = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
+    if (saved.getInt() != FORMAT) {
+      file.close();
+      throw new IOException(path + " is in another format; delete it");
+    }
+    while (holdsWholeRow(saved)) {
+      long key = saved.getLong();
+      Row row = new Row(saved.getLong(), Kind.values()[saved.get()], new byte[saved.getInt()]);
+      saved.get(row.given());
+      rows.put(key, row);
+    }
+    // What remains was cut short by a kill, and so was never acknowledged.
+    file.truncate(saved.position()).position(saved.position());
+  }
+
+  /** Returns null for a key that has never been written. */
+  @Nullable Row get(long key) {
+    return rows.get(key);
+  }
+
+  /** Saves the key's next version, and returns its number. */
+  @SuppressWarnings("EnumOrdinal") // The format version covers their order.
+  long put(long key, Kind kind, byte[] given) throws IOException {
+    Row old = rows.get(key);
+    Row row = new Row(old == null ? 1 : old.version() + 1, kind, given);
+    append(
+        ByteBuffer.allocate(HEADING_BYTES + given.length)
+            .putLong(key)
+            .putLong(row.version())
+            .put((byte) kind.ordinal())
+            .putInt(given.length)
+            .put(given));
+    rows.put(key, row);
+    return row.version();
+  }
+
+  @Override
+  public void close() throws IOException {
+    file.close();
+  }
+
+  private static boolean holdsWholeRow(ByteBuffer saved) {
+    int bodyBytes = saved.remaining() - HEADING_BYTES;
+    return bodyBytes >= 0
+        && bodyBytes >= saved.getInt(saved.position() + HEADING_BYTES - Integer.BYTES);
+  }
+
+  private void append(ByteBuffer bytes) throws IOException {
+    bytes.flip();
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.tailblame.lab.backend;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.data.Key;
+import io.tailblame.lab.backend.Rows.Kind;
+import io.tailblame.lab.backend.Rows.Row;
+import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.source.ChangeLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.security.SecureRandom;
+import java.util.BitSet;
+
+/**
+ * One backend's data, and the log of its changes. For one thread at a time.
+ *
+ * <p>{@code 17} and {@code 0017} name one row here but are two keys to a cache. So the table notes
+ * each width to which a fetch was padded, and publishes a change under all of those spellings. A
+ * restart forgets the widths, and its new epoch makes every cache forget the entries.
+ */
+final class Table {
+  private static final long LOG_BYTES = 16 << 20;
+  private static final Row UNWRITTEN = new Row(0, Kind.MADE, Rows.NOTHING);
+  private static final Row MISSING = new Row(0, Kind.DELETED, Rows.NOTHING);
+
+  private final Keyspace keyspace;
+  private final Values values;
+  private final Rows rows;
+  private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong(), LOG_BYTES);
+  private final BitSet paddedWidths = new BitSet();
+
+  Table(String backend, Keyspace keyspace, Rows rows) {
+    this.keyspace = keyspace;
+    this.values = new Values(backend, keyspace::sizeBytes);
+    this.rows = rows;
+  }
+
+  /** Returns the log, which any thread may read. */
+  ChangeLog log() {
+    return log;
+  }
+
+  /** Returns what a cache should store under {@code key}, whose id is {@code id}. */
+  Row fetch(Key key, long id) {
+    if (id != Keyspace.NOT_AN_ID && isPadded(key)) {
+      paddedWidths.set(key.length());
+    }
+    return read(id);
+  }
+
+  static boolean isPadded(Key key) {
+    return key.length() > 1 && key.array()[key.offset()] == '0';
+  }
+
+  Row read(long id) {
+    Row row = rows.get(id);
+    if (row != null) {
+      return row;
+    }
+    return id >= 1 && id <= keyspace.maxId() ? UNWRITTEN : MISSING;
+  }
+
+  /** Returns about how many bytes {@link #writeValue} will write. */
+  int sizeBytes(long id, Row row) {
+    return row.kind() == Kind.MADE ? keyspace.sizeBytes(id) : row.given().length;
+  }
+
+  void writeValue(long id, Row row, ByteBuf out) {
+    if (row.kind() == Kind.MADE) {
+      values.write(id, row.version(), out);
+    } else {
+      out.writeBytes(row.given());
+    }
+  }
+
+  /** Saves and publishes a write, and returns the new version. */
+  long write(long id, Kind kind, byte[] given) {
+    long version;
+    try {
+      version = rows.put(id, kind, given);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    Key key = Keyspace.key(id);
+    log.append(key);
+    paddedWidths.stream()
+        .filter(width -> width > key.length())
+        .forEach(width -> log.append(Key.of("0".repeat(width - key.length()) + key)));
+    return version;
+  }
+}

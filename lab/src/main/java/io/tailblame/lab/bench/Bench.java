@@ -1,0 +1,140 @@
+package io.tailblame.lab.bench;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.lab.RunFlags;
+import io.tailblame.lab.check.Verdict;
+import io.tailblame.lab.fleet.Layout;
+import io.tailblame.lab.fleet.Link;
+import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.ProcessFleet;
+import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.fleet.Router;
+import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.load.PageLoad;
+import io.tailblame.lab.load.Run;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.score.Summary;
+import io.tailblame.server.config.Units;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** One run of a scenario on real processes, from their start to the scores. */
+final class Bench {
+  /** More late pages than this could move a window's p99. */
+  private static final double MAX_LATE_SHARE = 0.001;
+
+  private static final int PAGES_A_SECOND_A_THREAD = 2000;
+
+  private final Setup setup;
+  private final Layout layout;
+  private final Scenario scenario;
+  private final Disturbance disturbance;
+  private final Map<String, Object> extras = new LinkedHashMap<>();
+
+  Bench(Setup setup, Disturbance disturbance) {
+    this.setup = setup;
+    this.layout = setup.layout();
+    this.scenario = layout.scenario();
+    this.disturbance = disturbance;
+  }
+
+  /** Returns the exit code. */
+  int run(RunFlags flags) throws IOException, InterruptedException, ExecutionException {
+    System.out.printf(
+        "%s: %d servers of %s, %d backends, policy %s, pool %s, goal %s. It takes %s.%n",
+        scenario.name(),
+        scenario.servers(),
+        Units.formatSize(scenario.cacheBytes()),
+        scenario.backends().size(),
+        setup.policy(),
+        setup.pooled() ? "on" : "off",
+        Units.formatDuration(scenario.goalNanos()),
+        Units.formatDuration(scenario.endNanos()));
+    try (disturbance;
+        ReportTap tap = new ReportTap(scenario, disturbance.router());
+        ProcessFleet fleet = new ProcessFleet(setup, tap, disturbance::environment)) {
+      int exitCode = -1;
+      try {
+        Summary summary = measure(fleet, tap);
+        exitCode = flags.finish(scenario, summary, extras);
+        extras.forEach((name, figure) -> System.out.printf("%-22s %s%n", name, figure));
+        return exitCode;
+      } finally {
+        if (exitCode != 0 && fleet.keepFiles()) {
+          System.err.println("The processes' logs are in " + fleet.directory());
+        }
+      }
+    }
+  }
+
+  private static List<InetSocketAddress> clients(ProcessFleet fleet, Router router) {
+    return fleet.nodes(Role.SERVER).stream()
+        .map(
+            to ->
+                router.route(new Link(Link.Kind.CLIENT, Node.DRIVER, to), fleet.clientAddress(to)))
+        .toList();
+  }
+
+  private Summary measure(ProcessFleet fleet, ReportTap tap)
+      throws InterruptedException, ExecutionException {
+    List<InetSocketAddress> servers = clients(fleet, tap);
+    ExecutorService pacer = Executors.newSingleThreadExecutor();
+    try (Stage stage = new Stage(layout, fleet, tap);
+        PageLoad load = new PageLoad(stage.run(), servers, Stage.secret(layout), threads())) {
+      Run run = stage.run();
+      Future<Double> pages = pacer.submit(load);
+      stage.writes().start();
+      disturbance.begin(fleet, run.checker(), stage.watch(), stage.writes()::setExtraPerSecond);
+      Progress progress = new Progress(run, fleet, stage.watch());
+      progress.follow();
+      extras.put("cores", progress.cores());
+      double lateShare = pages.get();
+      extras.putAll(disturbance.end());
+      Verdict verdict = run.checker().verdict();
+      Summary summary = run.scores().summary(verdict);
+      addSubset("undisturbed", run.undisturbed().summary(verdict), summary);
+      addSubset("unfailed", run.unfailed().summary(verdict), summary);
+      addLateness(lateShare);
+      return summary;
+    } finally {
+      pacer.shutdownNow();
+    }
+  }
+
+  private int threads() {
+    int wanted = (int) Math.ceil(scenario.pages().peakPerSecond() / PAGES_A_SECOND_A_THREAD);
+    return Math.max(1, Math.min(wanted, Runtime.getRuntime().availableProcessors() - 1));
+  }
+
+  /** Reports the scores of some of the pages, unless they are all of them. */
+  private void addSubset(String name, Summary some, Summary all) {
+    if (some.lookupsPerSecond() < all.lookupsPerSecond()
+        || some.failedPages() < all.failedPages()) {
+      Map<String, Double> figures = new LinkedHashMap<>();
+      figures.put("windows_over_goal", some.windowsOverGoal());
+      figures.put("slow_pages", some.slowPages());
+      figures.put("failed_pages", some.failedPages());
+      figures.put("p50_ms", some.p50Ms());
+      figures.put("p99_ms", some.p99Ms());
+      extras.put(name, figures);
+    }
+  }
+
+  private void addLateness(double lateShare) {
+    extras.put("load_kept_up", lateShare <= MAX_LATE_SHARE);
+    if (lateShare > MAX_LATE_SHARE) {
+      System.out.printf(
+          "%nThe load could not keep up: %s%% of scored pages left over %d ms late, which counts"
+              + " against their latency.%n",
+          Summary.rounded(100 * lateShare), NANOSECONDS.toMillis(PageLoad.LATE_NANOS));
+    }
+  }
+}

@@ -1,0 +1,35 @@
+package io.tailblame.lab.bench;
+
+import io.tailblame.lab.check.Checker;
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.lab.fleet.Fleet;
+import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.Router;
+import java.util.Map;
+import java.util.function.IntConsumer;
+
+/** Faults to add to a run, beyond the scenario's own events. */
+public interface Disturbance extends AutoCloseable {
+  Disturbance NONE = new Disturbance() {};
+
+  default Router router() {
+    return Router.DIRECT;
+  }
+
+  /** Returns further environment variables for a process that is about to start. */
+  default Map<String, String> environment(Node node) {
+    return Map.of();
+  }
+
+  /** Starts the faults, and returns at once. The fleet is ready and the load is about to begin. */
+  default void begin(
+      Fleet fleet, Checker checker, PolicyWatch watch, IntConsumer extraWritesPerSecond) {}
+
+  /** Stops the faults once the load has ended, and returns figures to report. */
+  default Map<String, Object> end() {
+    return Map.of();
+  }
+
+  @Override
+  default void close() {}
+}

@@ -1,0 +1,164 @@
+package io.tailblame.lab.bench;
+
+import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.fleet.Layout;
+import io.tailblame.lab.fleet.Ports;
+import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Units;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The flags that say how many processes run, and where. A bad one is a {@link ConfigException}. */
+final class FleetFlags {
+  private static final int MAX_PORT = 65_535;
+  private static final int MAX_HELPERS = 100;
+  private static final int BACKENDS_A_PROCESS = 10;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description = "Server i speaks the Redis protocol on port P+i. Default: free ports.")
+  private @Nullable Integer port;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "Replaces the number of servers, and scales traffic and workers with it.")
+  private @Nullable Integer servers;
+
+  @Option(
+      names = "--shrink",
+      paramLabel = "N",
+      description = "Divides the sizes of caches and values by this.")
+  private int shrink = 1;
+
+  @Option(names = "--controllers", paramLabel = "N", description = "Default: 2.")
+  private @Nullable Integer controllers;
+
+  @Option(names = "--relays", paramLabel = "N", description = "Default: 0, for direct feeds.")
+  private int relays;
+
+  @Option(
+      names = "--backend-processes",
+      paramLabel = "N",
+      description = "Default: one for every ten backends.")
+  private @Nullable Integer backendProcesses;
+
+  @Option(
+      names = "--java-option",
+      paramLabel = "OPTION",
+      description = "Adds a JVM option for the servers.")
+  private List<String> javaOptions = new ArrayList<>();
+
+  @Option(
+      names = "--servers-on",
+      paramLabel = "HOST",
+      split = ",",
+      description = "Spreads the servers over these machines.")
+  private List<String> serverHosts = new ArrayList<>();
+
+  @Option(
+      names = "--backends-on",
+      paramLabel = "HOST",
+      split = ",",
+      description = "The machines for backends, controllers and relays.")
+  private List<String> backendHosts = new ArrayList<>();
+
+  /** Plans a fleet, of which this machine is {@code host}. */
+  Setup setup(Scenario given, String host, String policy, boolean pooled) {
+    Scenario scenario = resize(given);
+    int backends = scenario.backends().size();
+    int usualHolders = Math.max(backendHosts.size(), (backends - 1) / BACKENDS_A_PROCESS + 1);
+    Map<Role, Integer> counts = new EnumMap<>(Role.class);
+    counts.put(Role.SERVER, scenario.servers());
+    counts.put(Role.CONTROLLER, count("--controllers", controllers, 2, 0, MAX_HELPERS));
+    counts.put(Role.RELAY, count("--relays", relays, 0, 0, MAX_HELPERS));
+    counts.put(
+        Role.BACKENDS,
+        count(
+            "--backend-processes",
+            backendProcesses,
+            Math.min(usualHolders, backends),
+            1,
+            backends));
+    Layout layout =
+        serverHosts.isEmpty() && backendHosts.isEmpty()
+            ? onLoopback(scenario, counts)
+            : spread(scenario, counts);
+    return new Setup(layout, host, policy, pooled, List.copyOf(javaOptions));
+  }
+
+  private Scenario resize(Scenario given) {
+    Scenario scenario =
+        given
+            .scaledTo(count("--servers", servers, given.servers(), 1, ScenarioReader.MAX_SERVERS))
+            .shrunk(count("--shrink", shrink, 1, 1, 1_000_000));
+    try {
+      Fleet.capacityBytes(scenario.cacheBytes() + "B");
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(
+          "cache: " + Units.formatSize(scenario.cacheBytes()) + " is too small; " + e.getMessage());
+    }
+    return scenario;
+  }
+
+  private Layout onLoopback(Scenario scenario, Map<Role, Integer> counts) {
+    int clients = scenario.servers();
+    int first = port == null ? Ports.findFree(clients, other -> false) : firstPort(clients);
+    Ports.firstTaken(first, clients)
+        .ifPresent(
+            taken -> {
+              throw new ConfigException(
+                  "--port: %d is in use; the servers need %d free ports in a row"
+                      .formatted(taken, clients));
+            });
+    int others = new Layout(scenario, counts, Map.of(), 0, 0).otherPorts();
+    int other = Ports.findFree(others, each -> each >= first && each < first + clients);
+    return new Layout(scenario, counts, Map.of(), first, other);
+  }
+
+  private Layout spread(Scenario scenario, Map<Role, Integer> counts) {
+    if (serverHosts.isEmpty() || backendHosts.isEmpty() || port == null) {
+      throw new ConfigException("--servers-on, --backends-on and --port go together; give all");
+    }
+    String secret = System.getenv(Setup.SECRET_VARIABLE);
+    if (secret == null || secret.strip().length() < Security.MIN_SECRET_CHARS) {
+      throw new ConfigException(
+          "a fleet on several machines needs a secret; set %s to the same %d or more characters on each"
+              .formatted(Setup.SECRET_VARIABLE, Security.MIN_SECRET_CHARS));
+    }
+    if (scenario.events().stream().anyMatch(event -> !event.effect().hitsBackends())) {
+      throw new ConfigException(
+          "events: on several machines only those with 'backends' can be played; remove the rest");
+    }
+    Map<Role, List<String>> hosts = new EnumMap<>(Role.class);
+    counts
+        .keySet()
+        .forEach(role -> hosts.put(role, role == Role.SERVER ? serverHosts : backendHosts));
+    int clients = scenario.servers();
+    int first = firstPort(clients + new Layout(scenario, counts, hosts, 0, 0).otherPorts());
+    return new Layout(scenario, counts, hosts, first, first + clients);
+  }
+
+  private int firstPort(int needed) {
+    return count("--port", port, 0, 1, MAX_PORT + 1 - needed);
+  }
+
+  private static int count(String flag, @Nullable Integer given, int usual, int min, int max) {
+    int count = given == null ? usual : given;
+    if (count < min || count > max) {
+      throw new ConfigException(
+          "%s: cannot use %d; write a number from %d to %d".formatted(flag, count, min, max));
+    }
+    return count;
+  }
+}

@@ -1,0 +1,126 @@
+package io.tailblame.lab.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.lab.check.FaultLog;
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.lab.fleet.Fleet;
+import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.load.Run;
+import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.lab.scenario.Spell;
+import io.tailblame.time.Clock;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Plays the scenario's events that kill, pause and restart processes, on a thread of its own. */
+final class ProcessEvents implements AutoCloseable {
+  /** A server is started this long before its pages come back to it, if it is away for so long. */
+  private static final long START_UP_NANOS = SECONDS.toNanos(3);
+
+  private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
+
+  private final Run run;
+  private final Fleet fleet;
+  private final PolicyWatch watch;
+  private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
+  private volatile @Nullable RuntimeException failure;
+
+  ProcessEvents(Run run, Fleet fleet, PolicyWatch watch) {
+    this.run = run;
+    this.fleet = fleet;
+    this.watch = watch;
+    play(Effect.RESTART_SERVERS, this::restart);
+    play(Effect.PAUSE_SERVERS, this::pause);
+    play(Effect.CONTROLLER_DOWN, this::killControllers);
+  }
+
+  private void play(Effect effect, Consumer<Spell> action) {
+    run.timeline()
+        .spells(effect)
+        .forEach(spell -> at(spell.startNanos(), () -> action.accept(spell)));
+  }
+
+  private void restart(Spell spell) {
+    Node server = Node.server(spell.target());
+    FaultLog.Entry fault = hit(server, "restart");
+    fleet.kill(server);
+    at(
+        spell.endNanos() - START_UP_NANOS,
+        () -> {
+          if (!run.timeline().serverDown(server.index(), spell.endNanos())) {
+            fleet.start(server);
+          }
+        });
+    at(spell.endNanos(), () -> endOnceAnswered(fault, server, Clock.SYSTEM.nanos()));
+  }
+
+  private void pause(Spell spell) {
+    Node server = Node.server(spell.target());
+    FaultLog.Entry fault = hit(server, "pause");
+    fleet.pause(server);
+    at(
+        spell.endNanos(),
+        () -> {
+          if (!run.timeline().serverPaused(server.index(), spell.endNanos())) {
+            fleet.resume(server);
+          }
+          endOnceAnswered(fault, server, Clock.SYSTEM.nanos());
+        });
+  }
+
+  private void killControllers(Spell spell) {
+    FaultLog.Entry fault = run.checker().faults().note("controllers down", Clock.SYSTEM.nanos());
+    fleet.nodes(Role.CONTROLLER).forEach(fleet::kill);
+    at(
+        spell.endNanos(),
+        () -> {
+          if (!run.timeline().controllerDown(spell.endNanos())) {
+            fleet.nodes(Role.CONTROLLER).forEach(fleet::start);
+          }
+          fault.end(Clock.SYSTEM.nanos());
+        });
+  }
+
+  private FaultLog.Entry hit(Node server, String what) {
+    return run.checker().faults().hit(server.index(), what + " " + server, Clock.SYSTEM.nanos());
+  }
+
+  private void endOnceAnswered(FaultLog.Entry fault, Node server, long sinceNanos) {
+    if (watch.answeredSince(server.index(), sinceNanos)) {
+      fault.end(Clock.SYSTEM.nanos());
+    } else {
+      at(run.elapsedNanos() + POLL_NANOS, () -> endOnceAnswered(fault, server, sinceNanos));
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is kept for close().
+  private void at(long nanos, Runnable action) {
+    Runnable guarded =
+        () -> {
+          try {
+            action.run();
+          } catch (RejectedExecutionException closed) {
+            // The run is over, so the rest of this event is not needed.
+          } catch (RuntimeException e) {
+            failure = e;
+          }
+        };
+    thread.schedule(guarded, nanos - run.elapsedNanos(), NANOSECONDS);
+  }
+
+  /** Stops playing. It throws if an event failed, since the run was then not the scenario. */
+  @Override
+  public void close() {
+    thread.shutdownNow();
+    if (failure != null) {
+      throw new IllegalStateException("an event could not be played", failure);
+    }
+  }
+}

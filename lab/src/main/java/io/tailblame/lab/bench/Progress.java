@@ -1,0 +1,129 @@
+package io.tailblame.lab.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
+
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.lab.fleet.ProcessFleet;
+import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.load.Run;
+import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.score.Scores;
+import io.tailblame.lab.score.Window;
+import io.tailblame.time.Clock;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** Follows a run from one thread: prints each window, and reads what the processes have used. */
+final class Progress {
+  private static final long STEP_NANOS = MILLISECONDS.toNanos(250);
+  private static final int SHARES_SHOWN = 5;
+
+  /** As wide as the longest line of a window. */
+  private static final String COLUMNS = "%-71s  %s%n";
+
+  private final Run run;
+  private final ProcessFleet fleet;
+  private final PolicyWatch watch;
+  private long peerBytes;
+  private Map<Role, Long> cpuAfterWarmup = Map.of();
+  private long warmupEndedNanos;
+
+  Progress(Run run, ProcessFleet fleet, PolicyWatch watch) {
+    this.run = run;
+    this.fleet = fleet;
+    this.watch = watch;
+  }
+
+  /** Returns when the last window has been printed. It throws if a process dies. */
+  void follow() throws InterruptedException {
+    Scores scores = run.scores();
+    System.out.printf(COLUMNS, Window.HEADER, "largest shares, and backends in trouble");
+    for (int window = 0; window < scores.windows(); window++) {
+      long completeNanos =
+          scores.windowEndNanos(window) + run.scenario().deadlineNanos() + STEP_NANOS;
+      while (run.elapsedNanos() < completeNanos) {
+        run.await(Math.min(completeNanos, run.elapsedNanos() + STEP_NANOS));
+        step();
+      }
+      Window shown = scores.window(window);
+      long middleNanos = (shown.startNanos() + scores.windowEndNanos(window)) / 2;
+      System.out.printf(COLUMNS, shown.line(), shares() + trouble(middleNanos));
+    }
+  }
+
+  private void step() {
+    fleet.requireAlive();
+    long total = watch.peerBytesSent();
+    run.scores().peerBytes(run.elapsedNanos(), total - peerBytes);
+    peerBytes = total;
+    if (cpuAfterWarmup.isEmpty() && run.elapsedNanos() >= run.scenario().warmupNanos()) {
+      cpuAfterWarmup = cpuNanos();
+      warmupEndedNanos = Clock.SYSTEM.nanos();
+    }
+  }
+
+  private String shares() {
+    return watch
+        .newest()
+        .map(
+            status ->
+                status.targetBytes().entrySet().stream()
+                    .filter(share -> share.getValue() > 0)
+                    .sorted(Map.Entry.<String, Long>comparingByValue().reversed())
+                    .limit(SHARES_SHOWN)
+                    .map(
+                        share ->
+                            share.getKey()
+                                + " "
+                                + Math.round(100.0 * share.getValue() / status.capacityBytes())
+                                + "%")
+                    .collect(joining(", ")))
+        .orElse("");
+  }
+
+  private String trouble(long nanos) {
+    List<BackendSpec> backends = run.scenario().backends();
+    return IntStream.range(0, backends.size())
+        .mapToObj(backend -> trouble(backend, backends.get(backend).name(), nanos))
+        .collect(joining());
+  }
+
+  private String trouble(int backend, String name, long nanos) {
+    if (run.timeline().backendDown(backend, nanos)) {
+      return "  [" + name + " down]";
+    }
+    double slowdown = run.timeline().slowdown(backend, nanos);
+    return slowdown > 1 ? String.format(Locale.ROOT, "  [%s %.1fx slower]", name, slowdown) : "";
+  }
+
+  /** Returns the cores that each role has kept busy on this machine since the warm-up. */
+  Map<String, Double> cores() {
+    double nanos = (double) (Clock.SYSTEM.nanos() - warmupEndedNanos);
+    Map<String, Double> cores = new LinkedHashMap<>();
+    cpuNanos()
+        .forEach(
+            (role, used) -> {
+              double busy = (used - cpuAfterWarmup.getOrDefault(role, 0L)) / nanos;
+              if (busy > 0) {
+                cores.put(role.name().toLowerCase(Locale.ROOT), Math.round(100 * busy) / 100.0);
+              }
+            });
+    return cores;
+  }
+
+  private Map<Role, Long> cpuNanos() {
+    Map<Role, Long> used = new EnumMap<>(Role.class);
+    for (Role role : Role.values()) {
+      used.put(role, fleet.cpuNanos(role));
+    }
+    Duration own = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    used.put(Role.DRIVER, own.toNanos());
+    return used;
+  }
+}

@@ -1,0 +1,114 @@
+package io.tailblame.lab.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.lab.RunFlags;
+import io.tailblame.lab.backend.BackendPorts;
+import io.tailblame.lab.fleet.Layout;
+import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.ProcessFleet;
+import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.fleet.Router;
+import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.time.Clock;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** The {@code up} command. */
+@Command(
+    name = "up",
+    description = "Starts a scenario's cluster with no load, and runs until interrupted.")
+public final class UpCommand implements Callable<Integer> {
+  private static final long WATCH_MILLIS = 100;
+
+  @Parameters(paramLabel = "SCENARIO", description = "The scenario file.")
+  private Path file = Path.of("");
+
+  @Option(
+      names = "--restart-after",
+      paramLabel = "T",
+      description = "A process that dies is started again after this. Default: 5s.")
+  private String restartAfter = "5s";
+
+  @Option(
+      names = "--as",
+      paramLabel = "HOST",
+      description = "With --servers-on: which of the machines this is.")
+  private String host = Layout.LOOPBACK;
+
+  @Mixin private RunFlags flags = new RunFlags();
+  @Mixin private FleetFlags fleetFlags = new FleetFlags();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    long restartNanos = RunFlags.nanos("--restart-after", restartAfter);
+    Scenario scenario = flags.applyTo(ScenarioReader.read(file));
+    Setup setup = fleetFlags.setup(scenario, host, flags.policy(RunFlags.POLICIES), flags.pooled());
+    if (setup.localNodes().isEmpty()) {
+      throw new ConfigException("--as: name one of the machines in --servers-on or --backends-on");
+    }
+    Layout layout = setup.layout();
+    try (ReportTap tap = new ReportTap(layout.scenario(), Router.DIRECT);
+        ProcessFleet fleet = new ProcessFleet(setup, tap, node -> Map.of())) {
+      if (layout.isSpread()) {
+        // The clock of a fleet on several machines is started by the bench that drives it.
+        Readiness.await(layout, setup.localNodes(), fleet, Stage.secret(layout));
+        return serve(setup, fleet, restartNanos);
+      }
+      try (Stage stage = new Stage(layout, fleet, tap)) {
+        return serve(setup, fleet, restartNanos);
+      }
+    }
+  }
+
+  private static int serve(Setup setup, ProcessFleet fleet, long restartNanos)
+      throws InterruptedException {
+    describe(setup, fleet);
+    Map<Node, Long> diedNanos = new HashMap<>();
+    while (true) {
+      MILLISECONDS.sleep(WATCH_MILLIS);
+      for (Node node : fleet.dead()) {
+        long nanos = Clock.SYSTEM.nanos();
+        if (nanos - diedNanos.computeIfAbsent(node, first -> nanos) >= restartNanos) {
+          diedNanos.remove(node);
+          fleet.kill(node);
+          fleet.start(node);
+          System.out.println("restarted " + node + " pid " + fleet.pid(node));
+        }
+      }
+    }
+  }
+
+  private static void describe(Setup setup, ProcessFleet fleet) {
+    Layout layout = setup.layout();
+    for (Node node : setup.localNodes()) {
+      String process = String.format("%-14s pid %-8d", node, fleet.pid(node));
+      if (node.role() == Role.SERVER) {
+        System.out.printf(
+            "%s redis %s  http %s%n", process, layout.client(node), layout.admin(node));
+      } else if (node.role() != Role.BACKENDS) {
+        System.out.printf("%s http %s%n", process, layout.admin(node));
+      }
+      for (BackendPorts ports : layout.backends()) {
+        if (layout.holder(ports.backend()).equals(node)) {
+          String name = layout.scenario().backends().get(ports.backend()).name();
+          System.out.printf(
+              "%s redis %s:%d  backend %s%n", process, Layout.LOOPBACK, ports.redisPort(), name);
+        }
+      }
+    }
+    System.out.printf(
+        "ready: %d servers from %s on; logs and pids in %s; Ctrl-C stops it%n",
+        layout.scenario().servers(), layout.client(Node.server(0)), fleet.directory());
+  }
+}

@@ -1,0 +1,43 @@
+package io.tailblame.lab.fleet;
+
+import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.backend.BackendHost;
+import io.tailblame.server.Main;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Path;
+
+/**
+ * The entry point of each process of a fleet. It runs the operator's own command, and ends the
+ * moment that its standard input does, which the kernel sees to however the parent dies.
+ */
+public final class Child {
+  private Child() {}
+
+  public static void main(String[] arguments) throws InterruptedException {
+    Thread watch = new Thread(Child::endWithParent, "parent-watch");
+    watch.setDaemon(true);
+    watch.start();
+    if (!arguments[0].equals("backends")) {
+      Main.main(arguments);
+      return;
+    }
+    String secret = System.getenv(Setup.SECRET_VARIABLE);
+    Security security = secret == null ? Security.NONE : Security.withSecret(secret);
+    try {
+      BackendHost.run(Path.of(arguments[1]), Path.of(arguments[2]), security);
+    } catch (IOException e) {
+      System.err.println("tailblame: " + e);
+      System.exit(1);
+    }
+  }
+
+  private static void endWithParent() {
+    try {
+      System.in.transferTo(OutputStream.nullOutputStream());
+    } catch (IOException e) {
+      System.err.println("tailblame: lost the parent: " + e);
+    }
+    Runtime.getRuntime().halt(0);
+  }
+}

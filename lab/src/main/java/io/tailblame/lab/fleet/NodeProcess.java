@@ -1,0 +1,130 @@
+package io.tailblame.lab.fleet;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The process of one node, through its kills, pauses and restarts. Any thread may call it. */
+final class NodeProcess {
+  /**
+   * A frozen process cannot notice that its parent has died. So a shell does the freezing, and
+   * thaws it when its own input ends, whether by {@link #resume} or by the parent's death.
+   */
+  private static final String FREEZER =
+      "trap '' HUP INT TERM PIPE; kill -STOP \"$0\"; echo; read -r line; kill -CONT \"$0\"";
+
+  private static final int LOG_LINES = 15;
+
+  private final ProcessBuilder builder;
+  private final Path log;
+  private final Path pidFile;
+  private @Nullable Process process;
+  private @Nullable Process freezer;
+  private boolean retired;
+  private long earlierCpuNanos;
+
+  NodeProcess(List<String> command, Path directory, boolean passSecret) {
+    this.log = directory.resolve("log");
+    this.pidFile = directory.resolve("pid");
+    this.builder =
+        new ProcessBuilder(command)
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()));
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    if (!passSecret) {
+      builder.environment().remove(Setup.SECRET_VARIABLE);
+    }
+  }
+
+  synchronized void start(Map<String, String> environment) {
+    if (isRunning() || retired) {
+      return;
+    }
+    builder.environment().putAll(environment);
+    try {
+      process = builder.start();
+      Files.writeString(pidFile, process.pid() + "\n");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  synchronized void kill() {
+    if (process != null) {
+      earlierCpuNanos = cpuNanos();
+      process.destroyForcibly().onExit().join();
+      process = null;
+      resume();
+    }
+  }
+
+  /** Kills the process, and refuses to start another. */
+  synchronized void retire() {
+    retired = true;
+    kill();
+  }
+
+  synchronized void pause() {
+    if (process == null || freezer != null) {
+      return;
+    }
+    try {
+      freezer = new ProcessBuilder("sh", "-c", FREEZER, Long.toString(process.pid())).start();
+      if (freezer.getInputStream().read() < 0) {
+        throw new IOException("sh could not pause process " + process.pid());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  synchronized void resume() {
+    if (freezer == null) {
+      return;
+    }
+    try {
+      freezer.getOutputStream().close();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    freezer.onExit().join();
+    freezer = null;
+  }
+
+  synchronized boolean isRunning() {
+    return process != null && process.isAlive();
+  }
+
+  /** Returns whether the process has ended without being killed from here. */
+  synchronized boolean hasDied() {
+    return process != null && !process.isAlive();
+  }
+
+  /** Returns 0 if there is no process. */
+  synchronized long pid() {
+    return process == null ? 0 : process.pid();
+  }
+
+  /** Returns the processor time of all the node's processes so far. */
+  synchronized long cpuNanos() {
+    return earlierCpuNanos
+        + (process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+  }
+
+  String endOfLog() {
+    try {
+      List<String> lines = new String(Files.readAllBytes(log), UTF_8).lines().toList();
+      return String.join("\n", lines.subList(Math.max(0, lines.size() - LOG_LINES), lines.size()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package io.tailblame.lab.fleet;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * This machine's processes of a fleet. Any thread may call it.
+ *
+ * <p>Each node has a folder in a temporary directory, with its {@code fleet.yaml}, {@code log},
+ * {@code pid} and {@code data}. Closing, or the end of this JVM, kills the processes and deletes
+ * the directory.
+ */
+public final class ProcessFleet implements Fleet, AutoCloseable {
+  private final Layout layout;
+  private final Function<Node, Map<String, String>> environment;
+  private final Path directory = Files.createTempDirectory("tailblame-");
+  private final Map<Node, NodeProcess> processes = new LinkedHashMap<>();
+  private boolean keepFiles;
+
+  /**
+   * Starts the processes, without waiting for them to be ready.
+   *
+   * @param environment gives further variables for a process, each time that it starts
+   */
+  public ProcessFleet(Setup setup, Router router, Function<Node, Map<String, String>> environment)
+      throws IOException {
+    this.layout = setup.layout();
+    this.environment = environment;
+    FleetFiles files = new FleetFiles(setup, router);
+    CommandLines commands = new CommandLines(setup, files);
+    for (Node node : setup.localNodes()) {
+      Path data = Files.createDirectories(dataDirectory(node));
+      Path file = data.resolveSibling(node.role() == Role.BACKENDS ? "plan.json" : "fleet.yaml");
+      files.write(node, file);
+      processes.put(
+          node, new NodeProcess(commands.of(node, file, data), folder(node), layout.isSpread()));
+    }
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+    processes.keySet().forEach(this::start);
+  }
+
+  public Path directory() {
+    return directory;
+  }
+
+  /** Leaves the directory in place on closing, for its logs. Returns false if it is gone. */
+  public synchronized boolean keepFiles() {
+    keepFiles = Files.exists(directory);
+    return keepFiles;
+  }
+
+  /** Returns the nodes whose process has ended without a call to {@link #kill}. */
+  public List<Node> dead() {
+    return processes.keySet().stream().filter(node -> process(node).hasDied()).toList();
+  }
+
+  /** Throws, with the end of its log, if a process has ended by itself. */
+  public void requireAlive() {
+    for (Node node : dead()) {
+      throw new FleetException(node + " has died. Its log ends:\n" + process(node).endOfLog());
+    }
+  }
+
+  public long pid(Node node) {
+    return process(node).pid();
+  }
+
+  /** Returns the processor time that this machine's processes of one role have used. */
+  public long cpuNanos(Role role) {
+    return processes.keySet().stream()
+        .filter(node -> node.role() == role)
+        .mapToLong(node -> process(node).cpuNanos())
+        .sum();
+  }
+
+  @Override
+  public List<Node> nodes(Role role) {
+    return layout.nodes(role);
+  }
+
+  @Override
+  public void kill(Node node) {
+    process(node).kill();
+  }
+
+  @Override
+  public void start(Node node) {
+    process(node).start(environment.apply(node));
+  }
+
+  @Override
+  public void pause(Node node) {
+    process(node).pause();
+  }
+
+  @Override
+  public void resume(Node node) {
+    process(node).resume();
+  }
+
+  @Override
+  public boolean isRunning(Node node) {
+    return process(node).isRunning();
+  }
+
+  @Override
+  public Path dataDirectory(Node node) {
+    return folder(node).resolve("data");
+  }
+
+  @Override
+  public InetSocketAddress clientAddress(Node server) {
+    return Layout.socket(layout.client(server));
+  }
+
+  @Override
+  public InetSocketAddress adminAddress(Node node) {
+    return Layout.socket(layout.admin(node));
+  }
+
+  private Path folder(Node node) {
+    return directory.resolve(node.toString());
+  }
+
+  private NodeProcess process(Node node) {
+    NodeProcess process = processes.get(node);
+    if (process == null) {
+      throw new IllegalArgumentException(node + " is not a process on this machine");
+    }
+    return process;
+  }
+
+  @Override
+  public synchronized void close() {
+    processes.values().forEach(NodeProcess::retire);
+    if (keepFiles || !Files.exists(directory)) {
+      return;
+    }
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

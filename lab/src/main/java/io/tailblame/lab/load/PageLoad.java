@@ -1,0 +1,76 @@
+package io.tailblame.lab.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.EventExecutor;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.traffic.PageGenerator;
+import io.tailblame.lab.traffic.PageRequest;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a scenario's pages, each at its scheduled time whatever became of the earlier ones. One
+ * thread calls it.
+ *
+ * <p>A page's latency runs from that scheduled time. So if this process falls behind, the scores
+ * get worse and never better, and it says that it happened.
+ */
+public final class PageLoad implements Callable<Double>, AutoCloseable {
+  /** A page that is written this long after its time counts as late. */
+  public static final long LATE_NANOS = MILLISECONDS.toNanos(20);
+
+  /** Each holds a connection. A page beyond this is not sent, and counts as failed and late. */
+  private static final int MAX_IN_FLIGHT = 20_000;
+
+  private final Run run;
+  private final Network network;
+  private final List<Lane> lanes = new ArrayList<>();
+  private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
+  private final Judge judge;
+
+  public PageLoad(Run run, List<InetSocketAddress> servers, @Nullable String secret, int threads) {
+    this.run = run;
+    this.network = new Network(Security.NONE, threads);
+    this.judge = new Judge(run);
+    for (EventExecutor loop : network.loops()) {
+      lanes.add(new Lane(network, (EventLoop) loop, servers, secret, judge, room::release));
+    }
+  }
+
+  /**
+   * Sends the pages, and waits until the last has been answered or given up on.
+   *
+   * @return the share of scored pages that this process was late in sending
+   */
+  @Override
+  public Double call() throws InterruptedException {
+    PageGenerator pages = new PageGenerator(run.scenario(), run.timeline(), 0, 1);
+    int turn = 0;
+    for (PageRequest page = pages.next(); page != null; page = pages.next()) {
+      run.await(page.arrivalNanos());
+      if (page.lookups() == 0) {
+        judge.scoreEmpty(page);
+      } else if (room.tryAcquire()) {
+        turn = (turn + 1) % lanes.size();
+        lanes.get(turn).submit(page);
+      } else {
+        judge.noteSending(page, /* late= */ true);
+        judge.score(page, page.server(), page.lookups());
+      }
+    }
+    room.acquire(MAX_IN_FLIGHT);
+    return judge.lateShare();
+  }
+
+  @Override
+  public void close() {
+    network.close();
+  }
+}

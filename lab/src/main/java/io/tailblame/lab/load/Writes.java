@@ -1,0 +1,125 @@
+package io.tailblame.lab.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.backend.BackendLink;
+import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.lab.traffic.Seeds;
+import io.tailblame.lab.traffic.WriteGenerator;
+import io.tailblame.lab.traffic.Zipf;
+import io.tailblame.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Drives the backends: keeps their clocks, sends their writes, and records what they report. It
+ * runs on a thread of its own, so that an acknowledgement is timed as it arrives and not behind a
+ * queue of pages. Any thread may call it.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // The timers end with the thread.
+public final class Writes implements AutoCloseable {
+  private static final long TICK_MILLIS = 100;
+  private static final long STORM_STEP_MILLIS = 10;
+
+  private final Run run;
+  private final Network network;
+  private final EventLoop loop;
+  private final List<Target> targets = new ArrayList<>();
+  private final SplittableRandom random;
+  private volatile int extraPerSecond;
+
+  /** Starts the backends' clocks. It writes nothing until asked. */
+  public Writes(Run run, Security security, List<Address> backends) {
+    this.run = run;
+    this.network = new Network(security, 1);
+    this.loop = network.loops().next();
+    this.random = Seeds.random(run.scenario().seed(), "extra writes", 0);
+    for (Address address : backends) {
+      targets.add(new Target(targets.size(), address));
+    }
+    loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, MILLISECONDS);
+  }
+
+  /** Sends the scenario's writes from now on. */
+  public void start() {
+    targets.forEach(target -> loop.execute(target::scheduleNext));
+    loop.scheduleAtFixedRate(this::storm, 0, STORM_STEP_MILLIS, MILLISECONDS);
+  }
+
+  /** Adds this many writes a second, spread over all backends and skewed as their lookups are. */
+  public void setExtraPerSecond(int writes) {
+    extraPerSecond = writes;
+  }
+
+  private void tick() {
+    targets.forEach(target -> target.link.tick(run.elapsedNanos()));
+  }
+
+  private void storm() {
+    for (long left = extraPerSecond * STORM_STEP_MILLIS / 1000; left > 0; left--) {
+      Target target = targets.get(random.nextInt(targets.size()));
+      target.link.write(target.keyspace.idOf(target.lookups.draw(random), run.elapsedNanos()));
+    }
+  }
+
+  @Override
+  public void close() {
+    targets.forEach(target -> target.link.close());
+    network.close();
+  }
+
+  private final class Target implements BackendLink.Listener {
+    private final int backend;
+    private final WriteGenerator writes;
+    private final Keyspace keyspace;
+    private final Zipf lookups;
+    private final BackendLink link;
+
+    Target(int backend, Address address) {
+      BackendSpec spec = run.scenario().backends().get(backend);
+      this.backend = backend;
+      this.writes = new WriteGenerator(run.scenario(), run.timeline(), backend);
+      this.keyspace = new Keyspace(run.scenario(), run.timeline(), backend);
+      this.lookups = new Zipf(spec.keys(), spec.zipf());
+      this.link = new BackendLink(network, address, this);
+    }
+
+    void scheduleNext() {
+      WriteGenerator.Write write = writes.next();
+      for (; write != null && write.atNanos() <= run.elapsedNanos(); write = writes.next()) {
+        link.write(write.id());
+      }
+      if (write != null) {
+        long id = write.id();
+        Runnable send =
+            () -> {
+              link.write(id);
+              scheduleNext();
+            };
+        loop.schedule(send, write.atNanos() - run.elapsedNanos(), NANOSECONDS);
+      }
+    }
+
+    @Override
+    public void acknowledged(long id, long version) {
+      run.checker().acknowledged(backend, id, version, Clock.SYSTEM.nanos());
+    }
+
+    @Override
+    public void fetched(long keys, long bytes) {
+      run.scores().fetched(run.elapsedNanos(), keys, bytes);
+    }
+
+    @Override
+    public void duplicateFetch(String account) {
+      run.checker().duplicateFetch(account, Clock.SYSTEM.nanos());
+    }
+  }
+}

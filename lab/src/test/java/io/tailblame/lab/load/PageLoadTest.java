@@ -1,0 +1,123 @@
+package io.tailblame.lab.load;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.lab.check.Checker;
+import io.tailblame.lab.check.Violation;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.scenario.Timeline;
+import io.tailblame.lab.score.Summary;
+import io.tailblame.time.Clock;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Every page here is two lookups of {@code a:1}, and the server gives one fixed reply. */
+class PageLoadTest {
+  private static final String GOOD = "$7\r\na:1:v0:\r\n";
+  private static final Scenario SCENARIO =
+      ScenarioReader.read(
+          "test",
+          """
+          {name: test, seed: 1, servers: 1, cache: 8MB, goal: 150ms, deadline: 500ms, window: 1s,
+           warmup: 0s, duration: 100ms, pages_per_second: [[0s, 100]], products: {count: 1, zipf: 0},
+           backends: [{name: a, lookups: 2, keys: 1, zipf: 0, value: 1B, workers: 1, service: 1ms}]}
+          """
+              .getBytes(UTF_8));
+
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Checker checker = new Checker(List.of("a"), SCENARIO.deadlineNanos(), 0);
+  private double lateShare;
+
+  @AfterEach
+  void stop() {
+    threads.shutdownNow();
+  }
+
+  @Test
+  void checksEveryValueOfAReplyThatComesByteByByte() throws Exception {
+    Summary summary = run("*2\r\n" + GOOD + GOOD, 0);
+    assertThat(summary.failedPages()).isZero();
+    assertThat(summary.verdict().checkedReads())
+        .isPositive()
+        .isEqualTo(Math.round(summary.lookupsPerSecond() / 10));
+    assertThat(summary.verdict().violations()).containsEntry(Violation.WRONG_VALUE, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"*2\r\n-ERR no\r\n" + GOOD, "-ERR no\r\n", ""})
+  void anErrorOrABrokenConnectionFailsThePageAndBreaksNoPromise(String reply) throws Exception {
+    Summary summary = run(reply, 0);
+    assertThat(summary.failedPages()).isEqualTo(1);
+    assertThat(summary.verdict().violations()).containsEntry(Violation.WRONG_VALUE, 0L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"*2\r\n$-1\r\n" + GOOD, "*2\r\n$7\r\na:2:v0:\r\n" + GOOD, "*1\r\n" + GOOD})
+  void nilAnotherKeyOrAShortReplyIsAWrongValue(String reply) throws Exception {
+    assertThat(run(reply, 0).verdict().violations().get(Violation.WRONG_VALUE)).isPositive();
+  }
+
+  @Test
+  void aReplacedVersionIsStale() throws Exception {
+    checker.acknowledged(0, 1, 1, Clock.SYSTEM.nanos() - Checker.FRESHNESS_NANOS);
+    assertThat(run("*2\r\n" + GOOD + GOOD, 0).verdict().violations().get(Violation.STALE))
+        .isPositive();
+  }
+
+  @Test
+  void fallingBehindCountsAgainstLatencyAndIsReported() throws Exception {
+    Summary summary = run("*2\r\n" + GOOD + GOOD, 1_000_000_000);
+    assertThat(summary.slowPages()).isEqualTo(1);
+    assertThat(lateShare).isEqualTo(1);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private Summary run(String reply, long behindNanos) throws Exception {
+    Run run =
+        new Run(SCENARIO, new Timeline(SCENARIO), checker, Clock.SYSTEM.nanos() - behindNanos);
+    try (ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
+        PageLoad load =
+            new PageLoad(
+                run, List.of((InetSocketAddress) server.getLocalSocketAddress()), null, 1)) {
+      threads.submit(
+          () -> {
+            while (true) {
+              Socket client = server.accept();
+              threads.submit(() -> answer(client, reply));
+            }
+          });
+      lateShare = load.call();
+    }
+    return run.scores().summary(checker.verdict());
+  }
+
+  private static Void answer(Socket client, String reply) throws IOException {
+    try (client) {
+      client.setTcpNoDelay(true);
+      BufferedReader in = new BufferedReader(new InputStreamReader(client.getInputStream(), UTF_8));
+      for (int lines = 1; in.readLine() != null && !reply.isEmpty(); lines++) {
+        if (lines % 7 == 0) {
+          for (byte next : reply.getBytes(UTF_8)) {
+            client.getOutputStream().write(next);
+          }
+        }
+      }
+    }
+    return null;
+  }
+}
