@@ -32,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Page implements AutoCloseable {
   private static final long GATHER_NANOS = MILLISECONDS.toNanos(1);
+  private static final long NO_ROUND = Long.MAX_VALUE;
 
   private final Tailblame cache;
   private final Scheduler scheduler;
@@ -40,7 +41,7 @@ public final class Page implements AutoCloseable {
   // Guarded by this.
   private final HeapSink sink = new HeapSink();
   private @Nullable Round round;
-  private long roundBeganNanos;
+  private volatile long roundDueNanos = NO_ROUND;
   private Scheduler.@Nullable Timer sendTimer;
 
   Page(Tailblame cache) {
@@ -53,6 +54,7 @@ public final class Page implements AutoCloseable {
   public <V> CompletableFuture<Optional<V>> get(BackendCache<V> from, String key) {
     checkOwn(from);
     Key bytes = TextKeys.toKey(key);
+    sendIfAged();
     Value hit;
     synchronized (this) {
       Round current = round();
@@ -73,6 +75,7 @@ public final class Page implements AutoCloseable {
       BackendCache<V> from, Collection<String> keys) {
     checkOwn(from);
     BulkLookup<V> lookup = new BulkLookup<>(from, keys);
+    sendIfAged();
     synchronized (this) {
       Round current = round();
       List<Miss> misses = lookup.start(current, sink);
@@ -87,13 +90,15 @@ public final class Page implements AutoCloseable {
    * Skips every cache, as a checkout should: the value reflects each write that the backend
    * acknowledged before this call.
    */
-  public synchronized <V> CompletableFuture<Optional<V>> getFresh(
-      BackendCache<V> from, String key) {
+  public <V> CompletableFuture<Optional<V>> getFresh(BackendCache<V> from, String key) {
     checkOwn(from);
     Key bytes = TextKeys.toKey(key);
-    Round current = round();
-    Miss miss = current.lookupFresh(from.backend, bytes);
-    return after(List.of(miss), from, current, () -> from.decode(miss));
+    sendIfAged();
+    synchronized (this) {
+      Round current = round();
+      Miss miss = current.lookupFresh(from.backend, bytes);
+      return after(List.of(miss), from, current, () -> from.decode(miss));
+    }
   }
 
   /**
@@ -104,13 +109,12 @@ public final class Page implements AutoCloseable {
   }
 
   /** Sends the misses gathered so far. */
-  public synchronized void send() {
-    Round gathered = round;
-    round = null;
-    if (sendTimer != null) {
-      sendTimer.cancel();
-      sendTimer = null;
-    }
+  public void send() {
+    send(takeRound());
+  }
+
+  /** Runs with no lock held, since it may call loaders and other pages' callbacks. */
+  private static void send(@Nullable Round gathered) {
     if (gathered != null) {
       gathered.send(() -> {});
     }
@@ -133,22 +137,40 @@ public final class Page implements AutoCloseable {
 
   /** Ends the page. Lookups under way still complete, but a new one throws. */
   @Override
-  public synchronized void close() {
-    send();
-    trace.close();
+  public void close() {
+    Round gathered;
+    synchronized (this) {
+      gathered = takeRound();
+      trace.close();
+    }
+    send(gathered);
   }
 
-  /** Returns the open round. One that has aged is ended, since leases are judged from its start. */
-  private Round round() {
-    long nowNanos = scheduler.nanos();
-    if (round != null && nowNanos - roundBeganNanos > GATHER_NANOS) {
+  /** A round judges leases from when it began, so it takes new lookups for a moment only. */
+  private void sendIfAged() {
+    long dueNanos = roundDueNanos;
+    if (dueNanos != NO_ROUND && scheduler.nanos() > dueNanos) {
       send();
     }
+  }
+
+  private Round round() {
     if (round == null) {
       round = trace.round();
-      roundBeganNanos = nowNanos;
+      roundDueNanos = round.beganNanos() + GATHER_NANOS;
     }
     return round;
+  }
+
+  private synchronized @Nullable Round takeRound() {
+    Round gathered = round;
+    round = null;
+    roundDueNanos = NO_ROUND;
+    if (sendTimer != null) {
+      sendTimer.cancel();
+      sendTimer = null;
+    }
+    return gathered;
   }
 
   /** Returns a future that the cache's executor completes once the misses have ended. */

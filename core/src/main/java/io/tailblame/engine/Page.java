@@ -22,7 +22,7 @@ public final class Page implements AutoCloseable {
     this.startedNanos = startedNanos;
   }
 
-  /** Begins a round. Earlier rounds must have been sent, but may still be waiting. */
+  /** Begins a round. Earlier rounds take no more lookups, but may still be waiting. */
   public Round round() {
     checkOpen();
     while (!unattributed.isEmpty() && !unattributed.get(0).waiting()) {

@@ -53,6 +53,10 @@ public final class Round {
     this.oldestAnswerNanos = beganNanos;
   }
 
+  public long beganNanos() {
+    return beganNanos;
+  }
+
   /**
    * Looks up a key.
    *

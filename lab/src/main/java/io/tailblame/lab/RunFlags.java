@@ -3,8 +3,10 @@ package io.tailblame.lab;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.lab.score.Summary;
+import io.tailblame.lab.score.Window;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Units;
+import io.tailblame.server.dashboard.Dashboard;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,6 +53,11 @@ public final class RunFlags {
   @Option(names = "--json", paramLabel = "FILE", description = "Writes the scores to this file.")
   private @Nullable Path json;
 
+  @Option(names = "--html", paramLabel = "FILE", description = "Writes charts of the run to it.")
+  private @Nullable Path html;
+
+  private @Nullable Dashboard report;
+
   /** Returns the policy's name, which must be one of {@code known}. */
   public String policy(List<String> known) {
     if (!known.contains(policyName())) {
@@ -73,6 +80,10 @@ public final class RunFlags {
     if (json != null) {
       checkWritable("--json", json);
     }
+    if (html != null) {
+      checkWritable("--html", html);
+      report = Dashboard.report(scenario.name() + ", pool " + (pooled() ? "on" : "off"));
+    }
     Scenario changed =
         scenario.withRun(
             seed == null ? scenario.seed() : seed,
@@ -86,6 +97,19 @@ public final class RunFlags {
           "--duration: the run has over " + ScenarioReader.MAX_WINDOWS + " windows; shorten it");
     }
     return changed;
+  }
+
+  /** Prints a window's line of progress, and adds it to the report. */
+  public void show(Window window) {
+    System.out.println(window.line());
+    if (report != null) {
+      report.addMeasured(window.startNanos() / 1e9, window.p99Ms());
+    }
+  }
+
+  /** Returns where to put the controller's statuses, or null if nobody asked. */
+  public @Nullable Dashboard report() {
+    return report;
   }
 
   /** Refuses an output file now, rather than at the end of a long run. */
@@ -112,7 +136,7 @@ public final class RunFlags {
   }
 
   /**
-   * Prints the final table, writes the JSON file if one was asked for, and returns the exit code.
+   * Prints the final table, writes the files that were asked for, and returns the exit code.
    *
    * @param extra further fields for the file
    */
@@ -127,6 +151,9 @@ public final class RunFlags {
       about.put("seed", scenario.seed());
       about.putAll(extra);
       summary.writeJson(json, about);
+    }
+    if (html != null && report != null) {
+      Files.writeString(html, report.html());
     }
     return summary.exitCode();
   }

@@ -1,21 +1,30 @@
 package io.tailblame.server;
 
 import io.tailblame.cluster.ControllerNode;
+import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.Fleet;
+import io.tailblame.server.dashboard.Dashboard;
+import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
+import io.tailblame.time.Scheduler;
+import java.time.Instant;
 
 /** A controller. */
 final class ControllerRole implements Role {
   private final String id;
   private final ControllerNode controller;
+  private final Scheduler scheduler;
+  private final Dashboard dashboard;
   private volatile ControllerSettings settings;
 
   ControllerRole(Node node, Address listen) {
     this.id = node.id();
     this.settings = settings(node.fleet());
     this.controller = node.own(new ControllerNode(node.network(), listen, id, settings));
+    this.scheduler = node.scheduler();
+    this.dashboard = Dashboard.live(id);
   }
 
   private static ControllerSettings settings(Fleet fleet) {
@@ -31,6 +40,21 @@ final class ControllerRole implements Role {
   public void apply(Fleet fleet) {
     settings = settings(fleet);
     controller.configure(settings);
+  }
+
+  @Override
+  public void route(HttpPort http) {
+    http.route("/", "text/html; charset=utf-8", dashboard::html);
+    http.route("/latest", "application/json", dashboard::latestJson);
+    recordRoundAfter(controller.status().nanos());
+  }
+
+  private void recordRoundAfter(long recordedNanos) {
+    var round = controller.status();
+    scheduler.schedule(Controller.TICK_NANOS, () -> recordRoundAfter(round.nanos()));
+    if (round.nanos() != recordedNanos) {
+      dashboard.add(Instant.now().toEpochMilli() / 1e3, FleetStatus.of(id, settings, round));
+    }
   }
 
   @Override

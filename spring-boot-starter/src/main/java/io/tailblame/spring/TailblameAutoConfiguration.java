@@ -2,8 +2,13 @@ package io.tailblame.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.Tailblame;
+import io.tailblame.metrics.CacheMetrics;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
@@ -27,6 +32,17 @@ public class TailblameAutoConfiguration {
   @ConditionalOnProperty("tailblame.name")
   Fleet tailblameFleet(Tailblame cache, TailblameProperties properties) {
     return new Fleet(cache.engine(), requireNonNull(properties.name()), properties);
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(MeterRegistry.class)
+  static class Metrics {
+    /** Binds late, once the app's beans have added their backends. */
+    @Bean
+    SmartInitializingSingleton tailblameMetrics(
+        Tailblame cache, ObjectProvider<MeterRegistry> registries) {
+      return () -> registries.ifUnique(new CacheMetrics(cache.engine())::bindTo);
+    }
   }
 
   @Configuration(proxyBeanMethods = false)

@@ -2,6 +2,8 @@ package io.tailblame.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import io.tailblame.Codec;
 import io.tailblame.Tailblame;
 import org.junit.jupiter.api.Test;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
@@ -21,6 +23,27 @@ class TailblameAutoConfigurationTest {
                   .isEqualTo(16 << 20);
               assertThat(context).doesNotHaveBean(Fleet.class);
             });
+  }
+
+  @Test
+  void publishesMetersForTheBackendsThatBeansAdd() {
+    app.withBean(SimpleMeterRegistry.class)
+        .withBean(Reviews.class)
+        .run(
+            context ->
+                assertThat(
+                        context
+                            .getBean(SimpleMeterRegistry.class)
+                            .find("cache.gets")
+                            .tag("cache", "reviews")
+                            .meters())
+                    .isNotEmpty());
+  }
+
+  static class Reviews {
+    Reviews(Tailblame cache) {
+      cache.backend("reviews", Codec.utf8()).build(key -> key);
+    }
   }
 
   @Test

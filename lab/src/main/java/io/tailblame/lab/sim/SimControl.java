@@ -12,6 +12,8 @@ import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.policy.Policy;
+import io.tailblame.server.dashboard.Dashboard;
+import io.tailblame.server.status.FleetStatus;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -29,6 +31,7 @@ final class SimControl {
   private final SplittableRandom random;
   private final Map<String, Link> links = new HashMap<>();
   private @Nullable Running process;
+  private @Nullable Dashboard report;
 
   SimControl(World world) {
     this.world = world;
@@ -38,6 +41,14 @@ final class SimControl {
       world.outside.at(spell.startNanos(), this::kill);
       world.outside.at(spell.endNanos(), this::followTimeline);
     }
+  }
+
+  void reportTo(Dashboard report) {
+    this.report = report;
+  }
+
+  private ControllerSettings settings() {
+    return new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
   }
 
   private void kill() {
@@ -52,10 +63,7 @@ final class SimControl {
     if (process == null && !world.timeline.controllerDown(world.nanos())) {
       Controller controller =
           new Controller(
-              new ControllerId(NAME, random.nextLong()),
-              new ControllerSettings(world.setup.policy(), world.setup.allocator(), false),
-              this::direct,
-              world.nanos());
+              new ControllerId(NAME, random.nextLong()), settings(), this::direct, world.nanos());
       process = new Running(new Host(world.time), controller);
       tick(process);
     }
@@ -63,7 +71,10 @@ final class SimControl {
 
   /** A cycle longer than the controller's own is made by holding back its ticks once it leads. */
   private void tick(Running ticked) {
-    ticked.controller().tick(world.nanos());
+    if (ticked.controller().tick(world.nanos()) && report != null) {
+      report.add(
+          world.nanos() / 1e9, FleetStatus.of(NAME, settings(), ticked.controller().status()));
+    }
     long cycleNanos = world.setup.cycleNanos();
     boolean heldBack =
         cycleNanos > Setup.USUAL_CYCLE_NANOS && ticked.controller().status().role() == Role.LEADING;

@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
@@ -128,8 +129,9 @@ public final class SimulateCommand implements Callable<Integer> {
       if (traced != null) {
         simulation.trace(traced, Units.durationNanos("1s"));
       }
+      Optional.ofNullable(flags.report()).ifPresent(simulation::reportTo);
       System.out.println(Window.HEADER);
-      Summary summary = simulation.run(window -> System.out.println(window.line()));
+      Summary summary = simulation.run(flags::show);
       return finish(scenario, summary, simulation.healthyServers());
     }
   }

@@ -9,6 +9,7 @@ import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
 import io.tailblame.lab.traffic.Workload;
+import io.tailblame.server.dashboard.Dashboard;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,6 +54,11 @@ public final class Simulation {
   /** Has the run write each backend's state to {@code out}, as CSV, once each period. */
   public void trace(PrintWriter out, long periodNanos) {
     new Trace(world, backends, servers, out, periodNanos).start();
+  }
+
+  /** Has the run give each of the controller's rounds to {@code report}. */
+  public void reportTo(Dashboard report) {
+    control.reportTo(report);
   }
 
   /** Runs to the end, once, giving each window to {@code progress} when its pages are due. */

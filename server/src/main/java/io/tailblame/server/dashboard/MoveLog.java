@@ -70,7 +70,8 @@ final class MoveLog {
   List<Entry> entries() {
     List<Entry> all = new ArrayList<>(ended);
     all.addAll(open.values());
-    all.sort(Comparator.comparingDouble(Entry::endSeconds).reversed().thenComparing(Entry::backend));
+    all.sort(
+        Comparator.comparingDouble(Entry::endSeconds).reversed().thenComparing(Entry::backend));
     return all;
   }
 }

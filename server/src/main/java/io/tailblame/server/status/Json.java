@@ -15,7 +15,7 @@ public final class Json {
 
   private Json() {}
 
-  public static String write(Status status) {
+  public static String write(Object status) {
     try {
       return MAPPER.writeValueAsString(status) + "\n";
     } catch (JsonProcessingException e) {
