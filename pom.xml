@@ -21,6 +21,8 @@
     <module>core</module>
     <module>allocator</module>
     <module>cluster</module>
+    <module>sources/testkit</module>
+    <module>sources/support</module>
     <module>sources/http</module>
     <module>sources/postgres</module>
     <module>sources/redis</module>

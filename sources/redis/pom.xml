@@ -17,8 +17,19 @@
   <dependencies>
     <dependency>
       <groupId>io.tailblame</groupId>
-      <artifactId>tailblame-core</artifactId>
+      <artifactId>tailblame-source-support</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>redis.clients</groupId>
+      <artifactId>jedis</artifactId>
+      <version>8.0.2</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-testkit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

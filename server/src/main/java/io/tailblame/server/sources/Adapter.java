@@ -1,0 +1,39 @@
+package io.tailblame.server.sources;
+
+import io.tailblame.server.config.Connector;
+import io.tailblame.server.config.FeedRoute;
+import io.tailblame.server.config.Field;
+import io.tailblame.server.config.Wiring;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** A configured backend, whose source and feed the process closes. */
+record Adapter(FeedRoute feed, Supplier<OpenSource> sources, Supplier<OpenFeed> feeds)
+    implements Connector {
+  @Override
+  public Source openSource(Wiring wiring) {
+    return wiring.own(sources.get());
+  }
+
+  @Override
+  public ChangeFeed openFeed(Wiring wiring) {
+    return wiring.own(feeds.get());
+  }
+
+  static int connections(Field field) {
+    return (int) field.integer(1, 1024);
+  }
+
+  /** Like {@link Field#parse}, but does not quote the text, since a URL or header can be secret. */
+  static <T> T parseSecret(Field field, Function<String, T> parser) {
+    try {
+      return parser.apply(field.text().strip());
+    } catch (IllegalArgumentException e) {
+      throw field.error(String.valueOf(e.getMessage()));
+    }
+  }
+}

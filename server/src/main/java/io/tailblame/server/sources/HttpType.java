@@ -1,0 +1,32 @@
+package io.tailblame.server.sources;
+
+import static io.tailblame.server.sources.Adapter.parseSecret;
+
+import io.tailblame.server.config.Connector;
+import io.tailblame.server.config.FeedRoute;
+import io.tailblame.server.config.Field;
+import io.tailblame.server.config.SourceType;
+import io.tailblame.sources.http.HttpBackend;
+
+/** {@code type: http}. */
+public final class HttpType implements SourceType {
+  @Override
+  public String name() {
+    return "http";
+  }
+
+  @Override
+  public Connector configure(Field source) {
+    HttpBackend backend = parseSecret(source.get("url"), HttpBackend::at);
+    source.get("batch_url").ifPresent(url -> parseSecret(url, backend::batchUrl));
+    Field feedUrl = source.get("feed_url");
+    feedUrl.ifPresent(url -> parseSecret(url, backend::feedUrl));
+    source
+        .get("headers")
+        .entries()
+        .forEach((name, value) -> parseSecret(value, text -> backend.header(name, text)));
+    source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
+    FeedRoute route = feedUrl.present() ? FeedRoute.DIRECT : FeedRoute.NONE;
+    return new Adapter(route, backend::openSource, backend::openFeed);
+  }
+}

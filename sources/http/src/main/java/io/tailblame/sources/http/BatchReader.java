@@ -1,0 +1,105 @@
+package io.tailblame.sources.http;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.sources.support.Job;
+import io.tailblame.sources.support.Job.Item;
+import io.tailblame.sources.support.Refusal;
+import java.nio.ByteBuffer;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a batch endpoint's reply as it arrives, and holds one value at a time. For one thread.
+ *
+ * <p>Each record is {@code STATUS LENGTH KEY}, a newline, that many bytes and a newline. A value
+ * counts only once the last newline has shown that its length was right.
+ */
+final class BatchReader {
+  private static final int MAX_LINE_BYTES = 3 * Key.MAX_BYTES + 32;
+  private static final Pattern HEAD = Pattern.compile("(\\d{3}) (\\d{1,12}) (.*)");
+
+  private record Head(int status, @Nullable Item item, @Nullable Body body) {}
+
+  private final Map<String, Item> unanswered;
+  private final StringBuilder line = new StringBuilder();
+  private boolean formatSeen;
+  private @Nullable Head head;
+  private long valueBytesLeft;
+
+  BatchReader(Map<String, Item> items) {
+    this.unanswered = items;
+  }
+
+  void read(ByteBuffer content) throws Refusal {
+    while (content.hasRemaining()) {
+      if (head != null && valueBytesLeft > 0) {
+        int count = (int) Math.min(valueBytesLeft, content.remaining());
+        if (head.body() != null) {
+          head.body().add(content.slice(content.position(), count));
+        }
+        content.position(content.position() + count);
+        valueBytesLeft -= count;
+        continue;
+      }
+      char next = (char) (content.get() & 0xff);
+      if (next == '\n') {
+        onLine();
+        line.setLength(0);
+      } else if (line.append(next).length() > MAX_LINE_BYTES) {
+        throw malformed();
+      }
+    }
+  }
+
+  private void onLine() throws Refusal {
+    if (head != null) {
+      if (!line.isEmpty()) {
+        throw malformed();
+      }
+      answer(head);
+      head = null;
+      return;
+    }
+    if (!formatSeen) {
+      if (!Protocol.BATCH_FORMAT.contentEquals(line)) {
+        throw malformed();
+      }
+      formatSeen = true;
+      return;
+    }
+    Matcher parts = HEAD.matcher(line);
+    if (!parts.matches()) {
+      throw malformed();
+    }
+    int status = Integer.parseInt(parts.group(1));
+    valueBytesLeft = Long.parseLong(parts.group(2));
+    Item item = unanswered.remove(Protocol.unescape(parts.group(3)));
+    boolean wanted =
+        item != null && status == HttpStatus.OK_200 && valueBytesLeft <= Value.MAX_BYTES;
+    head = new Head(status, item, wanted ? new Body(valueBytesLeft) : null);
+  }
+
+  private static void answer(Head head) {
+    Item item = head.item();
+    if (item == null) {
+      return;
+    }
+    if (head.body() != null) {
+      item.answer(Value.wrap(head.body().bytes()));
+    } else if (head.status() == HttpStatus.NOT_FOUND_404) {
+      item.answer(Value.NOT_FOUND);
+    } else if (head.status() == HttpStatus.OK_200) {
+      item.fail(Job.TOO_LARGE);
+    } else {
+      item.fail("the service answered with status " + head.status());
+    }
+  }
+
+  private static Refusal malformed() {
+    return new Refusal("the batch endpoint's reply is not in the format " + Protocol.BATCH_FORMAT);
+  }
+}

@@ -1,0 +1,66 @@
+package io.tailblame.sources.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import java.security.SecureRandom;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The service's side of the feed, for any web framework. Any thread may call it.
+ *
+ * <pre>{@code
+ * // PUT /reviews/{id}
+ * reviews.save(id, review);
+ * changes.changed(id);                       // after the write, and before the reply
+ *
+ * // GET /reviews/{id}
+ * changes.headersFor(id).forEach(response::setHeader);  // before the read, and on a 404 too
+ * return reviews.find(id);
+ *
+ * // GET /changes?since=...
+ * return changes.reply(request.getParameter("since"));
+ * }</pre>
+ *
+ * <p>The log is in memory, so it suits a service whose writes all pass through one process. A
+ * restart begins a new epoch, and caches start afresh.
+ */
+public final class ChangeEndpoint {
+  private static final long LOG_BYTES = 32 << 20;
+
+  private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong() >>> 5, LOG_BYTES);
+
+  /** Records a write or delete. Call it once reads see the write, or if its outcome is unknown. */
+  public void changed(String key) {
+    log.append(Key.of(key));
+  }
+
+  /** Returns the headers for a reply about one key, spelt as {@link #changed} would be told it. */
+  public Map<String, String> headersFor(String key) {
+    return Map.of(Protocol.POSITION_HEADER, position(), Protocol.KEY_HEADER, Protocol.escape(key));
+  }
+
+  /** Returns the headers for a batch endpoint's reply. Call it before reading any value. */
+  public Map<String, String> batchHeaders() {
+    return Map.of(Protocol.POSITION_HEADER, position());
+  }
+
+  /** Returns the {@code text/plain} body that answers a request with this {@code since}. */
+  public String reply(@Nullable String since) {
+    Changes changes = log.read(Protocol.position(since));
+    String state =
+        changes.from() == null ? Protocol.RESET : changes.more() ? Protocol.MORE : Protocol.CURRENT;
+    StringBuilder body = new StringBuilder(Protocol.FEED_FORMAT);
+    body.append(' ').append(state).append(' ').append(Protocol.print(changes.to()));
+    body.append(' ').append(changes.keys().size()).append('\n');
+    changes.keys().forEach(key -> body.append(Protocol.escape(key.toString())).append('\n'));
+    return body.toString();
+  }
+
+  private String position() {
+    return Protocol.print(requireNonNull(log.head()));
+  }
+}

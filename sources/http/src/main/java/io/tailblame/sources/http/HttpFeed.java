@@ -1,0 +1,125 @@
+package io.tailblame.sources.http;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.Refusal;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.eclipse.jetty.client.Request;
+import org.eclipse.jetty.client.Response;
+import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a service's feed endpoint, once for each call. Any thread may call it. */
+final class HttpFeed implements OpenFeed {
+  private static final long TIMEOUT_MILLIS = 5000;
+
+  private final Client client;
+  private final URI url;
+
+  HttpFeed(Client client, URI url) {
+    this.client = client;
+    this.url = url;
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // An abort ends in the exchange.
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    // A cache on the way must never repeat an old "no changes", so no two URLs are alike.
+    String query =
+        (url.getRawQuery() == null ? "?" : "&")
+            + (since == null ? "" : "since=" + Protocol.print(since) + "&")
+            + "nonce="
+            + Long.toHexString(ThreadLocalRandom.current().nextLong());
+    Request request = client.request(URI.create(url + query), TIMEOUT_MILLIS);
+    CompletableFuture<Changes> answer = new CompletableFuture<>();
+    answer.whenComplete(
+        (changes, failure) -> {
+          if (answer.isCancelled()) {
+            request.abort(failure);
+          }
+        });
+    new Poll(since, answer).send(request);
+    return answer;
+  }
+
+  static Changes parse(@Nullable Position since, String body) throws Refusal {
+    List<String> lines = body.lines().toList();
+    String[] head = lines.isEmpty() ? new String[0] : lines.get(0).split(" ", -1);
+    Position to = head.length == 4 ? Protocol.position(head[2]) : null;
+    // The count shows a reply that was cut short where the transport would not.
+    if (to == null
+        || !head[0].equals(Protocol.FEED_FORMAT)
+        || !List.of(Protocol.CURRENT, Protocol.MORE, Protocol.RESET).contains(head[1])
+        || !head[3].equals(String.valueOf(lines.size() - 1))
+        || !body.endsWith("\n")) {
+      throw new Refusal("the feed's reply is not in the format " + Protocol.FEED_FORMAT);
+    }
+    if (since == null || head[1].equals(Protocol.RESET) || to.epoch() != since.epoch()) {
+      return Changes.startAt(to);
+    }
+    if (!to.covers(since)) {
+      throw new Refusal("the feed went backwards, so a lagging replica may be serving it");
+    }
+    List<Key> keys = new ArrayList<>();
+    for (String line : lines.subList(1, lines.size())) {
+      Key key = Key.of(Protocol.unescape(line));
+      if (key.length() <= Key.MAX_BYTES) {
+        keys.add(key);
+      }
+    }
+    boolean more = head[1].equals(Protocol.MORE);
+    if (to.equals(since) && (more || !keys.isEmpty())) {
+      throw new Refusal("the feed has changes, but its position did not move");
+    }
+    return new Changes(since, to, keys, more ? Changes.NO_EVIDENCE : 0, more);
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private static final class Poll extends Exchange {
+    private final @Nullable Position since;
+    private final CompletableFuture<Changes> answer;
+    private @Nullable Body body;
+
+    Poll(@Nullable Position since, CompletableFuture<Changes> answer) {
+      this.since = since;
+      this.answer = answer;
+    }
+
+    @Override
+    void onHeaders(Response response) throws Refusal {
+      if (response.getStatus() != HttpStatus.OK_200) {
+        throw unexpected(response);
+      }
+      body = new Body(response.getHeaders().getLongField("Content-Length"));
+    }
+
+    @Override
+    void onContent(ByteBuffer content) throws Refusal {
+      requireNonNull(body).add(content);
+    }
+
+    @Override
+    void onEnd() throws Refusal {
+      answer.complete(parse(since, new String(requireNonNull(body).bytes(), ISO_8859_1)));
+    }
+
+    @Override
+    void onFailure(String reason, boolean lost) {
+      answer.completeExceptionally(new Refusal(reason));
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.tailblame.sources.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Refusal;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** The words that both ends of an HTTP backend use. See docs/http-protocol.md. */
+final class Protocol {
+  static final String TIMEOUT_HEADER = "Tailblame-Timeout-Ms";
+  static final String NOT_BEFORE_HEADER = "Tailblame-Not-Before";
+  static final String POSITION_HEADER = "Tailblame-Position";
+  static final String KEY_HEADER = "Tailblame-Key";
+
+  static final String BATCH_FORMAT = "tailblame-batch/1";
+  static final String FEED_FORMAT = "tailblame-changes/1";
+  static final String CURRENT = "current";
+  static final String MORE = "more";
+  static final String RESET = "reset";
+
+  private static final Pattern POSITION = Pattern.compile("(\\d{1,18}):(\\d{1,18})");
+
+  private Protocol() {}
+
+  static String escape(String key) {
+    return URLEncoder.encode(key, UTF_8).replace("+", "%20");
+  }
+
+  /**
+   * Refuses a bare plus: encoders disagree on whether it is a space, and a guess could be stale.
+   */
+  static String unescape(String escaped) throws Refusal {
+    try {
+      if (escaped.chars().allMatch(c -> c > ' ' && c < 0x7f && c != '+')) {
+        return URLDecoder.decode(escaped, UTF_8);
+      }
+    } catch (IllegalArgumentException e) {
+      // Refused below.
+    }
+    throw new Refusal("the service sent a key that is not percent-encoded; + must be %2B or %20");
+  }
+
+  static String print(Position position) {
+    return position.epoch() + ":" + position.offset();
+  }
+
+  /** Returns null if the text is missing or is no position. */
+  static @Nullable Position position(@Nullable String text) {
+    Matcher parts = POSITION.matcher(text == null ? "" : text);
+    return parts.matches()
+        ? new Position(Long.parseLong(parts.group(1)), Long.parseLong(parts.group(2)))
+        : null;
+  }
+}

@@ -1,0 +1,61 @@
+package io.tailblame.sources.http;
+
+import io.tailblame.data.Key;
+import io.tailblame.sources.support.KeyText;
+import io.tailblame.sources.support.Refusal;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.util.regex.Pattern;
+
+/** A URL with a place for the key, which no key can break out of. Safe to share among threads. */
+final class UrlTemplate {
+  private static final String PLACE = "{key}";
+
+  /** Proxies decode a path and then tidy it, so escaping does not protect an empty or dot part. */
+  private static final Pattern MOVES_THE_PATH =
+      Pattern.compile("(^|[/\\\\])(\\.{1,2}(;[^/\\\\]*)?)?(\\z|[/\\\\])");
+
+  private final String template;
+  private final boolean inPath;
+
+  UrlTemplate(String template) {
+    URI one = parse(template.replace(PLACE, "1"));
+    URI two = parse(template.replace(PLACE, "2"));
+    if (one.equals(two) || !one.getRawAuthority().equals(two.getRawAuthority())) {
+      throw new IllegalArgumentException("put " + PLACE + " in the URL's path or query");
+    }
+    this.template = template;
+    this.inPath = !one.getRawPath().equals(two.getRawPath());
+  }
+
+  /** Returns the key as text, if this template can carry it. */
+  String check(Key key) throws Refusal {
+    String text = KeyText.of(key);
+    if (inPath && MOVES_THE_PATH.matcher(text).find()) {
+      throw new Refusal("a key in a URL's path cannot have a part that is empty, . or ..");
+    }
+    return text;
+  }
+
+  URI expand(Key key) throws Refusal {
+    return URI.create(template.replace(PLACE, Protocol.escape(check(key))));
+  }
+
+  /** Its messages never repeat the URL, which may hold a token. */
+  static URI parse(String url) {
+    URI parsed;
+    try {
+      parsed = new URI(url);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException("this is not a URL: " + e.getReason());
+    }
+    if (!String.valueOf(parsed.getScheme()).matches("https?") || parsed.getHost() == null) {
+      throw new IllegalArgumentException("start the URL with http://host or https://host");
+    }
+    if (parsed.getRawUserInfo() != null || parsed.getRawFragment() != null) {
+      throw new IllegalArgumentException(
+          "leave user@ and #fragment out of the URL, and put any password in a header");
+    }
+    return URI.create(parsed.toASCIIString());
+  }
+}

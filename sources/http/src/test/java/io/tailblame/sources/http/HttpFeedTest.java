@@ -1,0 +1,145 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.key;
+import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpExchange;
+import io.tailblame.data.Key;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class HttpFeedTest {
+  private record Replica(Map<String, String> headers, String value) {}
+
+  private final Map<String, String> values = new ConcurrentHashMap<>(Map.of("7", "old"));
+  private volatile ChangeEndpoint changes = new ChangeEndpoint();
+  private volatile Replica lagging;
+
+  @AutoClose private final Service service = new Service();
+  private final String feedUrl = service.on("/changes", this::serveChanges);
+  private final HttpBackend backend =
+      HttpBackend.at(service.on("/v/", this::serveValue) + "{key}").feedUrl(feedUrl + "?team=a");
+  @AutoClose private final OpenSource source = backend.openSource();
+  @AutoClose private final OpenFeed feed = backend.openFeed();
+
+  @Test
+  void namesChangesInPiecesAndStartsAfreshAfterARestart() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    changes.changed("a b+é\n");
+    changes.changed("");
+    assertThat(reader.catchUp()).containsExactly("", "a b+é\n");
+    IntStream.range(0, 20_000).forEach(i -> changes.changed("k" + i));
+    assertThat(reader.catchUp()).hasSize(20_000);
+    changes = new ChangeEndpoint();
+    assertThat(reader.catchUp()).containsExactly(EVERYTHING);
+  }
+
+  @Test
+  void writesAreSeenAndTheRestStaysCached() {
+    try (TestCache cache = new TestCache(source, feed)) {
+      cache.awaitCached(Map.of("7", "old", "8", NOT_FOUND));
+      write("7", "new");
+      write("8", "new");
+      letTheBoundPass();
+      assertThat(cache.get("7")).isEqualTo("new");
+      assertThat(cache.get("8")).isEqualTo("new");
+      cache.awaitRenewal("7");
+    }
+  }
+
+  @Test
+  void whatALaggingReplicaReturnsIsRefused() {
+    try (TestCache cache = new TestCache(source, feed)) {
+      cache.awaitRenewal("7");
+      lagging = new Replica(changes.headersFor("7"), "old");
+      write("7", "new");
+      letTheBoundPass();
+      TestCache.eventually()
+          .until(
+              () -> {
+                String outcome = cache.tryGet("7");
+                assertThat(outcome).startsWith("failed: ");
+                return outcome.contains("does not cover the feed's");
+              });
+      lagging = null;
+      assertThat(cache.get("7")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void anotherSpellingIsRefusedEvenWhenNotFound() {
+    String refused = "failed: the service spells this key another way; use its spelling";
+    assertThat(Outcomes.of("7", "07", "08").from(source)).containsExactly("old", refused, refused);
+  }
+
+  @Test
+  void anAnswerThatProvesNothingIsRefused() {
+    String plain = service.on("/plain/", x -> reply(x, 200, "tailblame-batch/1\n200 1 a\nv\n"));
+    try (OpenSource unproved =
+        HttpBackend.at(plain + "{key}").batchUrl(plain).feedUrl(feedUrl).openSource()) {
+      String refused = "failed: a service with a feed must send Tailblame-Position";
+      assertThat(Outcomes.of("a").from(unproved)).containsOnly(refused);
+      assertThat(Outcomes.of("a", "b").from(unproved)).containsOnly(refused);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "",
+        "<html>\n",
+        "tailblame-changes/2 current 1:6 0\n",
+        "tailblame-changes/1 current 1:7 2\na\n",
+        "tailblame-changes/1 current 1:6 1\nab",
+        "tailblame-changes/1 current 1:6 1\na+b\n",
+        "tailblame-changes/1 current 1:4 0\n",
+        "tailblame-changes/1 more 1:5 0\n"
+      })
+  void aDoubtfulReplyIsNoEvidence(String body) {
+    assertThatThrownBy(() -> HttpFeed.parse(new Position(1, 5), body)).isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void eitherLineEndWillDo() throws Refusal {
+    String body = "tailblame-changes/1 current 1:6 1\r\na%2fb\r\n";
+    assertThat(HttpFeed.parse(new Position(1, 5), body).keys()).containsExactly(Key.of("a/b"));
+  }
+
+  private void write(String key, String value) {
+    values.put(key, value);
+    changes.changed(key);
+  }
+
+  private void serveChanges(HttpExchange exchange) throws IOException {
+    Matcher since = Pattern.compile("since=([^&]*)").matcher(exchange.getRequestURI().getQuery());
+    reply(exchange, 200, changes.reply(since.find() ? since.group(1) : null));
+  }
+
+  private void serveValue(HttpExchange exchange) throws IOException {
+    String id = String.valueOf(Integer.parseInt(key(exchange)));
+    Replica replica = lagging;
+    Replica read = replica == null ? new Replica(changes.headersFor(id), values.get(id)) : replica;
+    read.headers().forEach(exchange.getResponseHeaders()::set);
+    reply(exchange, read.value() == null ? 404 : 200, read.value() == null ? "" : read.value());
+  }
+}

@@ -1,0 +1,140 @@
+package io.tailblame.sources.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.sources.support.Refusal;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLException;
+import org.postgresql.util.ServerErrorMessage;
+
+/** Opens connections to one database, and words its errors. Safe to share among threads. */
+final class Database {
+  private static final Pattern URL =
+      Pattern.compile("jdbc:postgresql://[\\w.,:\\[\\]-]+/[^/?@]*(\\?.*)?");
+
+  /** The classes of error that are about the set-up. Other messages can quote a row. */
+  private static final Set<String> QUOTABLE =
+      Set.of("08", "0A", "25", "28", "3D", "3F", "42", "53", "55", "57");
+
+  private final String url;
+  private final @Nullable String user;
+  private final @Nullable String password;
+
+  Database(String url, @Nullable String user, @Nullable String password) {
+    this.url = url;
+    this.user = user;
+    this.password = password;
+  }
+
+  /** The driver would put a URL that it cannot parse, password and all, in its message. */
+  static void checkUrl(String url) {
+    if (!URL.matcher(url).matches() || Driver.parseURL(url, null) == null) {
+      throw new IllegalArgumentException(
+          "write jdbc:postgresql://host:port/database, and give the user and password separately");
+    }
+  }
+
+  Connection connect() throws SQLException {
+    Properties options = new Properties();
+    // A prepared statement moves values in binary, where bytea would otherwise go as hex.
+    PGProperty.PREPARE_THRESHOLD.set(options, 1);
+    PGProperty.MAX_RESULT_BUFFER.set(options, "256M");
+    return connect(options);
+  }
+
+  Connection connectForReplication() throws SQLException {
+    Properties options = new Properties();
+    PGProperty.REPLICATION.set(options, "database");
+    PGProperty.PREFER_QUERY_MODE.set(options, "simple");
+    return connect(options);
+  }
+
+  private Connection connect(Properties options) throws SQLException {
+    PGProperty.USER.set(options, user);
+    PGProperty.PASSWORD.set(options, password);
+    PGProperty.APPLICATION_NAME.set(options, "tailblame");
+    PGProperty.ASSUME_MIN_SERVER_VERSION.set(options, "14");
+    PGProperty.CONNECT_TIMEOUT.set(options, 2);
+    PGProperty.SOCKET_TIMEOUT.set(options, 15);
+    PGProperty.TCP_KEEP_ALIVE.set(options, true);
+    return requireNonNull(new Driver().connect(url, options));
+  }
+
+  /** Once is enough, since a primary becomes a standby only by a restart. */
+  static void requirePrimary(Connection connection) throws SQLException, Refusal {
+    if (rows(connection, "SELECT pg_is_in_recovery()::text").get(0).get(0).equals("true")) {
+      throw new Refusal("this PostgreSQL is a standby, which may lag; use the primary");
+    }
+  }
+
+  static void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Returns each row's columns as text, with an empty string for null. */
+  static List<List<String>> rows(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(sql)) {
+      for (int i = 0; i < parameters.length; i++) {
+        statement.setObject(i + 1, parameters[i]);
+      }
+      List<List<String>> rows = new ArrayList<>();
+      try (ResultSet result = statement.executeQuery()) {
+        while (result.next()) {
+          List<String> row = new ArrayList<>();
+          for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+            String text = result.getString(column);
+            row.add(text == null ? "" : text);
+          }
+          rows.add(row);
+        }
+      }
+      return rows;
+    }
+  }
+
+  /**
+   * Returns the refusal that an error from the server amounts to.
+   *
+   * @throws SQLException if the error is not the server's, which may then still be at work
+   */
+  static Refusal refusal(SQLException error) throws SQLException {
+    ServerErrorMessage said = error instanceof PSQLException e ? e.getServerErrorMessage() : null;
+    if (said == null) {
+      throw error;
+    }
+    String state = String.valueOf(said.getSQLState());
+    boolean quotable = QUOTABLE.contains(state.substring(0, 2));
+    return new Refusal("PostgreSQL error " + state + (quotable ? ": " + said.getMessage() : ""));
+  }
+
+  static void closeQuietly(@Nullable Connection connection) {
+    try {
+      if (connection != null) {
+        connection.abort(Runnable::run);
+      }
+    } catch (SQLException e) {
+      // The socket is gone either way.
+    }
+  }
+
+  /** Leaves out the URL's options, which may hold a password. */
+  @Override
+  public String toString() {
+    return url.replaceFirst("\\?.*", "");
+  }
+}

@@ -1,0 +1,118 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.sources.support.FetchThreads;
+import io.tailblame.sources.support.Follower;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query on a PostgreSQL primary, version 14 or later. For one thread at a time.
+ *
+ * <pre>{@code
+ * PostgresBackend catalog =
+ *     PostgresBackend.at("jdbc:postgresql://db.internal/shop")
+ *         .user("cache")
+ *         .password(password)
+ *         .query("SELECT id, details FROM products WHERE id = ANY(?)")
+ *         .watch("products", "id");
+ * OpenSource source = catalog.openSource();
+ * OpenFeed feed = catalog.openFeed();
+ * }</pre>
+ *
+ * <p>Each open feed takes a replication slot, so a fleet should read it through relays.
+ */
+public final class PostgresBackend {
+  /** In place of a key column: a change to any row of the table may change every value. */
+  public static final String EVERY_KEY = "*";
+
+  private final String url;
+  private final Map<String, String> keyColumns = new LinkedHashMap<>();
+  private @Nullable String user;
+  private @Nullable String password;
+  private @Nullable String query;
+  private String publication = "tailblame";
+  private int connections = 4;
+
+  private PostgresBackend(String url) {
+    this.url = url;
+  }
+
+  /** Takes a JDBC URL, with any of the driver's options, such as {@code ?sslmode=verify-full}. */
+  public static PostgresBackend at(String url) {
+    Database.checkUrl(url);
+    return new PostgresBackend(url);
+  }
+
+  public PostgresBackend user(String user) {
+    this.user = user;
+    return this;
+  }
+
+  public PostgresBackend password(String password) {
+    this.password = password;
+    return this;
+  }
+
+  /**
+   * Sets the query. Its one parameter is an array of keys, and it returns a key and a value in each
+   * row. A key with no row, or with a null value, is "not found".
+   */
+  public PostgresBackend query(String sql) {
+    if (!sql.contains("?")) {
+      throw new IllegalArgumentException(QueryShape.ADVICE);
+    }
+    query = sql.replaceFirst("[;\\s]+\\z", "");
+    return this;
+  }
+
+  /**
+   * Says that a change to a row of this table changes only the key held in this column. A feed
+   * needs this for every table that the query reads.
+   */
+  public PostgresBackend watch(String table, String keyColumn) {
+    keyColumns.put(table, keyColumn);
+    return this;
+  }
+
+  /** Names the publication that holds the watched tables. The default is {@code tailblame}. */
+  public PostgresBackend publication(String name) {
+    if (!name.matches("\\w{1,63}")) {
+      throw new IllegalArgumentException("use only letters, digits and _ in a publication's name");
+    }
+    publication = name;
+    return this;
+  }
+
+  /** Sets the most connections that the source opens. The default is 4. */
+  public PostgresBackend connections(int connections) {
+    this.connections = connections;
+    return this;
+  }
+
+  /** Returns a source that connects when it is first used. */
+  public OpenSource openSource() {
+    Database database = new Database(url, user, password);
+    String sql = requiredQuery();
+    return new FetchThreads("tailblame-postgres", connections, () -> QueryLink.open(database, sql));
+  }
+
+  /** Returns a feed that connects in the background, and again whenever it must. */
+  public OpenFeed openFeed() {
+    if (keyColumns.isEmpty()) {
+      throw new IllegalStateException("a feed needs tables to watch");
+    }
+    Database database = new Database(url, user, password);
+    Watch watch = new Watch(requiredQuery(), Map.copyOf(keyColumns), publication);
+    return Follower.start(database.toString(), log -> new Replication(database, watch, log));
+  }
+
+  private String requiredQuery() {
+    if (query == null) {
+      throw new IllegalStateException("this backend has no query");
+    }
+    return query;
+  }
+}

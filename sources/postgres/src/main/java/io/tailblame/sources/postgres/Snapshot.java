@@ -1,0 +1,25 @@
+package io.tailblame.sources.postgres;
+
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/** Which transactions had ended, as queries see it, at one moment. */
+record Snapshot(long xmin, long xmax, Set<Integer> running) {
+  /** Parses {@code pg_current_snapshot()}, which prints as {@code xmin:xmax:running,...}. */
+  static Snapshot parse(String text) {
+    String[] parts = text.split(":", -1);
+    return new Snapshot(
+        Long.parseLong(parts[0]),
+        Long.parseLong(parts[1]),
+        Arrays.stream(parts[2].split(",", -1))
+            .filter(xid -> !xid.isEmpty())
+            .map(xid -> (int) Long.parseLong(xid))
+            .collect(Collectors.toUnmodifiableSet()));
+  }
+
+  /** Takes the stream's form of an id, its low 32 bits, which wrap round. */
+  boolean sees(int xid) {
+    return xid - (int) xmax < 0 && !running.contains(xid);
+  }
+}

@@ -1,0 +1,8 @@
+package io.tailblame.sources.postgres;
+
+import java.util.Map;
+
+/**
+ * What a feed is asked to follow. The key columns are by table name, both as SQL would spell them.
+ */
+record Watch(String query, Map<String, String> keyColumns, String publication) {}

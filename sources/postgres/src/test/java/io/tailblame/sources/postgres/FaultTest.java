@@ -1,0 +1,110 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.ChangeLog;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.TestCache;
+import io.tailblame.time.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class FaultTest {
+  private static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
+
+  @AutoClose private final ScratchPostgres db = new ScratchPostgres();
+  private final PostgresBackend backend = Shop.reset(db);
+  @AutoClose private final OpenSource source = backend.openSource();
+
+  @Test
+  void aCommitThatIsStreamedBeforeItIsVisibleIsHeld() throws Exception {
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      FeedReader.caughtUp(feed);
+      cache.awaitCached(Map.of("1", "old"));
+      setStandby("absent");
+      FutureTask<String> write = new FutureTask<>(() -> db.sql("UPDATE p SET v = 'new'"));
+      new Thread(write).start();
+      String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
+      eventually().until(() -> db.sql(waiting).equals("1"));
+      letTheBoundPass();
+      assertThat(cache.get("1")).isEqualTo("old");
+      setStandby("");
+      write.get();
+      letTheBoundPass();
+      assertThat(cache.get("1")).isEqualTo("new");
+      cache.awaitRenewal("1");
+    }
+  }
+
+  @Test
+  void writesAroundACrashAreSeenAndHitsResume() {
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      FeedReader.caughtUp(feed);
+      cache.awaitCached(Map.of("1", "old", "2", "old", "4", NOT_FOUND));
+      db.sql("DELETE FROM p WHERE id = 1");
+      db.restart();
+      db.sql("UPDATE p SET id = 4 WHERE id = 2");
+      letTheBoundPass();
+      assertThat(List.of(cache.get("1"), cache.get("2"), cache.get("4")))
+          .containsExactly(NOT_FOUND, NOT_FOUND, "old");
+      cache.awaitRenewal("3");
+    }
+  }
+
+  @Test
+  void aReaderThatStallsLosesItsSlot() throws Exception {
+    Database database = new Database(db.url(), ScratchPostgres.USER, null);
+    ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
+    try (Replication stalled = new Replication(database, Shop.WATCH, log)) {
+      stalled.start();
+      assertThat(db.sql(SLOTS)).isEqualTo("1");
+      db.sql("INSERT INTO p SELECT i, repeat('x', 1000) FROM generate_series(4, 20000) i");
+      eventually().until(() -> db.sql(SLOTS).equals("0"));
+    }
+  }
+
+  @Test
+  void aStandbyIsRefused() {
+    db.restartAsStandby();
+    assertThat(Outcomes.of("1").from(source).get(0))
+        .startsWith("failed: this PostgreSQL is a standby");
+    try (OpenFeed feed = backend.openFeed()) {
+      FeedReader.awaitRefusal(feed, "is a standby");
+    }
+  }
+
+  @Test
+  void aQueryCutOffIsLostAndOneNeverSentFails() {
+    try (OpenSource slow =
+        backend.query("SELECT k, pg_sleep(k)::text FROM unnest(?::int[]) k").openSource()) {
+      Outcomes cut = Outcomes.of("600");
+      slow.fetch(cut);
+      String sleeping = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+      eventually().until(() -> db.sql(sleeping).equals("1"));
+      db.kill();
+      assertThat(cut.await().get(0)).startsWith("lost: ");
+      assertThat(Outcomes.of("0").from(slow).get(0)).startsWith("failed: ConnectException");
+      db.restart();
+      assertThat(Outcomes.of("0").from(slow)).containsExactly("");
+    }
+  }
+
+  private void setStandby(String name) {
+    db.sql("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+    db.sql("SELECT pg_reload_conf()");
+    eventually().until(() -> db.sql("SHOW synchronous_standby_names").equals(name));
+    db.sql("CHECKPOINT"); // The checkpointer is what tells commits to wait.
+  }
+}

@@ -1,0 +1,186 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.sql.Statement;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.SAME_THREAD)
+class FeedTest {
+  @AutoClose private static final ScratchPostgres DB = new ScratchPostgres();
+  private final PostgresBackend backend = Shop.reset(DB);
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          INSERT INTO p VALUES (4, 'new')                                     | [4]
+          UPDATE p SET v = 'new' WHERE id < 3                                 | [1, 2]
+          DELETE FROM p WHERE id = 2                                          | [2]
+          UPDATE p SET id = 9 WHERE id = 1                                    | [1, 9]
+          SET synchronous_commit = off; UPDATE p SET v = 'new' WHERE id = 3   | [3]
+          BEGIN; DELETE FROM p; ROLLBACK                                      | []
+          BEGIN; SAVEPOINT s; DELETE FROM p WHERE id = 1; RELEASE s; COMMIT   | [1]
+          ANALYZE p; CREATE TABLE other AS SELECT 1                           | []
+          TRUNCATE p                                                          | [(everything)]
+          INSERT INTO p SELECT i FROM generate_series(4, 70000) i             | [(everything)]
+          """)
+  void namesWhatChanged(String statements, String keys) {
+    try (OpenFeed feed = backend.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      DB.sql(statements);
+      assertThat(reader.catchUp()).hasToString(keys);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE p ALTER v TYPE text USING 'new'",
+        "CREATE TABLE q (LIKE p INCLUDING ALL); ALTER TABLE p RENAME TO r;"
+            + " ALTER TABLE q RENAME TO p; ALTER PUBLICATION tailblame ADD TABLE p",
+        "BEGIN; ALTER PUBLICATION tailblame DROP TABLE p; COMMIT; BEGIN; DELETE FROM p; COMMIT;"
+            + " ALTER PUBLICATION tailblame ADD TABLE p"
+      })
+  void aChangeThatIsNotInTheStreamStartsAfresh(String statements) {
+    try (OpenFeed feed = backend.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      DB.sql(statements);
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aLongTransactionHoldsUpNothingAndIsNamedWhenItCommits() throws SQLException {
+    try (OpenFeed feed = backend.openFeed();
+        Connection slow = DB.connect();
+        Statement statement = slow.createStatement()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      statement.execute("BEGIN; DELETE FROM p WHERE id = 1");
+      DB.sql("DELETE FROM p WHERE id = 2");
+      assertThat(reader.catchUp()).containsExactly("2");
+      statement.execute("COMMIT");
+      assertThat(reader.catchUp()).containsExactly("1");
+    }
+  }
+
+  @Test
+  void followsJoinsPartitionsAndTablesWithNoKey() {
+    DB.sql(
+        """
+        CREATE TABLE "Prices" ("Of" int, cents int) PARTITION BY RANGE ("Of");
+        CREATE TABLE low PARTITION OF "Prices" FOR VALUES FROM (0) TO (100);
+        ALTER TABLE low REPLICA IDENTITY FULL; INSERT INTO low VALUES (1, 5);
+        CREATE TABLE tax (rate int); ALTER PUBLICATION tailblame ADD TABLE "Prices", tax
+        """);
+    backend
+        .query(
+            "SELECT id, cents * rate FROM p JOIN \"Prices\" ON \"Of\" = id, tax WHERE id = ANY(?)")
+        .watch("public.\"Prices\"", "\"Of\"")
+        .watch("tax", PostgresBackend.EVERY_KEY);
+    try (OpenFeed feed = backend.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      DB.sql("UPDATE \"Prices\" SET \"Of\" = 2");
+      assertThat(reader.catchUp()).containsExactly("1", "2");
+      DB.sql("INSERT INTO tax VALUES (2)");
+      assertThat(reader.catchUp()).containsExactly(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aReaderCanMoveBetweenRelaysEvenInsideATransaction() {
+    try (OpenFeed one = backend.openFeed();
+        OpenFeed two = backend.openFeed()) {
+      FeedReader.caughtUp(two);
+      Position before = FeedReader.caughtUp(one).position();
+      DB.sql("INSERT INTO p SELECT i FROM generate_series(4, 20003) i");
+      FeedReader.caughtUp(one);
+      Changes part = one.changesSince(before).join();
+      assertThat(part.more()).isTrue();
+      assertThat(part.keys()).hasSize(Changes.MAX_KEYS);
+      assertThat(new FeedReader(two, part.to()).catchUp())
+          .hasSize(20000 - Changes.MAX_KEYS)
+          .doesNotContain(EVERYTHING, "4");
+    }
+  }
+
+  @Test
+  void aNewRelayCannotVouchForWhatCameBeforeIt() {
+    Position before;
+    try (OpenFeed first = backend.openFeed()) {
+      before = FeedReader.caughtUp(first).position();
+    }
+    eventually().until(() -> DB.sql("SELECT count(*) FROM pg_replication_slots").equals("0"));
+    DB.sql("DELETE FROM p");
+    try (OpenFeed second = backend.openFeed()) {
+      assertThat(new FeedReader(second, before).catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          DROP PUBLICATION tailblame                                 | run CREATE PUBLICATION
+          ALTER PUBLICATION tailblame DROP TABLE p                   | ADD TABLE p
+          ALTER PUBLICATION tailblame SET (publish = 'insert')       | would hide changes
+          ALTER PUBLICATION tailblame SET TABLE p WHERE (id > 1)     | row filter
+          ALTER TABLE p REPLICA IDENTITY NOTHING                     | REPLICA IDENTITY FULL
+          ALTER TABLE p DROP CONSTRAINT p_pkey, ADD n serial PRIMARY KEY | REPLICA IDENTITY FULL
+          CREATE TABLE child () INHERITS (p)                         | child is not in the
+          ALTER PUBLICATION tailblame DROP TABLE p; ALTER TABLE p SET UNLOGGED | ordinary logged
+          ALTER TABLE p ALTER id TYPE numeric                        | has type numeric
+          """)
+  void aSetUpThatWouldHideChangesIsRefusedAtAnyTime(String statements, String words) {
+    try (OpenFeed feed = backend.openFeed()) {
+      FeedReader.caughtUp(feed);
+      DB.sql(statements);
+      FeedReader.awaitRefusal(feed, words);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT id, (SELECT n FROM hidden) FROM p WHERE id = ANY(?) | reads other, which is not
+          SELECT id + 1, v FROM p WHERE id + 1 = ANY(?)              | must be a watched key column
+          SELECT v, id FROM p WHERE v = ANY(?)                       | must be a watched key column
+          """)
+  void aQueryThatTheStreamDoesNotCoverIsRefused(String query, String words) {
+    DB.sql("CREATE TABLE other (n int); CREATE VIEW hidden AS SELECT n FROM other");
+    try (OpenFeed feed = backend.query(query).openFeed()) {
+      FeedReader.awaitRefusal(feed, words);
+    }
+  }
+
+  @Test
+  void transactionIdsWrapRound() {
+    long wrap = 1L << 32;
+    Snapshot snapshot = Snapshot.parse((wrap - 2) + ":" + (wrap + 5) + ":" + (wrap - 2));
+    assertThat(snapshot.sees(-1)).isTrue();
+    assertThat(snapshot.sees(4)).isTrue();
+    assertThat(snapshot.sees(-2)).isFalse();
+    assertThat(snapshot.sees(5)).isFalse();
+  }
+}

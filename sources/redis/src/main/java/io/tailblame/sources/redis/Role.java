@@ -1,0 +1,31 @@
+package io.tailblame.sources.redis;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.sources.support.Refusal;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Checks that a server is one whose answers are current. Any user may send it {@code HELLO}. */
+final class Role {
+  private Role() {}
+
+  static void requirePrimary(Object helloReply) throws Refusal {
+    if (helloReply instanceof RuntimeException error) {
+      throw new Refusal("Redis answered: " + error.getMessage());
+    }
+    Map<String, String> fields = new HashMap<>();
+    for (Object item : (List<?>) helloReply) {
+      if (item instanceof Map.Entry<?, ?> field && field.getValue() instanceof byte[] value) {
+        fields.put(new String((byte[]) field.getKey(), UTF_8), new String(value, UTF_8));
+      }
+    }
+    if (!"standalone".equals(fields.get("mode"))) {
+      throw new Refusal("this Redis is in " + fields.get("mode") + " mode; use a standalone one");
+    }
+    if (!"master".equals(fields.get("role"))) {
+      throw new Refusal("this Redis is a replica, which may lag; use the primary");
+    }
+  }
+}

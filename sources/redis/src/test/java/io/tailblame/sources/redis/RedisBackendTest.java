@@ -1,0 +1,217 @@
+package io.tailblame.sources.redis;
+
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchRedis;
+import io.tailblame.sources.testkit.TestCache;
+import io.tailblame.time.Clock;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.args.ClientType;
+import redis.clients.jedis.params.ClientKillParams;
+import redis.clients.jedis.params.SetParams;
+
+class RedisBackendTest {
+  @AutoClose
+  private final ScratchRedis server = new ScratchRedis("--enable-debug-command", "local");
+
+  private final HostAndPort address = new HostAndPort("127.0.0.1", server.port());
+  private final JedisClientConfig config =
+      DefaultJedisClientConfig.builder().resp3().timeoutMillis(60_000).build();
+  @AutoClose private final Jedis redis = new Jedis(address, config);
+  private final RedisBackend backend = RedisBackend.at(server.url()).prefix("s:");
+  @AutoClose private final OpenSource source = backend.openSource();
+
+  @Test
+  void keysAreBytesAndOneLargeValueFailsAlone() {
+    byte[] odd = {(byte) 0xff, 0, '\r', '\n'};
+    redis.set(new byte[] {'s', ':', (byte) 0xff, 0, '\r', '\n'}, "odd".getBytes(UTF_8));
+    redis.setrange("s:large", Value.MAX_BYTES, "x");
+    redis.set("s:empty", "");
+    List<Key> keys = List.of(Key.wrap(odd), Key.of("large"), Key.of("empty"), Key.of("absent"));
+    assertThat(new Outcomes(keys).from(source))
+        .containsExactly("odd", "failed: the value is over 16 MB", "", NOT_FOUND);
+  }
+
+  @Test
+  void aForbiddenKeyFailsAloneAndAWrongPasswordIsNotRepeated() {
+    redis.aclSetUser(
+        "cache",
+        "on",
+        ">hunter2",
+        "~s:a*",
+        "&tailblame:feed",
+        "+mget",
+        "+pttl",
+        "+ping",
+        "+select");
+    redis.set("s:a", "1");
+    try (OpenSource limited = backend.user("cache").password("hunter2").openSource();
+        OpenSource wrong = backend.password("hunter3").openSource()) {
+      List<String> outcomes = Outcomes.of("b", "a").after(new Position(1, 1)).from(limited);
+      assertThat(outcomes.get(0)).startsWith("failed: ").contains("NOPERM");
+      assertThat(outcomes.get(1)).isEqualTo("1");
+      assertThat(Outcomes.of("a").from(wrong).get(0))
+          .contains("WRONGPASS")
+          .doesNotContain("hunter");
+    }
+  }
+
+  @Test
+  void aSilentServerLosesTheFetchAndADeadOneFailsIt() {
+    Outcomes.of("a").from(source);
+    redis.clientPause(1500);
+    String silent = Outcomes.of("a").lasting(Duration.ofMillis(300)).from(source).get(0);
+    // If the connection had gone idle, the pause is spent on testing it and nothing is sent.
+    assertThat(silent).matches("lost: .*Timeout.*|failed: .*(lifetime|waited).*");
+    server.kill();
+    eventually()
+        .until(() -> Outcomes.of("a").from(source).get(0).matches("failed: .*Failed to connect.*"));
+  }
+
+  @Test
+  void aReplicaIsRefusedEvenOnAnOpenConnection() {
+    try (OpenFeed feed = backend.openFeed();
+        ScratchRedis primary = new ScratchRedis()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      assertThat(Outcomes.of("a").from(source)).containsExactly(NOT_FOUND);
+      redis.replicaof("127.0.0.1", primary.port());
+      assertThat(Outcomes.of("a").from(source).get(0))
+          .startsWith("failed: this Redis is a replica");
+      FeedReader.awaitRefusal(feed, "is a replica");
+      redis.replicaofNoOne();
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void theFeedNamesWritesUnderThePrefix() {
+    redis.mset("s:gone", "1", "s:old", "1");
+    try (OpenFeed feed = backend.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      redis.mset("s:a", "1", "other", "1");
+      redis.del("s:gone");
+      redis.rename("s:old", "s:new");
+      redis.eval("redis.call('set', KEYS[1], 1)", 1, "s:script");
+      assertThat(reader.catchUp()).containsExactly("a", "gone", "new", "old", "script");
+    }
+  }
+
+  @Test
+  void aReplyThatOvertakesAnInvalidationDoesNotEndTheRound() throws Exception {
+    ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
+    try (Tracking tracking = new Tracking(address, config, new byte[0], log)) {
+      tracking.start();
+      tracking.catchUp();
+      for (int i = 0; i < 500; i++) {
+        Position before = log.head();
+        redis.set("k" + i, "v");
+        tracking.catchUp();
+        assertThat(log.read(before).keys()).containsExactly(Key.of("k" + i));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FLUSHALL", "FLUSHDB", "SWAPDB", "SWAPDB RESETSTAT"})
+  void aChangeThatNamesNoKeyIsSeen(String commands) {
+    redis.set("s:a", "old");
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      FeedReader.caughtUp(feed);
+      cache.awaitCached(Map.of("a", "old"));
+      switch (commands) {
+        case "FLUSHALL" -> redis.flushAll();
+        case "FLUSHDB" -> redis.flushDB();
+        case "SWAPDB" -> redis.swapDB(0, 1);
+        default -> {
+          redis.swapDB(0, 1);
+          redis.configResetStat();
+        }
+      }
+      letTheBoundPass();
+      assertThat(cache.get("a")).isEqualTo(NOT_FOUND);
+    }
+  }
+
+  @Test
+  void anExpiryThatRedisNeverAnnouncesIsSeen() {
+    redis.sendCommand(() -> "DEBUG".getBytes(UTF_8), "SET-ACTIVE-EXPIRE", "0");
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      redis.set("s:lasting", "v", SetParams.setParams().ex(3600));
+      cache.awaitRenewal("lasting");
+      redis.set("s:brief", "v", SetParams.setParams().px(1000));
+      FeedReader.caughtUp(feed);
+      cache.get("brief");
+      letTheBoundPass();
+      letTheBoundPass();
+      assertThat(cache.get("brief")).isEqualTo(NOT_FOUND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"NORMAL", "PUBSUB"})
+  void aWriteIsSeenAfterTheDataOrFeedConnectionIsRecycled(String type) {
+    redis.set("s:a", "old");
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      FeedReader.caughtUp(feed);
+      cache.awaitCached(Map.of("a", "old", "b", NOT_FOUND));
+      assertThat(redis.clientKill(new ClientKillParams().type(ClientType.valueOf(type))))
+          .isPositive();
+      redis.mset("s:a", "new", "s:b", "new");
+      letTheBoundPass();
+      assertThat(List.of(cache.get("a"), cache.get("b"))).containsOnly("new");
+      cache.awaitRenewal("a");
+    }
+  }
+
+  @Test
+  void aReaderThatStallsIsCutOffBeforeItFillsRedis() throws Exception {
+    redis.configSet("client-output-buffer-limit", "pubsub 1mb 0 0");
+    ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
+    try (Tracking stalled = new Tracking(address, config, new byte[0], log)) {
+      stalled.start();
+      assertThat(redis.info("clients")).contains("tracking_clients:1");
+      String[] pairs =
+          IntStream.range(0, 1000).mapToObj(i -> i + "k".repeat(1000)).toArray(String[]::new);
+      eventually()
+          .until(
+              () -> redis.mset(pairs) + redis.info("clients"),
+              info -> info.contains("tracking_clients:0"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"localhost:6379", "redis://:hunter2@localhost", "redis://localhost/one"})
+  void aWrongUrlIsRefusedAndNotRepeated(String url) {
+    assertThatThrownBy(() -> RedisBackend.at(url))
+        .hasMessageContaining("redis://host:port/database")
+        .hasMessageNotContaining("hunter2");
+  }
+}

@@ -1,0 +1,194 @@
+package io.tailblame.sources.support;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.tailblame.source.Batch;
+import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a source of a blocking client. Any thread may call it.
+ *
+ * <p>Each backend has its own few threads and connections, so one that hangs holds up no other.
+ * Batches that arrive while every connection is busy go out together in the next request, so the
+ * cost of a key falls as the load rises. Nothing is sent twice: a request whose fate is unknown is
+ * reported as lost, and its connection is closed.
+ */
+public final class FetchThreads implements OpenSource {
+  private static final int MAX_WAITING_BATCHES = 4096;
+  private static final int ENOUGH_KEYS = 128;
+  private static final long TRUSTED_IDLE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** One connection, used by one thread at a time. */
+  public interface Link extends AutoCloseable {
+    /**
+     * Answers or fails every key. Throws a {@link Refusal} if the backend is known not to be at
+     * work on the rest. After any exception the link is closed.
+     */
+    void fetch(Job job) throws Exception;
+
+    /** Asks whether the backend is still there, and waits a bounded time. */
+    boolean alive();
+
+    @Override
+    void close();
+  }
+
+  private record Waiting(Batch batch, long sinceNanos) {}
+
+  private record Idle(Link link, long sinceNanos) {}
+
+  private final Callable<Link> connector;
+  private final int maxLinks;
+  private final ThreadPoolExecutor threads;
+  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Deque<Idle> idle = new ArrayDeque<>();
+  private int working;
+  private boolean closed;
+  private volatile long lastBreakNanos = -1;
+
+  /** Connects only as needed, so a backend that is down does not stop a server from starting. */
+  public FetchThreads(String threadName, int maxLinks, Callable<Link> connector) {
+    if (maxLinks < 1) {
+      throw new IllegalArgumentException("a source needs at least one connection");
+    }
+    this.connector = connector;
+    this.maxLinks = maxLinks;
+    threads =
+        new ThreadPoolExecutor(
+            maxLinks,
+            maxLinks,
+            1,
+            MINUTES,
+            new LinkedBlockingQueue<>(maxLinks),
+            task -> Follower.daemon(threadName, task));
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  @Override
+  public void fetch(Batch batch) {
+    String reason;
+    synchronized (this) {
+      if (!closed && waiting.size() < MAX_WAITING_BATCHES) {
+        waiting.add(new Waiting(batch, Clock.SYSTEM.nanos()));
+        if (working < maxLinks) {
+          working++;
+          threads.execute(this::work);
+        }
+        return;
+      }
+      reason = closed ? "the source is closed" : "too many fetches are waiting for a connection";
+    }
+    batch.failAll(reason);
+  }
+
+  private void work() {
+    try {
+      for (Job job = nextJob(); job != null; job = nextJob()) {
+        run(job);
+      }
+    } catch (RuntimeException | Error e) {
+      synchronized (this) {
+        working--;
+      }
+      throw e;
+    }
+  }
+
+  /** Takes what is waiting, or ends this thread's turn if nothing is. */
+  private @Nullable Job nextJob() {
+    Job job = new Job();
+    Job late = new Job();
+    synchronized (this) {
+      if (waiting.isEmpty()) {
+        working--;
+        return null;
+      }
+      long now = Clock.SYSTEM.nanos();
+      while (!waiting.isEmpty() && job.items().size() < ENOUGH_KEYS) {
+        Waiting next = waiting.remove();
+        // A request gets the shortest lifetime in it, so a nearly spent batch would doom the rest.
+        boolean spent = now - next.sinceNanos() > next.batch().lifetimeNanos() / 2;
+        (spent ? late : job).add(next.batch(), next.sinceNanos());
+      }
+    }
+    late.failAll("the fetch waited too long for a connection");
+    return job;
+  }
+
+  private void run(Job job) {
+    if (job.items().isEmpty()) {
+      return;
+    }
+    Link link;
+    try {
+      link = borrow();
+    } catch (Exception e) {
+      job.failAll(Refusal.reasonFor(e));
+      return;
+    }
+    boolean reusable = false;
+    try {
+      link.fetch(job);
+      reusable = true;
+    } catch (Refusal e) {
+      job.failAll(Refusal.reasonFor(e));
+    } catch (Exception e) {
+      job.lose(Refusal.reasonFor(e));
+    } finally {
+      if (!reusable || !keep(link)) {
+        lastBreakNanos = Clock.SYSTEM.nanos();
+        link.close();
+      }
+    }
+  }
+
+  /** A fetch sent on a dead connection counts as lost, so one in doubt is tested first. */
+  private Link borrow() throws Exception {
+    for (Idle spare = takeIdle(); spare != null; spare = takeIdle()) {
+      long trustedSince = Math.max(lastBreakNanos, Clock.SYSTEM.nanos() - TRUSTED_IDLE_NANOS);
+      if (spare.sinceNanos() > trustedSince || spare.link().alive()) {
+        return spare.link();
+      }
+      spare.link().close();
+    }
+    return connector.call();
+  }
+
+  private synchronized @Nullable Idle takeIdle() {
+    return idle.poll();
+  }
+
+  private synchronized boolean keep(Link link) {
+    if (!closed) {
+      idle.push(new Idle(link, Clock.SYSTEM.nanos()));
+    }
+    return !closed;
+  }
+
+  /**
+   * Fails what is waiting. Requests that are under way finish, and then their connections close.
+   */
+  @Override
+  public void close() {
+    List<Waiting> unsent;
+    synchronized (this) {
+      closed = true;
+      unsent = new ArrayList<>(waiting);
+      waiting.clear();
+      threads.shutdown();
+    }
+    unsent.forEach(next -> next.batch().failAll("the source is closed"));
+    for (Idle spare = takeIdle(); spare != null; spare = takeIdle()) {
+      spare.link().close();
+    }
+  }
+}

@@ -1,0 +1,115 @@
+package io.tailblame.sources.support;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A feed that mirrors a backend's stream of changes. Any thread may call it.
+ *
+ * <p>One thread has a session catch up ten times a second, and then vouches for every write that
+ * was acknowledged before that round began. Readers are answered from memory, so their number costs
+ * the backend nothing. After any fault a new session starts the log afresh, and until then readers
+ * are told what went wrong.
+ */
+public final class Follower implements OpenFeed {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+  private static final long LOG_BYTES = 32 << 20;
+  private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
+  private static final long LONGEST_RETRY_MILLIS = 1000;
+
+  /** One unbroken reading of the stream. Only the follower's thread calls it. */
+  public interface Session extends AutoCloseable {
+    /** Connects, and {@linkplain ChangeLog#restartAt restarts} the log. */
+    void start() throws Exception;
+
+    /** Returns once the log holds every write that was acknowledged before this call. */
+    void catchUp() throws Exception;
+
+    @Override
+    void close();
+  }
+
+  /** Makes a session that has yet to connect. */
+  @FunctionalInterface
+  public interface Sessions {
+    Session create(ChangeLog log);
+  }
+
+  private final ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, LOG_BYTES);
+  private final String backend;
+  private final Sessions sessions;
+  private final Thread thread;
+  private volatile @Nullable String problem = "the feed is starting";
+  private volatile boolean closed;
+
+  private Follower(String backend, Sessions sessions) {
+    this.backend = backend;
+    this.sessions = sessions;
+    thread = daemon("tailblame-feed", this::follow);
+  }
+
+  /** Starts to follow in the background. The backend's description goes in logs. */
+  public static OpenFeed start(String backend, Sessions sessions) {
+    Follower follower = new Follower(backend, sessions);
+    follower.thread.start();
+    return follower;
+  }
+
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    String reason = problem;
+    return reason == null
+        ? log.changesSince(since)
+        : CompletableFuture.failedFuture(new Refusal(reason));
+  }
+
+  private void follow() {
+    long retryMillis = 0;
+    while (!closed) {
+      try (Session session = sessions.create(log)) {
+        Thread.sleep(retryMillis);
+        session.start();
+        while (!closed) {
+          long beganNanos = Clock.SYSTEM.nanos();
+          session.catchUp();
+          log.confirm(beganNanos);
+          if (problem != null) {
+            LOG.info("Following the changes of {}", backend);
+            problem = null;
+            retryMillis = 0;
+          }
+          NANOSECONDS.sleep(beganNanos + ROUND_NANOS - Clock.SYSTEM.nanos());
+        }
+      } catch (Exception e) {
+        String reason = Refusal.reasonFor(e);
+        if (!closed && !reason.equals(problem)) {
+          LOG.warn("Cannot follow the changes of {}, and will keep trying: {}", backend, reason);
+        }
+        problem = reason;
+        retryMillis = Math.min(2 * retryMillis + 50, LONGEST_RETRY_MILLIS);
+      }
+    }
+  }
+
+  /** Does not wait: the thread closes its connections when its current request ends. */
+  @Override
+  public void close() {
+    closed = true;
+    thread.interrupt();
+  }
+
+  static Thread daemon(String name, Runnable task) {
+    Thread thread = new Thread(task, name);
+    thread.setDaemon(true);
+    return thread;
+  }
+}

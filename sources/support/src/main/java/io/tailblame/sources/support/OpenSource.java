@@ -1,0 +1,9 @@
+package io.tailblame.sources.support;
+
+import io.tailblame.source.Source;
+
+/** A source that holds threads and connections until it is closed. */
+public interface OpenSource extends Source, AutoCloseable {
+  @Override
+  void close();
+}

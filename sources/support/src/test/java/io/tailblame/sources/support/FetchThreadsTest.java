@@ -1,0 +1,109 @@
+package io.tailblame.sources.support;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Value;
+import io.tailblame.sources.testkit.Outcomes;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class FetchThreadsTest {
+  private final List<List<String>> requests = new CopyOnWriteArrayList<>();
+  private final CountDownLatch release = new CountDownLatch(1);
+  private final AtomicInteger closed = new AtomicInteger();
+  private final FetchThreads source = new FetchThreads("test", 1, EchoLink::new);
+
+  /** Echoes each key, but for those that tell it to misbehave. */
+  private final class EchoLink implements FetchThreads.Link {
+    @Override
+    public void fetch(Job job) throws Exception {
+      requests.add(job.items().stream().map(item -> item.key().toString()).toList());
+      for (Job.Item item : job.items()) {
+        switch (item.key().toString()) {
+          case "hold" -> release.await();
+          case "refuse" -> throw new Refusal("no");
+          case "break" -> throw new IOException("reset");
+          default -> {}
+        }
+        item.answer(Value.wrap(item.key().toBytes()));
+      }
+    }
+
+    @Override
+    public boolean alive() {
+      return true;
+    }
+
+    @Override
+    public void close() {
+      closed.incrementAndGet();
+    }
+  }
+
+  @AfterEach
+  void close() {
+    release.countDown();
+    source.close();
+  }
+
+  @Test
+  void batchesThatWaitGoOutTogether() {
+    hold();
+    Outcomes first = send(Outcomes.of("a", "b"));
+    Outcomes second = send(Outcomes.of("c"));
+    release.countDown();
+    assertThat(first.await()).containsExactly("a", "b");
+    assertThat(second.await()).containsExactly("c");
+    assertThat(requests).containsExactly(List.of("hold"), List.of("a", "b", "c"));
+  }
+
+  @Test
+  void aRefusalFailsAndABreakLosesAndNeitherIsSentAgain() {
+    assertThat(Outcomes.of("a", "refuse").from(source)).containsExactly("a", "failed: no");
+    assertThat(Outcomes.of("a", "break").from(source))
+        .containsExactly("a", "lost: IOException: reset");
+    assertThat(Outcomes.of("b").from(source)).containsExactly("b");
+    assertThat(requests).hasSize(3);
+    assertThat(closed).hasValue(2);
+  }
+
+  @Test
+  void aSpentBatchIsNotSent() {
+    hold();
+    Outcomes spent = send(Outcomes.of("a").lasting(Duration.ofNanos(1)));
+    Outcomes young = send(Outcomes.of("b"));
+    release.countDown();
+    assertThat(spent.await().get(0)).startsWith("failed: the fetch waited too long");
+    assertThat(young.await()).containsExactly("b");
+  }
+
+  @Test
+  void theQueueIsBoundedAndClosingFailsIt() {
+    hold();
+    List<Outcomes> queued = IntStream.range(0, 4096).mapToObj(i -> send(Outcomes.of("a"))).toList();
+    assertThat(Outcomes.of("b").from(source).get(0)).startsWith("failed: too many fetches");
+    source.close();
+    assertThat(queued.stream().flatMap(batch -> batch.await().stream()))
+        .containsOnly("failed: the source is closed");
+    release.countDown();
+    eventually().until(() -> closed.get() == 1);
+  }
+
+  private void hold() {
+    send(Outcomes.of("hold"));
+    eventually().until(() -> requests.size() == 1);
+  }
+
+  private Outcomes send(Outcomes batch) {
+    source.fetch(batch);
+    return batch;
+  }
+}

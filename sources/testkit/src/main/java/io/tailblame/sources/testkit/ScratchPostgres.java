@@ -1,0 +1,107 @@
+package io.tailblame.sources.testkit;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A new PostgreSQL cluster with logical replication on. It needs the JDBC driver. */
+public final class ScratchPostgres extends Child {
+  public static final String USER = "postgres";
+
+  private static final boolean ROOT = System.getProperty("user.name").equals("root");
+  private static final String NOBODY = "65534";
+
+  private final Path initdb = find("initdb", debianDirectories());
+
+  public ScratchPostgres() {
+    if (ROOT) {
+      run(List.of("chown", NOBODY, "."));
+    }
+    run(command("initdb -D data --no-sync --locale=C -E UTF8 -A trust -U " + USER));
+    start(
+        command(
+            "postgres -D data -c listen_addresses=127.0.0.1 -c unix_socket_directories="
+                + " -c wal_level=logical -c dynamic_shared_memory_type=mmap -p "
+                + port()));
+  }
+
+  public String url() {
+    return "jdbc:postgresql://127.0.0.1:" + port() + "/postgres";
+  }
+
+  public Connection connect() throws SQLException {
+    return DriverManager.getConnection(url(), USER, "");
+  }
+
+  /** Runs statements on a new connection. Returns the first column of the first row, if any. */
+  public String sql(String statements) {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      if (!statement.execute(statements)) {
+        return "";
+      }
+      ResultSet rows = statement.getResultSet();
+      return rows.next() ? rows.getString(1) : "";
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  /** Restarts it as a read-only standby, which has no primary to follow. */
+  public void restartAsStandby() {
+    kill();
+    try {
+      Files.createFile(directory().resolve("data/standby.signal"));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    restart();
+  }
+
+  @Override
+  boolean ready() {
+    try (Connection connection = connect()) {
+      return !connection.isClosed();
+    } catch (SQLException e) {
+      return false;
+    }
+  }
+
+  /** Lets it give back its shared memory, which a kill would leave behind. */
+  @Override
+  void stop() {
+    resume();
+    if (ready()) {
+      run(command("pg_ctl -D data -m immediate stop"));
+    }
+    kill();
+  }
+
+  private List<String> command(String line) {
+    List<String> command = new ArrayList<>(List.of(line.split(" ", -1)));
+    command.set(0, initdb.resolveSibling(command.get(0)).toString());
+    if (ROOT) { // PostgreSQL will not run as root.
+      command.addAll(0, List.of("setpriv", "--reuid", NOBODY, "--regid", NOBODY, "--clear-groups"));
+    }
+    return command;
+  }
+
+  private static Stream<Path> debianDirectories() {
+    File[] versions = new File("/usr/lib/postgresql").listFiles();
+    return Stream.ofNullable(versions)
+        .flatMap(Stream::of)
+        .sorted(Comparator.reverseOrder())
+        .map(version -> version.toPath().resolve("bin"));
+  }
+}
