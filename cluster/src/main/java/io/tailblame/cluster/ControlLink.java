@@ -35,6 +35,7 @@ final class ControlLink implements AutoCloseable {
 
   private final EventLoop loop;
   private final Engine engine;
+  private final PolicyKeeper keeper;
   private final Reporter reporter;
   private final Consumer<Directive> directives;
   private final List<Link> links = new CopyOnWriteArrayList<>();
@@ -47,9 +48,11 @@ final class ControlLink implements AutoCloseable {
       List<Address> controllers,
       ServerId self,
       Engine engine,
+      PolicyKeeper keeper,
       Consumer<Directive> directives) {
     this.loop = network.loops().next();
     this.engine = engine;
+    this.keeper = keeper;
     this.reporter = new Reporter(self);
     this.directives = directives;
     this.dialer =
@@ -65,6 +68,8 @@ final class ControlLink implements AutoCloseable {
   private void report() {
     try {
       if (!links.isEmpty() && !left) {
+        PolicyKeeper.Applied last = keeper.last();
+        reporter.applied(last.version(), last.nanos());
         Measurements measurements = engine.measure();
         send(reporter.report(engine.policy(), measurements, Clock.SYSTEM.nanos()));
       }

@@ -7,13 +7,11 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
-import io.tailblame.policy.Policy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,16 +23,8 @@ public final class FleetMember implements AutoCloseable {
   private final @Nullable Cell cell;
   private final ControlLink control;
 
-  private FleetMember(
-      Engine engine, Network network, FleetSettings settings, Consumer<Policy> onApplied) {
-    keeper =
-        new PolicyKeeper(
-            open(settings.stateDirectory()),
-            policy -> {
-              if (engine.apply(policy)) {
-                onApplied.accept(policy);
-              }
-            });
+  private FleetMember(Engine engine, Network network, FleetSettings settings) {
+    keeper = new PolicyKeeper(open(settings.stateDirectory()), engine::apply);
     CellSettings pooling = settings.cell();
     cell = pooling == null ? null : Cell.join(engine, network, settings.name(), pooling);
     ServerId self =
@@ -43,22 +33,12 @@ public final class FleetMember implements AutoCloseable {
             new SecureRandom().nextLong(),
             pooling == null ? "" : pooling.name(),
             cell == null ? null : cell.advertised());
-    control = new ControlLink(network, settings.controllers(), self, engine, this::obey);
+    control = new ControlLink(network, settings.controllers(), self, engine, keeper, this::obey);
   }
 
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
   public static FleetMember join(Engine engine, Network network, FleetSettings settings) {
-    return join(engine, network, settings, policy -> {});
-  }
-
-  /**
-   * Joins as the other method does.
-   *
-   * @param onApplied is told each policy just after it is applied, in order, the saved one included
-   */
-  public static FleetMember join(
-      Engine engine, Network network, FleetSettings settings, Consumer<Policy> onApplied) {
-    return new FleetMember(engine, network, settings, onApplied);
+    return new FleetMember(engine, network, settings);
   }
 
   private static @Nullable PolicyFile open(@Nullable Path directory) {

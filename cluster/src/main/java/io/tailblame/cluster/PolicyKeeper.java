@@ -2,6 +2,8 @@ package io.tailblame.cluster;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class PolicyKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyKeeper.class);
 
+  /** When a policy was in force, on the system clock. */
+  record Applied(PolicyVersion version, long nanos) {}
+
   private final @Nullable PolicyFile file;
   private final Consumer<Policy> apply;
   private final ExecutorService thread =
@@ -28,6 +33,7 @@ final class PolicyKeeper implements AutoCloseable {
   private @Nullable Policy waiting;
   private Policy applied;
   private boolean failing;
+  private volatile Applied last = new Applied(PolicyVersion.NONE, 0);
 
   /** Applies the saved policy, if there is one, before it returns. */
   PolicyKeeper(@Nullable PolicyFile file, Consumer<Policy> apply) {
@@ -76,6 +82,12 @@ final class PolicyKeeper implements AutoCloseable {
     failing = false;
     applied = next;
     apply.accept(next);
+    last = new Applied(next.version(), Clock.SYSTEM.nanos());
+    LOG.debug("Applied policy {} from {}", next.version().counter(), next.version().controller());
+  }
+
+  Applied last() {
+    return last;
   }
 
   /** Waits a little for a save that has begun. */

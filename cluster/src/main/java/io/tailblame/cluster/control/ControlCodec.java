@@ -27,6 +27,7 @@ public final class ControlCodec {
   public static void writeReport(ByteBuf out, Report report) {
     writeServer(out, report.server());
     writePolicy(out.writeLong(report.sequence()), report.applied());
+    out.writeLong(report.appliedForNanos());
     Wire.writeList(out, report.echoes(), ControlCodec::writeEcho);
     Wire.writeBytes(out, report.measurements().toBytes());
     out.writeLong(report.learnedSteps());
@@ -39,6 +40,7 @@ public final class ControlCodec {
         readServer(in),
         Wire.readNonNegative(in),
         readPolicy(in),
+        Wire.readNonNegative(in),
         Wire.readList(in, Reporter.MAX_CONTROLLERS, ControlCodec::readEcho),
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),

@@ -38,7 +38,8 @@ public final class Controller {
   private final ControllerId self;
   private final Outbox outbox;
   private final int roundsPerDecision;
-  private final Roster roster = new Roster();
+  private final Rollout rollout = new Rollout();
+  private final Roster roster = new Roster(rollout);
   private final ReportMerger merger = new ReportMerger();
   private final Election election;
   private final Learner learner;
@@ -142,6 +143,7 @@ public final class Controller {
       newest =
           new Policy(
               new PolicyVersion(counter, self.name(), self.incarnation()), decision.allocation());
+      rollout.issued(newest.version(), nowNanos);
     }
     status = status(observation, decision, nowNanos);
   }

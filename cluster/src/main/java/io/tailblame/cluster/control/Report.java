@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param sequence grows with each report of one incarnation
  * @param applied the policy that the server runs
+ * @param appliedForNanos for at least how long it has
  * @param echoes one for each controller that it has heard lately
  * @param learnedSteps the {@link Learned#steps()} of what it keeps, or 0
  * @param learned what it keeps, if a controller has asked for it
@@ -19,6 +20,7 @@ public record Report(
     ServerId server,
     long sequence,
     Policy applied,
+    long appliedForNanos,
     List<Echo> echoes,
     Measurements measurements,
     long learnedSteps,

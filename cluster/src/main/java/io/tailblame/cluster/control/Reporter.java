@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.control.Report.Echo;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ public final class Reporter {
   private final ServerId self;
   private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
   private long sequence;
+  private PolicyVersion lastApplied = PolicyVersion.NONE;
+  private long appliedNanos;
   private @Nullable Learned learned;
   private boolean learnedWanted;
 
@@ -51,6 +54,12 @@ public final class Reporter {
       learned = offered;
     }
     learnedWanted |= directive.wantsLearned();
+  }
+
+  /** Says when a policy was applied, so that its controller can time how fast policies spread. */
+  public void applied(PolicyVersion version, long atNanos) {
+    lastApplied = version;
+    appliedNanos = atNanos;
   }
 
   /** Says that the link to a controller closed, so that a standby need not wait for it. */
@@ -77,7 +86,15 @@ public final class Reporter {
     Learned handedOver = learnedWanted ? learned : null;
     learnedWanted = false;
     return new Report(
-        self, ++sequence, applied, echoes, measurements, learnedSteps(), handedOver, last);
+        self,
+        ++sequence,
+        applied,
+        applied.version().equals(lastApplied) ? nowNanos - appliedNanos : 0,
+        echoes,
+        measurements,
+        learnedSteps(),
+        handedOver,
+        last);
   }
 
   private static Echo echo(ControllerId controller, Heard heard, long nowNanos) {

@@ -37,14 +37,20 @@ final class Roster {
       long capacityBytes,
       long learnedSteps,
       long receivedNanos,
-      long madeNanos) {
+      long madeNanos,
+      long policyLagNanos) {
     boolean heard(long nowNanos) {
       return nowNanos - receivedNanos <= HEARD_NANOS;
     }
   }
 
   private final Map<String, Entry> entries = new TreeMap<>();
+  private final Rollout rollout;
   private long newestNanos;
+
+  Roster(Rollout rollout) {
+    this.rollout = rollout;
+  }
 
   /** Returns whether a report is from a known run of a server, and not after its last. */
   boolean isOld(Report report) {
@@ -61,19 +67,22 @@ final class Roster {
   /** Takes a report, and returns whether its server is new or has not been heard lately. */
   boolean add(Report report, long ageNanos, long nowNanos) {
     newestNanos = nowNanos;
-    Entry before =
-        entries.put(
-            report.server().name(),
-            new Entry(
-                report.server(),
-                report.sequence(),
-                report.applied().version(),
-                report.echoes(),
-                report.measurements().capacityBytes(),
-                report.learnedSteps(),
-                nowNanos,
-                nowNanos - ageNanos));
-    return before == null || !before.id().equals(report.server()) || !before.heard(nowNanos);
+    long madeNanos = nowNanos - ageNanos;
+    Entry before = entries.get(report.server().name());
+    boolean sameRun = before != null && before.id().equals(report.server());
+    entries.put(
+        report.server().name(),
+        new Entry(
+            report.server(),
+            report.sequence(),
+            report.applied().version(),
+            report.echoes(),
+            report.measurements().capacityBytes(),
+            report.learnedSteps(),
+            nowNanos,
+            madeNanos,
+            before != null && sameRun ? rollout.lagNanos(before, report, madeNanos, nowNanos) : 0));
+    return before == null || !sameRun || !before.heard(nowNanos);
   }
 
   void remove(String server) {
@@ -145,7 +154,8 @@ final class Roster {
                     entry.capacityBytes(),
                     entry.applied(),
                     nowNanos - entry.madeNanos(),
-                    entry.heard(nowNanos)))
+                    entry.heard(nowNanos),
+                    entry.policyLagNanos()))
         .toList();
   }
 }

@@ -29,7 +29,20 @@ public record Status(
    *
    * @param ageNanos how long ago that report was made
    * @param heard whether it came in the last few seconds
+   * @param policyLagNanos how long it took to apply the last policy from this controller
    */
   public record Server(
-      ServerId id, long capacityBytes, PolicyVersion applied, long ageNanos, boolean heard) {}
+      ServerId id,
+      long capacityBytes,
+      PolicyVersion applied,
+      long ageNanos,
+      boolean heard,
+      long policyLagNanos) {}
+
+  /** Returns the time in which this controller's latest policies reached 99% of heard servers. */
+  public long policyLagNanos() {
+    long[] lags =
+        servers.stream().filter(Server::heard).mapToLong(Server::policyLagNanos).sorted().toArray();
+    return lags.length == 0 ? 0 : lags[(lags.length * 99 - 1) / 100];
+  }
 }

@@ -52,6 +52,7 @@ class ControlCodecTest {
             SERVER,
             second,
             POLICY,
+            0,
             List.of(new Report.Echo(CONTROLLER, 40, 0, 0)),
             recorder.measure(store, second * SECOND),
             3,

@@ -141,6 +141,20 @@ class ElectionTest {
   }
 
   @Test
+  void timesHowLongAPolicyTakesToReachEveryServer() {
+    SimulatedFleet fleet = settled(1, 1);
+    Controller controller = fleet.controllers.get(0).logic;
+    controller.configure(SimulatedFleet.wanting(0.5));
+    fleet.time.runMillis(3000);
+    assertThat(controller.status().policyLagNanos()).isEqualTo(2_000_000);
+
+    fleet.cuts.add("c0>s3");
+    controller.configure(SimulatedFleet.wanting(0.6));
+    fleet.time.runMillis(10_000);
+    assertThat(controller.status().policyLagNanos()).isBetween(7_000_000_000L, 10_000_000_000L);
+  }
+
+  @Test
   void whatWasLearnedOutlivesEveryController() {
     SimulatedFleet fleet = settled(1, 2);
     fleet.time.runMillis(100_000);

@@ -199,6 +199,7 @@ final class SimulatedFleet {
       reporter.receive(directive, nanos());
       if (directive.policy() != null && directive.policy().version().isAfter(policy.version())) {
         policy = directive.policy();
+        reporter.applied(policy.version(), nanos());
       }
     }
   }

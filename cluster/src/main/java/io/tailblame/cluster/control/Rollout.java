@@ -1,0 +1,35 @@
+package io.tailblame.cluster.control;
+
+import io.tailblame.policy.PolicyVersion;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Times how long servers take to apply this controller's policies. One thread at a time. */
+final class Rollout {
+  private static final int REMEMBERED = 64;
+
+  private final NavigableMap<PolicyVersion, Long> issuedNanos = new TreeMap<>();
+
+  void issued(PolicyVersion version, long nowNanos) {
+    issuedNanos.put(version, nowNanos);
+    if (issuedNanos.size() > REMEMBERED) {
+      issuedNanos.pollFirstEntry();
+    }
+  }
+
+  /**
+   * Returns how long a server took over the last policy that it applied, or has taken so far over
+   * one that it lacks, if that is longer. The report's own journey is counted too, so it errs high.
+   */
+  long lagNanos(Roster.Entry before, Report report, long madeNanos, long nowNanos) {
+    PolicyVersion applied = report.applied().version();
+    Map.Entry<PolicyVersion, Long> awaited = issuedNanos.higherEntry(before.applied());
+    Map.Entry<PolicyVersion, Long> lacked = issuedNanos.higherEntry(applied);
+    long lagNanos =
+        awaited != null && !awaited.getKey().isAfter(applied)
+            ? nowNanos - Math.min(report.appliedForNanos(), nowNanos) - awaited.getValue()
+            : before.policyLagNanos();
+    return Math.max(lagNanos, lacked == null ? 0 : madeNanos - lacked.getValue());
+  }
+}
