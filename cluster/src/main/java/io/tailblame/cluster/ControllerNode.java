@@ -10,7 +10,6 @@ import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
-import io.tailblame.cluster.control.Snapshot;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
@@ -19,9 +18,6 @@ import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -35,7 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
-  private static final int HISTORY_ROUNDS = 900;
 
   private final Controller controller;
   private final Map<String, Link> links = new ConcurrentHashMap<>();
@@ -43,7 +38,6 @@ public final class ControllerNode implements AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("tailblame-controller", true));
-  private final Deque<Snapshot> history = new ArrayDeque<>();
   private volatile Status status;
 
   /**
@@ -77,22 +71,6 @@ public final class ControllerNode implements AutoCloseable {
     return status;
   }
 
-  /** Returns about 15 minutes of rounds, oldest first. Even an event loop may call this. */
-  public List<Snapshot> history() {
-    synchronized (history) {
-      return List.copyOf(history);
-    }
-  }
-
-  private void remember(Snapshot snapshot) {
-    synchronized (history) {
-      if (history.size() == HISTORY_ROUNDS) {
-        history.removeFirst();
-      }
-      history.addLast(snapshot);
-    }
-  }
-
   private void tick() {
     try {
       Status before = status;
@@ -102,7 +80,6 @@ public final class ControllerNode implements AutoCloseable {
         }
         status = controller.status();
       }
-      remember(Snapshot.of(status));
       log(before, status);
     } catch (RuntimeException e) {
       LOG.error("A round failed", e);

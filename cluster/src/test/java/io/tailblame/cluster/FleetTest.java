@@ -151,7 +151,6 @@ class FleetTest {
     standby.configure(wanting(0.5));
     (standby.equals(first) ? second : first).close();
     Await.until("the standby takes over", () -> small.runs(500_000) && large.runs(500_000));
-    assertThat(standby.history()).extracting(each -> each.role()).contains(Role.STANDBY);
 
     Policy last = small.engine.policy();
     small.member.close();

@@ -3,6 +3,7 @@ package io.tailblame.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import io.tailblame.allocator.Observation;
 import io.tailblame.cluster.control.SimulatedFleet.ControllerProcess;
 import io.tailblame.cluster.control.SimulatedFleet.ServerProcess;
 import io.tailblame.policy.Policy;
@@ -192,9 +193,9 @@ class ElectionTest {
     fleet.servers.get(1).alive = false;
     fleet.time.runMillis(7000);
 
-    Snapshot snapshot = Snapshot.of(fleet.controllers.get(0).logic.status());
-    assertThat(snapshot.serversKnown()).isEqualTo(9);
-    assertThat(snapshot.serversHeard()).isEqualTo(8);
+    Observation seen = fleet.controllers.get(0).logic.status().observation();
+    assertThat(seen.serversKnown()).isEqualTo(9);
+    assertThat(seen.serversHeard()).isEqualTo(8);
   }
 
   @Test
