@@ -3,6 +3,7 @@ package io.tailblame.lab.bench;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.lab.RunFlags;
+import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.check.Verdict;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Link;

@@ -1,16 +1,22 @@
 package io.tailblame.lab.bench;
 
 import io.tailblame.lab.RunFlags;
+import io.tailblame.lab.chaos.Chaos;
+import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** The {@code bench} command. */
@@ -22,11 +28,35 @@ public final class BenchCommand implements Callable<Integer> {
   @Mixin private RunFlags flags = new RunFlags();
   @Mixin private FleetFlags fleet = new FleetFlags();
 
+  @Option(
+      names = "--chaos",
+      description = "Kills, pauses and cuts off processes throughout, as the seed decides.")
+  private boolean chaos;
+
+  @Option(
+      names = "--faketime",
+      paramLabel = "FILE",
+      description = "libfaketimeMT.so.1, with which --chaos also makes wall clocks jump.")
+  private @Nullable Path faketime;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     String policy = flags.policy(RunFlags.POLICIES);
+    if (chaos) {
+      fleet.preferPairs(scenario);
+    }
     Setup setup = fleet.setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
-    return new Bench(setup, Disturbance.NONE).run(flags);
+    return new Bench(setup, disturbance(setup.layout())).run(flags);
+  }
+
+  private Disturbance disturbance(Layout layout) throws IOException {
+    if (faketime != null && !(chaos && Files.isRegularFile(faketime))) {
+      throw new ConfigException("--faketime: give it with --chaos, and name the library's file");
+    }
+    if (chaos && layout.isSpread()) {
+      throw new ConfigException("--chaos: it needs the whole fleet on this machine");
+    }
+    return chaos ? new Chaos(layout.scenario(), faketime) : Disturbance.NONE;
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.lab.bench;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.lab.RunFlags;
+import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.scenario.Scenario;

@@ -1,5 +1,7 @@
 package io.tailblame.lab.bench;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Ports;
@@ -44,8 +46,11 @@ final class FleetFlags {
   @Option(names = "--controllers", paramLabel = "N", description = "Default: 2.")
   private @Nullable Integer controllers;
 
-  @Option(names = "--relays", paramLabel = "N", description = "Default: 0, for direct feeds.")
-  private int relays;
+  @Option(
+      names = "--relays",
+      paramLabel = "N",
+      description = "Default: 0, for direct feeds; 2 under --chaos.")
+  private @Nullable Integer relays;
 
   @Option(
       names = "--backend-processes",
@@ -72,6 +77,13 @@ final class FleetFlags {
       split = ",",
       description = "The machines for backends, controllers and relays.")
   private List<String> backendHosts = new ArrayList<>();
+
+  /** Asks for two processes of every role, where no flag says otherwise. */
+  void preferPairs(Scenario scenario) {
+    relays = requireNonNullElse(relays, 2);
+    backendProcesses =
+        requireNonNullElse(backendProcesses, Math.min(2, scenario.backends().size()));
+  }
 
   /** Plans a fleet, of which this machine is {@code host}. */
   Setup setup(Scenario given, String host, String policy, boolean pooled) {

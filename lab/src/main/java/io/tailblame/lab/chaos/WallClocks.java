@@ -15,10 +15,17 @@ import java.util.Map;
  * @param directory where each process's offset is kept
  */
 record WallClocks(Path library, Path directory) {
+  static WallClocks create(Path library) throws IOException {
+    Path directory = Files.createTempDirectory("tailblame-clocks-");
+    directory.toFile().deleteOnExit();
+    return new WallClocks(library, directory);
+  }
+
   /** Returns the environment in which a process follows {@link #shift}, within a second. */
   Map<String, String> environment(Node node) {
     if (!Files.exists(file(node))) {
       shift(node, 0);
+      file(node).toFile().deleteOnExit();
     }
     return Map.of(
         "LD_PRELOAD", library.toAbsolutePath().toString(),

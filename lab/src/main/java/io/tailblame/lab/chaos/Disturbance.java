@@ -1,4 +1,4 @@
-package io.tailblame.lab.bench;
+package io.tailblame.lab.chaos;
 
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.PolicyWatch;
