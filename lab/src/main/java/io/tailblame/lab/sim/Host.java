@@ -1,39 +1,69 @@
 package io.tailblame.lab.sim;
 
+import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
+
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
-/** One run of one process in virtual time: its timers and mail, which can be paused or killed. */
+/**
+ * A machine, or one run of a process on it, which can be paused or killed. Only code that runs on
+ * the same machine may call it; others reach it by passing it to their own {@link #send}.
+ */
 final class Host implements Scheduler {
-  private final VirtualTime time;
+  private static final int MACHINE_BITS = 11;
+
+  /** What a machine's processes share. Its own count orders tasks whatever the threads do. */
+  private static final class Machine {
+    final Shard shard;
+    final Agenda agenda;
+    long nextOrder;
+
+    Machine(Shard shard, Agenda agenda, int number) {
+      this.shard = shard;
+      this.agenda = agenda;
+      this.nextOrder = number;
+    }
+  }
+
+  final Agenda agenda;
+  private final int shardIndex;
+  private final Machine machine;
   private final Queue<Task> backlog = new ArrayDeque<>();
   private boolean paused;
   private boolean dead;
 
-  Host(VirtualTime time) {
-    this.time = time;
+  /** Makes a machine, which must have a number of its own. */
+  Host(Shard shard, Agenda agenda, int number) {
+    this(new Machine(shard, agenda, number));
+  }
+
+  private Host(Machine machine) {
+    this.machine = machine;
+    this.agenda = machine.agenda;
+    this.shardIndex = machine.shard.index;
+  }
+
+  /** Starts a process on this machine. */
+  Host spawn() {
+    return new Host(machine);
   }
 
   @Override
   public long nanos() {
-    return time.nanos();
+    return agenda.nanos();
   }
 
   @Override
   public Timer schedule(long delayNanos, Runnable action) {
-    Task task = Task.of(this, action);
-    time.at(time.nanos() + Math.min(delayNanos, Long.MAX_VALUE / 2), task);
+    return at(nanos() + Math.min(delayNanos, Long.MAX_VALUE / 2), action);
+  }
+
+  /** Runs {@code action} at a time, or now if that has passed. */
+  Task at(long nanos, Runnable action) {
+    Task task = stamp(Task.of(this, action), Math.max(nanos, nanos()));
+    agenda.add(task);
     return task;
-  }
-
-  void at(long nanos, Runnable action) {
-    time.at(nanos, Task.of(this, action));
-  }
-
-  /** Runs {@code action} here when a message sent now arrives. */
-  void deliver(Runnable action) {
-    time.afterHop(Task.of(this, action));
   }
 
   /** Runs {@code action} at {@code firstNanos}, and then once each period. */
@@ -44,6 +74,23 @@ final class Host implements Scheduler {
           action.run();
           repeat(nanos() + periodNanos, periodNanos, action);
         });
+  }
+
+  /** Runs {@code action} on another machine, when a message sent now arrives. */
+  void send(Host to, Runnable action) {
+    send(Task.of(to, action), nanos());
+  }
+
+  /** Runs a task on its own machine, when a message that leaves now or later arrives. */
+  void send(Task task, long leavesNanos) {
+    machine.shard.post(task.host.shardIndex, stamp(task, leavesNanos + HOP_NANOS));
+  }
+
+  private Task stamp(Task task, long atNanos) {
+    task.atNanos = atNanos;
+    task.order = machine.nextOrder;
+    machine.nextOrder += 1 << MACHINE_BITS;
+    return task;
   }
 
   void execute(Task task) {
@@ -57,10 +104,6 @@ final class Host implements Scheduler {
   /** Whether a task would run at once. */
   boolean running() {
     return !paused && !dead;
-  }
-
-  boolean dead() {
-    return dead;
   }
 
   /** Freezes the process, or wakes it to do at once all that fell due meanwhile. */

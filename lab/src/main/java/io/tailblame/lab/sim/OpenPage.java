@@ -4,106 +4,124 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.Backend;
-import io.tailblame.engine.Engine;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
 import io.tailblame.lab.baseline.Tokens;
+import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageRequest;
 import java.nio.ByteBuffer;
-import java.util.Set;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A page from its arrival at a server until it is scored and its values are checked. */
-final class OpenPage implements ValueSink {
-  private final World world;
-  private final SimBackend[] truth;
+/** A page from when a client sends it until it is scored and its values are checked. */
+final class OpenPage extends Task implements ValueSink {
+  private static final Key[] NO_KEYS = {};
+
+  private final SimServer server;
   private final PageRequest request;
-  private final Set<OpenPage> open;
-  private final long[] tokens;
-  private final @Nullable Miss[] misses;
+  private Key[] keys = NO_KEYS;
+  private int warmed;
   private long sunk;
 
-  /** Adds itself to {@code open} until it ends. */
-  OpenPage(World world, SimBackend[] truth, PageRequest request, Set<OpenPage> open) {
-    this.world = world;
-    this.truth = truth;
+  OpenPage(SimServer server, PageRequest request) {
+    super(server.machine);
+    this.server = server;
     this.request = request;
-    this.open = open;
-    tokens = new long[request.lookups()];
-    misses = new Miss[request.lookups()];
-    open.add(this);
   }
 
-  void start(Engine engine, Backend[] backends, Key[] keys) {
+  /**
+   * Does the next of two steps that load what the lookups will need into the processor's cache, so
+   * that the waits for memory overlap. They change no result. Returns false if both are done.
+   */
+  boolean warm() {
+    SimServer.Run run = server.run();
+    if (run == null || warmed == 2) {
+      return false;
+    }
+    Backend[] backends = run.backends();
     int[] backendOf = request.backends();
-    for (int i = 0; i < keys.length; i++) {
-      sunk += backends[backendOf[i]].touchIndex(keys[i]);
-    }
-    for (int i = 0; i < keys.length; i++) {
-      sunk += backends[backendOf[i]].touchEntry(keys[i]);
-    }
-    Page page = engine.openPage(request.arrivalNanos());
-    Round round = page.round();
-    for (int i = 0; i < keys.length; i++) {
-      SimBackend backend = truth[backendOf[i]];
-      backend.lookups++;
-      Miss miss = round.lookup(backends[backendOf[i]], keys[i], this);
-      if (miss == null) {
-        tokens[i] = sunk;
-      } else {
-        backend.misses++;
-        miss.whenEnded(backend.noteWait);
-        misses[i] = miss;
+    long touched = 0;
+    if (warmed++ == 0) {
+      keys = new Key[request.lookups()];
+      Arrays.setAll(keys, i -> Keyspace.key(request.ids()[i]));
+      for (int i = 0; i < keys.length; i++) {
+        touched += backends[backendOf[i]].touchIndex(keys[i]);
+      }
+    } else {
+      for (int i = 0; i < keys.length; i++) {
+        touched += backends[backendOf[i]].touchEntry(keys[i]);
       }
     }
-    world.lastWaitedFor = null;
+    sunk = touched;
+    return true;
+  }
+
+  @Override
+  void run() {
+    server.open.add(this);
+    SimServer.Run run = server.run();
+    if (run == null) {
+      abandon();
+    } else {
+      run.host().execute(Task.of(run.host(), () -> start(run)));
+    }
+  }
+
+  private void start(SimServer.Run run) {
+    warm();
+    warm();
+    long[] tokens = new long[keys.length];
+    @Nullable Miss[] misses = new Miss[keys.length];
+    Page page = run.engine().openPage(request.arrivalNanos());
+    Round round = page.round();
+    for (int i = 0; i < keys.length; i++) {
+      int backend = request.backends()[i];
+      Miss miss = round.lookup(run.backends()[backend], keys[i], this);
+      server.tally.lookedUp(backend, miss);
+      tokens[i] = sunk;
+      misses[i] = miss;
+    }
     round.send(
         () -> {
           page.close();
-          finish(round.freshUntilNanos() > world.nanos());
+          // If a pause has outlasted its values, the page may use none of them.
+          end(round.freshUntilNanos() > host.nanos() ? check(tokens, misses) : keys.length);
         });
   }
 
-  /** Ends the page. If a pause has outlasted its values, all its lookups fail, as in a reply. */
-  private void finish(boolean fresh) {
+  /** Checks the values, and returns how many lookups have none. */
+  private int check(long[] tokens, @Nullable Miss[] misses) {
     int failed = 0;
+    boolean waited = false;
     for (int i = 0; i < tokens.length; i++) {
       Miss miss = misses[i];
       Value value = miss == null ? null : miss.value();
-      if (!fresh || (miss != null && value == null)) {
+      waited |= miss != null;
+      if (miss != null && value == null) {
         failed++;
-      } else {
-        long token = value == null ? tokens[i] : Tokens.of(value);
-        truth[request.backends()[i]].check(
-            request.server(), request.ids()[i], token, request.arrivalNanos());
+        continue;
+      }
+      long token = value == null ? tokens[i] : Tokens.of(value);
+      Versions versions = server.versions[request.backends()[i]];
+      if (versions.judge(server.index, request.ids()[i], token, atNanos, host.nanos())) {
+        server.tally.provenCurrent++;
       }
     }
-    boolean slow =
-        failed > 0 || world.nanos() - request.arrivalNanos() > world.scenario.goalNanos();
-    if (slow && world.lastWaitedFor != null) {
-      world.lastWaitedFor.slowPagesBlocked++;
+    if (waited && (failed > 0 || host.nanos() - atNanos > server.world.scenario.goalNanos())) {
+      server.tally.blameLastMiss();
     }
-    score(failed);
+    return failed;
   }
 
   /** Ends a page that will get no answer. */
   void abandon() {
-    score(request.lookups());
+    end(request.lookups());
   }
 
-  private void score(int failedLookups) {
-    open.remove(this);
-    long arrivalNanos = request.arrivalNanos();
-    world.checker.pageEnded(request.server(), arrivalNanos, world.nanos());
-    int server = request.server();
-    long latencyNanos = world.nanos() - arrivalNanos;
-    world.scores.page(server, arrivalNanos, latencyNanos, request.lookups(), failedLookups);
-    if (world.healthyScores != null
-        && !world.checker.faults().wasHit(server, arrivalNanos, world.nanos())) {
-      world.healthyScores.page(
-          server, arrivalNanos, latencyNanos, request.lookups(), failedLookups);
-    }
+  private void end(int failedLookups) {
+    server.open.remove(this);
+    server.world.pageEnded(request, host.nanos(), failedLookups);
   }
 
   @Override

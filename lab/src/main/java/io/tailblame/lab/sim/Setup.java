@@ -9,16 +9,13 @@ import java.util.function.LongFunction;
  *
  * @param policy the name of the controllers' allocator
  * @param allocator its settings, which also say whether servers pool their memory
- * @param cycleNanos how often a controller decides
+ * @param cycleSeconds how often a controller decides
  * @param stores makes a server's store from its capacity
  * @param refresh whether servers fetch changed hot keys in the background
  */
 public record Setup(
     String policy,
     AllocatorSettings allocator,
-    long cycleNanos,
+    int cycleSeconds,
     LongFunction<Store> stores,
-    boolean refresh) {
-  /** The controller's own cycle, and the shortest. */
-  public static final long USUAL_CYCLE_NANOS = 1_000_000_000L;
-}
+    boolean refresh) {}

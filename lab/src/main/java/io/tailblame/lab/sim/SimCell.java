@@ -1,56 +1,58 @@
 package io.tailblame.lab.sim;
 
+import io.tailblame.engine.Engine;
 import io.tailblame.engine.PeerMessage;
 import io.tailblame.engine.Pool;
-import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The servers that pool their memory, and the network between them. */
 final class SimCell {
   /** About what a message, or one result in it, takes on the wire besides keys and values. */
   private static final int FIELDS_BYTES = 28;
 
-  private final World world;
   private final Map<String, SimServer> members = new LinkedHashMap<>();
 
-  SimCell(World world) {
-    this.world = world;
-  }
-
+  /** Adds a member, before the run. */
   void add(SimServer server) {
     members.put(server.name, server);
   }
 
-  Collection<String> members() {
-    return members.keySet();
-  }
-
-  /** Sends a message. One for a dead server is lost. */
-  void send(SimServer from, String peer, PeerMessage message) {
-    SimServer to = members.get(peer);
-    SimServer.Run run = to == null ? null : to.run();
-    Pool pool = run == null ? null : run.pool();
-    if (run != null && pool != null) {
-      world.scores.peerBytes(world.nanos(), wireBytes(message));
-      world.time.afterHop(
-          new Task(run.host()) {
-            @Override
-            void run() {
-              pool.receive(from.name, message);
-            }
-          });
-    }
+  Pool join(SimServer server, Engine engine) {
+    String self = server.name;
+    Pool pool =
+        engine.joinCell(
+            self,
+            (peer, message) -> {
+              server.tally.peerBytes += wireBytes(message);
+              send(server, members.get(peer), theirs -> theirs.receive(self, message));
+            });
+    pool.setMembers(members.keySet());
+    return pool;
   }
 
   /** Tells the others that their connections to a killed server have closed. */
   void disconnect(SimServer killed) {
-    for (SimServer server : members.values()) {
-      SimServer.Run run = server.run();
-      Pool pool = run == null ? null : run.pool();
-      if (run != null && pool != null) {
-        run.host().deliver(() -> pool.unreachable(killed.name));
+    for (SimServer other : members.values()) {
+      if (other.world.setup.allocator().pooling() && other.index != killed.index) {
+        send(killed, other, theirs -> theirs.unreachable(killed.name));
       }
+    }
+  }
+
+  private static void send(SimServer from, @Nullable SimServer to, Consumer<Pool> message) {
+    if (to != null) {
+      from.machine.send(
+          to.machine,
+          () ->
+              to.receive(
+                  run -> {
+                    if (run.pool() != null) {
+                      message.accept(run.pool());
+                    }
+                  }));
     }
   }
 

@@ -6,119 +6,108 @@ import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Reporter;
-import io.tailblame.cluster.control.Role;
-import io.tailblame.cluster.control.ServerId;
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
-import io.tailblame.policy.Policy;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.status.FleetStatus;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
-/** The shipping controller and reporters, and the network between them. */
+/** The controller's machine, and the network between it and the servers. */
 final class SimControl {
   private static final String NAME = "controller";
 
-  private record Link(SimServer server, SimServer.Run run, Reporter reporter) {}
-
-  private record Running(Host host, Controller controller) {}
-
   private final World world;
-  private final SplittableRandom random;
-  private final Map<String, Link> links = new HashMap<>();
-  private @Nullable Running process;
-  private @Nullable Dashboard report;
+  private final Host machine;
+  private final Map<String, SimServer> servers = new LinkedHashMap<>();
+  private @Nullable Controller controller;
+  private final ControllerSettings settings;
+  private @Nullable Dashboard dashboard;
+  private int starts;
 
-  SimControl(World world) {
+  SimControl(World world, Host machine) {
     this.world = world;
-    random = Seeds.random(world.scenario.seed(), NAME, 0);
-    world.outside.at(0, this::followTimeline);
+    this.machine = machine;
+    settings = new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
+    machine.at(0, this::startIfDue);
     for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
-      world.outside.at(spell.startNanos(), this::kill);
-      world.outside.at(spell.endNanos(), this::followTimeline);
+      machine.at(spell.startNanos(), this::kill);
+      machine.at(spell.endNanos(), this::startIfDue);
     }
+    machine.repeat(0, Controller.TICK_NANOS, this::tick);
+  }
+
+  /** Adds a server, before the run. */
+  void add(SimServer server) {
+    servers.put(server.name, server);
   }
 
   void reportTo(Dashboard report) {
-    this.report = report;
+    dashboard = report;
   }
 
-  private ControllerSettings settings() {
-    return new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
+  private void startIfDue() {
+    if (controller == null && !world.timeline.controllerDown(machine.nanos())) {
+      controller =
+          new Controller(
+              new ControllerId(NAME, Seeds.derive(world.scenario.seed(), NAME, starts++)),
+              settings,
+              this::direct,
+              machine.nanos(),
+              world.setup.cycleSeconds());
+    }
   }
 
   private void kill() {
-    if (process != null) {
-      process.host().kill();
-      process = null;
-      links.values().forEach(link -> link.run().host().deliver(() -> link.reporter().lost(NAME)));
+    controller = null;
+    for (SimServer server : servers.values()) {
+      machine.send(server.machine, () -> server.receive(run -> run.reporter().lost(NAME)));
     }
   }
 
-  private void followTimeline() {
-    if (process == null && !world.timeline.controllerDown(world.nanos())) {
-      Controller controller =
-          new Controller(
-              new ControllerId(NAME, random.nextLong()), settings(), this::direct, world.nanos());
-      process = new Running(new Host(world.time), controller);
-      tick(process);
+  private void tick() {
+    if (controller != null && controller.tick(machine.nanos()) && dashboard != null) {
+      dashboard.add(machine.nanos() / 1e9, FleetStatus.of(NAME, settings, controller.status()));
     }
   }
 
-  /** A cycle longer than the controller's own is made by holding back its ticks once it leads. */
-  private void tick(Running ticked) {
-    if (ticked.controller().tick(world.nanos()) && report != null) {
-      report.add(
-          world.nanos() / 1e9, FleetStatus.of(NAME, settings(), ticked.controller().status()));
+  private void receive(Report report) {
+    if (controller != null) {
+      controller.receive(report, machine.nanos());
     }
-    long cycleNanos = world.setup.cycleNanos();
-    boolean heldBack =
-        cycleNanos > Setup.USUAL_CYCLE_NANOS && ticked.controller().status().role() == Role.LEADING;
-    ticked.host().schedule(heldBack ? cycleNanos : Controller.TICK_NANOS, () -> tick(ticked));
   }
 
-  /** Starts the reports of a server that has just started. */
-  void connect(SimServer server, SimServer.Run run) {
-    Reporter reporter = new Reporter(new ServerId(server.name, run.incarnation(), "", null));
-    Link link = new Link(server, run, reporter);
-    links.put(server.name, link);
+  private void direct(String name, Directive directive) {
+    SimServer server = servers.get(name);
+    if (server != null) {
+      machine.send(server.machine, () -> server.receive(run -> obey(server, run, directive)));
+    }
+  }
+
+  /** Runs on the server's machine, as do the methods below. */
+  private static void obey(SimServer server, SimServer.Run run, Directive directive) {
+    run.reporter().receive(directive, run.host().nanos());
+    if (directive.policy() != null) {
+      server.offer(directive.policy());
+    }
+  }
+
+  void startReports(SimServer server, SimServer.Run run, long seed) {
+    SplittableRandom random = Seeds.random(seed, "reports", 0);
     long everyNanos = Reporter.REPORT_EVERY_NANOS;
-    run.host().repeat(world.nanos() + random.nextLong(everyNanos), everyNanos, () -> report(link));
+    long firstNanos = run.host().nanos() + random.nextLong(everyNanos);
+    run.host().repeat(firstNanos, everyNanos, () -> report(server.index, run, random));
   }
 
-  private void report(Link link) {
-    Running to = process;
-    long nowNanos = world.nanos();
-    if (to == null) {
-      return;
-    }
-    Report report =
-        link.reporter()
-            .report(link.run().engine().policy(), link.run().engine().measure(), nowNanos);
-    int server = link.server().index;
+  private void report(int server, SimServer.Run run, SplittableRandom random) {
+    long nowNanos = run.host().nanos();
+    Report report = run.reporter().report(run.engine().policy(), run.engine().measure(), nowNanos);
     if (random.nextDouble() >= world.timeline.reportLoss(server, nowNanos)) {
-      long delayNanos = VirtualTime.HOP_NANOS + world.timeline.reportDelayNanos(server, nowNanos);
-      to.host().schedule(delayNanos, () -> to.controller().receive(report, world.nanos()));
-    }
-  }
-
-  private void direct(String server, Directive directive) {
-    Link link = links.get(server);
-    if (link != null) {
-      link.run().host().deliver(() -> obey(link, directive));
-    }
-  }
-
-  private void obey(Link link, Directive directive) {
-    link.reporter().receive(directive, world.nanos());
-    Policy policy = directive.policy();
-    if (policy != null && link.run().engine().apply(policy)) {
-      link.server().save(policy);
-      link.server().audit();
+      long leavesNanos = nowNanos + world.timeline.reportDelayNanos(server, nowNanos);
+      run.host().send(Task.of(machine, () -> receive(report)), leavesNanos);
     }
   }
 }

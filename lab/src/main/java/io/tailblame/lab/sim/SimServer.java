@@ -1,41 +1,77 @@
 package io.tailblame.lab.sim;
 
+import io.tailblame.cluster.control.Reporter;
+import io.tailblame.cluster.control.ServerId;
 import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.Pool;
+import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.policy.Policy;
 import io.tailblame.store.Usage;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One server's place in the fleet: its disk, and whichever run of its process is alive. */
+/** One server's machine: its disk, its faults, and whichever run of its process is alive. */
 final class SimServer {
+  private static final long AUDIT_NANOS = 1_000_000_000L;
+
   /** One run of the process. */
   @SuppressWarnings("ArrayRecordComponent") // Read for every lookup.
-  record Run(Host host, long incarnation, Engine engine, Backend[] backends, @Nullable Pool pool) {}
+  record Run(
+      Host host, Engine engine, Backend[] backends, Reporter reporter, @Nullable Pool pool) {}
 
+  final World world;
+  final Host machine;
   final int index;
   final String name;
+  final Versions[] versions;
+  final Tally tally;
+  final Set<OpenPage> open = new LinkedHashSet<>();
 
-  private final World world;
-  private final SimBackend[] truth;
+  private final List<SimBackend> backends;
   private final SimCell cell;
-  private final Set<OpenPage> open = new LinkedHashSet<>();
+  private final SimControl control;
   private Policy saved = Policy.INITIAL;
   private int starts;
   private @Nullable Run run;
 
-  SimServer(World world, int index, SimBackend[] truth, SimCell cell) {
+  SimServer(
+      World world,
+      Host machine,
+      int index,
+      List<SimBackend> backends,
+      SimCell cell,
+      SimControl control) {
     this.world = world;
+    this.machine = machine;
     this.index = index;
-    this.truth = truth;
+    this.backends = backends;
     this.cell = cell;
+    this.control = control;
     name = "server-" + index;
+    versions = backends.stream().map(backend -> backend.versions).toArray(Versions[]::new);
+    tally = new Tally(backends.size());
+    machine.at(0, this::followTimeline);
+    machine.repeat(0, AUDIT_NANOS, this::audit);
+    for (Spell spell : world.timeline.spells(Effect.RESTART_SERVERS, index)) {
+      scheduleFault(spell, "killed", this::kill);
+    }
+    for (Spell spell : world.timeline.spells(Effect.PAUSE_SERVERS, index)) {
+      scheduleFault(spell, "paused", this::followTimeline);
+    }
+  }
+
+  private void scheduleFault(Spell spell, String what, Runnable begin) {
+    world.checker.faults().hit(index, name + " " + what, spell.startNanos()).end(spell.endNanos());
+    machine.at(spell.startNanos(), begin);
+    machine.at(spell.endNanos(), this::followTimeline);
   }
 
   /** Returns the process, or null while it is dead. */
@@ -43,35 +79,57 @@ final class SimServer {
     return run;
   }
 
+  /** Hands a message that has reached this machine to its process, if one is alive. */
+  void receive(Consumer<Run> message) {
+    Run current = run;
+    if (current != null && current.host().running()) {
+      message.accept(current);
+    } else if (current != null) {
+      current.host().execute(Task.of(current.host(), () -> message.accept(current)));
+    }
+  }
+
+  private void followTimeline() {
+    if (run == null && !world.timeline.serverDown(index, machine.nanos())) {
+      start();
+    }
+    if (run != null) {
+      run.host().setPaused(world.timeline.serverPaused(index, machine.nanos()));
+    }
+  }
+
   /** Starts the process, with an empty cache and the policy that it last saved. */
-  Run start() {
-    Host host = new Host(world.time);
+  private void start() {
+    Host host = machine.spawn();
     long incarnation = Seeds.derive(world.scenario.seed(), name, starts++);
     Engine engine =
         new Engine(world.setup.stores().apply(world.scenario.cacheBytes()), host, incarnation);
     engine.apply(saved);
-    Backend[] backends =
-        Arrays.stream(truth)
-            .map(backend -> engine.addBackend(backend.settingsFor(host, incarnation)))
+    Backend[] added =
+        backends.stream()
+            .map(backend -> engine.addBackend(settings(host, backend)))
             .toArray(Backend[]::new);
-    Pool pool =
-        world.setup.allocator().pooling()
-            ? engine.joinCell(name, (peer, message) -> cell.send(this, peer, message))
-            : null;
-    Run started = new Run(host, incarnation, engine, backends, pool);
-    run = started;
-    if (pool != null) {
-      pool.setMembers(cell.members());
-    }
+    Pool pool = world.setup.allocator().pooling() ? cell.join(this, engine) : null;
+    Reporter reporter = new Reporter(new ServerId(name, incarnation, "", null));
+    run = new Run(host, engine, added, reporter, pool);
+    control.startReports(this, run, incarnation);
     audit();
-    return started;
   }
 
-  void kill() {
+  private BackendSettings settings(Host host, SimBackend backend) {
+    SimSource source = new SimSource(world, host, index, backend);
+    return BackendSettings.of(backend.spec.name(), source)
+        .withFeed(backend.spec.feed() ? source : null)
+        .withDeadlineNanos(world.scenario.deadlineNanos())
+        .withRefresh(world.setup.refresh());
+  }
+
+  private void kill() {
     if (run != null) {
       run.host().kill();
       run = null;
       abandonPages();
+      cell.disconnect(this);
     }
   }
 
@@ -79,24 +137,12 @@ final class SimServer {
     List.copyOf(open).forEach(OpenPage::abandon);
   }
 
-  void serve(PageSupply.Arrival arrival) {
-    OpenPage page = new OpenPage(world, truth, arrival.request(), open);
-    Run current = run;
-    if (current == null) {
-      page.abandon();
-    } else if (current.host().running()) {
-      page.start(current.engine(), current.backends(), arrival.keys());
-    } else {
-      current
-          .host()
-          .at(
-              world.nanos(),
-              () -> page.start(current.engine(), current.backends(), arrival.keys()));
+  /** Saves and applies a policy, if it is newer than the one in force. */
+  void offer(Policy policy) {
+    if (run != null && run.engine().apply(policy)) {
+      saved = policy;
+      audit();
     }
-  }
-
-  void save(Policy policy) {
-    saved = policy;
   }
 
   Map<String, Usage> usage() {
@@ -104,18 +150,18 @@ final class SimServer {
   }
 
   /** Shows the checker its policy and its shares. */
-  void audit() {
+  private void audit() {
     if (run == null) {
       return;
     }
+    world.checker.policySeen(index, run.engine().policy().version(), machine.nanos());
     long targetBytes = 0;
     long heldBytes = 0;
     for (Usage usage : usage().values()) {
       targetBytes += usage.targetBytes();
       heldBytes += usage.heldBytes();
     }
-    world.checker.policySeen(index, run.engine().policy().version(), world.nanos());
     world.checker.sharesSeen(
-        index, targetBytes, heldBytes, world.scenario.cacheBytes(), world.nanos());
+        index, targetBytes, heldBytes, world.scenario.cacheBytes(), machine.nanos());
   }
 }

@@ -16,7 +16,6 @@ import io.tailblame.lab.traffic.PageGenerator;
 import io.tailblame.lab.traffic.PageLog;
 import io.tailblame.lab.traffic.Workload;
 import io.tailblame.server.config.ConfigException;
-import io.tailblame.server.config.Units;
 import io.tailblame.store.ArenaStore;
 import io.tailblame.store.Store;
 import java.io.IOException;
@@ -46,9 +45,13 @@ import picocli.CommandLine.Parameters;
     })
 @SuppressWarnings("NullAway.Init") // picocli fills the fields.
 public final class SimulateCommand implements Callable<Integer> {
+  private static final long SECOND_NANOS = 1_000_000_000L;
   private static final String CAFFEINE = "caffeine";
   private static final List<String> POLICIES =
       Stream.concat(RunFlags.POLICIES.stream(), Stream.of(CAFFEINE)).toList();
+
+  /** With fewer pages a second than this, a thread would mostly wait for the others. */
+  private static final int PAGES_A_THREAD = 1000;
 
   enum Eviction {
     DEFAULT,
@@ -109,6 +112,12 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Writes each backend's share, load and blame, once a second, as CSV.")
   private @Nullable Path trace;
 
+  @Option(
+      names = "--threads",
+      paramLabel = "N",
+      description = "Changes the speed, never the result. Default: by the traffic, up to 8.")
+  private @Nullable Integer threads;
+
   @Override
   public Integer call() throws IOException {
     Scenario scenario = resized(flags.applyTo(ScenarioReader.read(file)));
@@ -123,17 +132,25 @@ public final class SimulateCommand implements Callable<Integer> {
     Timeline timeline = new Timeline(scenario);
     Workload workload =
         log == null ? new PageGenerator(scenario, timeline, 0, 1) : log.replay(scenario, timeline);
-    Simulation simulation = new Simulation(scenario, timeline, workload, setup);
+    Simulation simulation = new Simulation(scenario, timeline, workload, setup, threads(scenario));
     try (PrintWriter traced =
         trace == null ? null : new PrintWriter(trace.toFile(), StandardCharsets.UTF_8)) {
       if (traced != null) {
-        simulation.trace(traced, Units.durationNanos("1s"));
+        simulation.trace(traced, SECOND_NANOS);
       }
       Optional.ofNullable(flags.report()).ifPresent(simulation::reportTo);
       System.out.println(Window.HEADER);
       Summary summary = simulation.run(flags::show);
       return finish(scenario, summary, simulation.healthyServers());
     }
+  }
+
+  private int threads(Scenario scenario) {
+    if (threads != null && threads < 1) {
+      throw new ConfigException("--threads: write 1 or more");
+    }
+    int useful = (int) Math.min(8, 1 + scenario.pages().peakPerSecond() / PAGES_A_THREAD);
+    return Math.min(threads == null ? useful : threads, Runtime.getRuntime().availableProcessors());
   }
 
   private int finish(Scenario scenario, Summary all, @Nullable Summary healthy) throws IOException {
@@ -167,15 +184,15 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ConfigException("--eviction: Caffeine has its own eviction; remove this flag");
     }
     long cycleNanos = RunFlags.nanos("--cycle", cycle);
-    if (cycleNanos < Setup.USUAL_CYCLE_NANOS) {
-      throw new ConfigException("--cycle: write 1s or longer");
+    if (cycleNanos == 0 || cycleNanos % SECOND_NANOS != 0) {
+      throw new ConfigException("--cycle: write a whole number of seconds, such as 5s");
     }
     boolean ours = !caffeine && eviction == Eviction.DEFAULT;
     LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;
     return new Setup(
         caffeine ? "shared-lru" : policy,
         allocatorSettings(scenario),
-        cycleNanos,
+        (int) (cycleNanos / SECOND_NANOS),
         ours ? ArenaStore::sizesOnly : rival,
         refresh == null ? ours : refresh == Switch.ON);
   }

@@ -1,59 +1,68 @@
 package io.tailblame.lab.sim;
 
-import io.tailblame.lab.check.FaultLog;
+import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
+
 import io.tailblame.lab.check.Verdict;
-import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Scenario;
-import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
+import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.lab.traffic.Workload;
 import io.tailblame.server.dashboard.Dashboard;
 import java.io.PrintWriter;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of a scenario in virtual time. Every server is the shipping engine, and everything
- * happens on the calling thread in an order that the seed fixes.
+ * One run of a scenario in virtual time, in which every server is the shipping engine. The result
+ * depends on the seed, and not on the number of threads. For one calling thread.
  */
 public final class Simulation {
   private static final int CELL_SERVERS = 64;
-  private static final long AUDIT_NANOS = 250_000_000L;
+
+  /** Clients post a page this early, so that its server's thread can get ready when it is idle. */
+  private static final long NOTICE_NANOS = 8 * HOP_NANOS;
 
   private final World world;
   private final Workload workload;
-  private final SimBackend[] backends;
-  private final List<SimServer> servers = new ArrayList<>();
-  private final List<SimCell> cells = new ArrayList<>();
+  private final VirtualTime time;
   private final SimControl control;
+  private final Host clients;
+  private final List<SimBackend> backends = new ArrayList<>();
+  private final List<SimServer> servers = new ArrayList<>();
+  private long fetches;
+  private long servedBytes;
+  private long peerBytes;
 
-  public Simulation(Scenario scenario, Timeline timeline, Workload workload, Setup setup) {
+  public Simulation(
+      Scenario scenario, Timeline timeline, Workload workload, Setup setup, int threads) {
     this.workload = workload;
     world = new World(scenario, timeline, setup);
-    backends = new SimBackend[scenario.backends().size()];
-    Arrays.setAll(backends, index -> new SimBackend(world, index, workload));
+    time = new VirtualTime(Math.min(threads, scenario.servers()));
+    control = new SimControl(world, time.newService());
+    for (int index = 0; index < scenario.backends().size(); index++) {
+      backends.add(new SimBackend(world, time.newService(), index, workload));
+    }
+    clients = time.newService();
+    List<SimCell> cells = new ArrayList<>();
     while (cells.size() * CELL_SERVERS < scenario.servers()) {
-      cells.add(new SimCell(world));
+      cells.add(new SimCell());
     }
     for (int index = 0; index < scenario.servers(); index++) {
-      servers.add(new SimServer(world, index, backends, cellOf(index)));
-      cellOf(index).add(servers.get(index));
+      SimCell cell = cells.get(index % cells.size());
+      SimServer server = new SimServer(world, time.newServer(), index, backends, cell, control);
+      servers.add(server);
+      cell.add(server);
+      control.add(server);
     }
-    control = new SimControl(world);
-  }
-
-  private SimCell cellOf(int server) {
-    return cells.get(server % cells.size());
   }
 
   /** Has the run write each backend's state to {@code out}, as CSV, once each period. */
   public void trace(PrintWriter out, long periodNanos) {
-    new Trace(world, backends, servers, out, periodNanos).start();
+    new Trace(world, backends, servers, out, periodNanos).start(time.observer());
   }
 
   /** Has the run give each of the controller's rounds to {@code report}. */
@@ -63,19 +72,18 @@ public final class Simulation {
 
   /** Runs to the end, once, giving each window to {@code progress} when its pages are due. */
   public Summary run(Consumer<Window> progress) {
-    servers.forEach(this::start);
-    world.timeline.spells(Effect.RESTART_SERVERS).forEach(this::scheduleRestart);
-    world.timeline.spells(Effect.PAUSE_SERVERS).forEach(this::schedulePause);
-    world.outside.repeat(0, AUDIT_NANOS, () -> servers.forEach(SimServer::audit));
-    scheduleProgress(0, progress);
-    PageSupply supply = new PageSupply(workload);
-    for (var batch = supply.nextBatch(); !batch.isEmpty(); batch = supply.nextBatch()) {
-      for (PageSupply.Arrival arrival : batch) {
-        world.time.runUntil(arrival.request().arrivalNanos());
-        servers.get(arrival.request().server()).serve(arrival);
-      }
+    postPages();
+    for (int window = 0; window < world.scores.windows(); window++) {
+      int ended = window;
+      long endNanos = world.scores.windowEndNanos(window);
+      time.observer().at(endNanos, () -> countTraffic(endNanos - 1));
+      time.observer()
+          .at(
+              endNanos + world.scenario.deadlineNanos(),
+              () -> progress.accept(world.scores.window(ended)));
     }
-    world.time.runUntil(world.scenario.endNanos() + world.scenario.deadlineNanos() + 1);
+    long endNanos = world.scenario.endNanos() + world.scenario.deadlineNanos() + 1;
+    time.run(endNanos, world.setup.allocator().pooling());
     servers.forEach(SimServer::abandonPages);
     return world.scores.summary(verdict());
   }
@@ -88,68 +96,34 @@ public final class Simulation {
     return world.healthyScores == null ? null : world.healthyScores.summary(verdict());
   }
 
+  /** The cache is embedded in the client, so a page reaches its server as it arrives. */
+  private void postPages() {
+    for (PageRequest page = workload.next(); page != null; page = workload.next()) {
+      clients.send(new OpenPage(servers.get(page.server()), page), page.arrivalNanos() - HOP_NANOS);
+      if (page.arrivalNanos() - NOTICE_NANOS > clients.nanos()) {
+        clients.at(page.arrivalNanos() - NOTICE_NANOS, this::postPages);
+        return;
+      }
+    }
+  }
+
+  private void countTraffic(long nanos) {
+    long newFetches = backends.stream().mapToLong(b -> b.fetches).sum() - fetches;
+    long newServedBytes = backends.stream().mapToLong(b -> b.servedBytes).sum() - servedBytes;
+    long newPeerBytes = servers.stream().mapToLong(s -> s.tally.peerBytes).sum() - peerBytes;
+    world.scores.fetched(nanos, newFetches, newServedBytes);
+    world.scores.peerBytes(nanos, newPeerBytes);
+    fetches += newFetches;
+    servedBytes += newServedBytes;
+    peerBytes += newPeerBytes;
+  }
+
   private Verdict verdict() {
     Verdict judged = world.checker.verdict();
     return new Verdict(
-        judged.checkedReads() + Arrays.stream(backends).mapToLong(b -> b.provenCurrent).sum(),
+        judged.checkedReads() + servers.stream().mapToLong(s -> s.tally.provenCurrent).sum(),
         judged.maxStalenessNanos(),
         judged.violations(),
         judged.evidence());
-  }
-
-  private void start(SimServer server) {
-    control.connect(server, server.start());
-    applyPause(server);
-  }
-
-  private void scheduleProgress(int window, Consumer<Window> progress) {
-    if (window < world.scores.windows()) {
-      world.outside.at(
-          world.scores.windowEndNanos(window) + world.scenario.deadlineNanos(),
-          () -> {
-            progress.accept(world.scores.window(window));
-            scheduleProgress(window + 1, progress);
-          });
-    }
-  }
-
-  private void scheduleRestart(Spell spell) {
-    SimServer server = servers.get(spell.target());
-    scheduleFault(
-        spell,
-        "killed",
-        () -> {
-          server.kill();
-          cellOf(server.index).disconnect(server);
-        },
-        () -> {
-          if (server.run() == null && !world.timeline.serverDown(server.index, world.nanos())) {
-            start(server);
-          }
-        });
-  }
-
-  private void schedulePause(Spell spell) {
-    Runnable apply = () -> applyPause(servers.get(spell.target()));
-    scheduleFault(spell, "paused", apply, apply);
-  }
-
-  private void applyPause(SimServer server) {
-    SimServer.Run run = server.run();
-    if (run != null) {
-      run.host().setPaused(world.timeline.serverPaused(server.index, world.nanos()));
-    }
-  }
-
-  private void scheduleFault(Spell spell, String what, Runnable begin, Runnable end) {
-    world.outside.at(
-        spell.startNanos(),
-        () -> {
-          String account = servers.get(spell.target()).name + " " + what;
-          FaultLog.Entry fault = world.checker.faults().hit(spell.target(), account, world.nanos());
-          fault.end(spell.endNanos());
-          begin.run();
-          world.outside.at(spell.endNanos(), end);
-        });
   }
 }

@@ -1,100 +1,69 @@
 package io.tailblame.lab.sim;
 
-import io.tailblame.time.Clock;
-import java.util.ArrayDeque;
-import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
- * The one clock and task queue of a simulation. Tasks run in order of time, and then of queueing.
- * For one thread.
+ * Runs a simulation's machines, on several threads and with the same result on any number.
  *
- * <p>Messages all take the same time, so a plain queue keeps them in order. Other tasks go onto a
- * wheel of unsorted lists, and reach a small heap only when their tick comes; a cancelled timer,
- * which is most timers, never does. A task beyond the wheel's reach just goes round again.
+ * <p>Machines affect each other only by messages, and every message takes a hop. So time moves in
+ * short steps, within which machines cannot affect each other. In each step the servers run, and
+ * then the services (backends, controller and clients), whose clocks are kept a hop ahead. A step
+ * is one hop if servers talk to each other, and otherwise a round trip. Ties in time are broken by
+ * the sender's own count, so nothing depends on which thread ran what. Observers run between steps,
+ * alone, and may look at any machine.
  */
-final class VirtualTime implements Clock {
+final class VirtualTime {
   /** How long a message between two processes takes. */
   static final long HOP_NANOS = 250_000;
 
-  private static final int TICK_SHIFT = 15;
-  private static final int SLOT_MASK = (1 << 16) - 1;
+  private final Shard[] shards;
+  private final Host observer;
+  private int servers;
+  private int services;
+  private boolean serversTurn;
+  private long beforeNanos;
 
-  private final ArrayDeque<Task> messages = new ArrayDeque<>();
-  private final @Nullable Task[] wheel = new Task[SLOT_MASK + 1];
-  private final PriorityQueue<Task> due = new PriorityQueue<>((a, b) -> a.isBefore(b) ? -1 : 1);
-  private long openedTick;
-  private long nowNanos;
-  private long queued;
-
-  @Override
-  public long nanos() {
-    return nowNanos;
+  VirtualTime(int threads) {
+    shards = new Shard[threads];
+    Arrays.setAll(shards, index -> new Shard(index, threads));
+    observer = new Host(shards[0], new Agenda(), 0);
   }
 
-  /** Queues a task for a time, or for now if that has passed. */
-  void at(long nanos, Task task) {
-    task.atNanos = Math.max(nanos, nowNanos);
-    task.order = queued++;
-    place(task);
+  Host newServer() {
+    Shard shard = shards[servers++ % shards.length];
+    return new Host(shard, shard.servers, servers + services);
   }
 
-  /** Queues a task for when a message sent now arrives. */
-  void afterHop(Task task) {
-    task.atNanos = nowNanos + HOP_NANOS;
-    task.order = queued++;
-    messages.add(task);
+  Host newService() {
+    Shard shard = shards[services++ % shards.length];
+    return new Host(shard, shard.services, servers + services);
   }
 
-  /** Runs every task due up to and including a time, and leaves the clock there. */
-  void runUntil(long nanos) {
-    while (true) {
-      Task message = messages.peek();
-      long limitNanos = message == null ? nanos : Math.min(nanos, message.atNanos);
-      while (due.isEmpty() && openedTick < limitNanos >> TICK_SHIFT) {
-        openNextTick();
+  /** Returns the host for observers, which must send nothing. */
+  Host observer() {
+    return observer;
+  }
+
+  /** Runs, once, everything that is due up to a time. */
+  void run(long endNanos, boolean serversTalk) {
+    long stepNanos = serversTalk ? HOP_NANOS : 2 * HOP_NANOS;
+    try (Crew crew = new Crew(shards.length, this::runShard)) {
+      for (long nanos = 0; nanos <= endNanos + stepNanos; nanos += stepNanos) {
+        serversTurn = true;
+        beforeNanos = nanos;
+        crew.runAll();
+        serversTurn = false;
+        crew.runAll();
+        observer.agenda.runBefore(nanos);
       }
-      Task timer = due.peek();
-      boolean timerFirst = timer != null && (message == null || timer.isBefore(message));
-      Task task = timerFirst ? timer : message;
-      if (task == null || task.atNanos > nanos) {
-        nowNanos = nanos;
-        return;
-      }
-      if (timerFirst) {
-        due.remove();
-      } else {
-        messages.remove();
-      }
-      nowNanos = task.atNanos;
-      task.host.execute(task);
     }
   }
 
-  private void openNextTick() {
-    int slot = (int) ++openedTick & SLOT_MASK;
-    Task task = wheel[slot];
-    if (task != null) {
-      wheel[slot] = null;
-    }
-    while (task != null) {
-      Task following = task.next;
-      task.next = null;
-      if (!task.cancelled) {
-        place(task);
-      }
-      task = following;
-    }
-  }
-
-  private void place(Task task) {
-    long tick = task.atNanos >> TICK_SHIFT;
-    if (tick <= openedTick) {
-      due.add(task);
+  private void runShard(int index) {
+    if (serversTurn) {
+      shards[index].runServers(shards, beforeNanos);
     } else {
-      int slot = (int) tick & SLOT_MASK;
-      task.next = wheel[slot];
-      wheel[slot] = task;
+      shards[index].runServices(shards, beforeNanos + HOP_NANOS);
     }
   }
 }

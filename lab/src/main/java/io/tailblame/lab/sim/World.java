@@ -6,25 +6,19 @@ import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.score.Scores;
+import io.tailblame.lab.traffic.PageRequest;
 import org.jspecify.annotations.Nullable;
 
-/** What every part of one simulation shares. */
+/** What every machine of one simulation shares. The order of their calls changes no result. */
 final class World {
   final Scenario scenario;
   final Timeline timeline;
   final Setup setup;
-  final VirtualTime time = new VirtualTime();
   final Scores scores;
   final Checker checker;
 
   /** Leaves out the pages of servers that a fault hit. Null if the scenario has no such fault. */
   final @Nullable Scores healthyScores;
-
-  /** Runs what no fault touches: the backends' logic, the faults themselves and the observers. */
-  final Host outside = new Host(time);
-
-  /** The backend of the miss that ended last, which blocked any page that ends with it. */
-  @Nullable SimBackend lastWaitedFor;
 
   World(Scenario scenario, Timeline timeline, Setup setup) {
     this.scenario = scenario;
@@ -42,7 +36,14 @@ final class World {
             0);
   }
 
-  long nanos() {
-    return time.nanos();
+  void pageEnded(PageRequest page, long nowNanos, int failedLookups) {
+    int server = page.server();
+    long arrivalNanos = page.arrivalNanos();
+    checker.pageEnded(server, arrivalNanos, nowNanos);
+    scores.page(server, arrivalNanos, nowNanos - arrivalNanos, page.lookups(), failedLookups);
+    if (healthyScores != null && !checker.faults().wasHit(server, arrivalNanos, nowNanos)) {
+      healthyScores.page(
+          server, arrivalNanos, nowNanos - arrivalNanos, page.lookups(), failedLookups);
+    }
   }
 }
