@@ -1,5 +1,7 @@
 package io.tailblame.lab;
 
+import io.tailblame.lab.baseline.CompareCommand;
+import io.tailblame.lab.baseline.GenerateCommand;
 import io.tailblame.lab.bench.BenchCommand;
 import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
@@ -33,6 +35,8 @@ public final class Lab {
     line.addSubcommand(new UpCommand());
     line.addSubcommand(new BenchCommand());
     line.addSubcommand(new SimulateCommand());
+    line.addSubcommand(new CompareCommand());
+    line.addSubcommand(new GenerateCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }

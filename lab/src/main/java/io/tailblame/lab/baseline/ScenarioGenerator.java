@@ -1,0 +1,197 @@
+package io.tailblame.lab.baseline;
+
+import io.tailblame.lab.traffic.Seeds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.SplittableRandom;
+
+/**
+ * Makes up a scenario from a seed, to test a policy on fleets that nobody tuned it for. Each takes
+ * 5 to 25 million lookups.
+ *
+ * <p>It knows no policy but equal shares and one shared LRU. Each backend is given workers for a
+ * load somewhere between what those two would put on it, at a utilisation drawn from a wide range.
+ * Events then push some backends to around their limit or past it. Nothing ensures that a split can
+ * cure them, or that one is needed.
+ */
+final class ScenarioGenerator {
+  private static final int DURATION_SECONDS = 480;
+  private static final double MIN_CACHE_BYTES = 16 << 20;
+
+  private enum Kind {
+    /** Quick until its workers run out. */
+    QUEUEING,
+    /** Never short of workers, but a miss takes a good part of the goal. */
+    SLOW,
+    /** So many keys that space hardly helps. */
+    UNCACHEABLE
+  }
+
+  private static final class Draft {
+    final Kind kind;
+    final String name;
+    final double onPages;
+    final int lookups;
+    final Demand demand;
+    double utilisation;
+
+    Draft(Kind kind, String name, double onPages, int lookups, Demand demand) {
+      this.kind = kind;
+      this.name = name;
+      this.onPages = onPages;
+      this.lookups = lookups;
+      this.demand = demand;
+    }
+  }
+
+  private final long seed;
+  private final SplittableRandom random;
+  private final StringBuilder yaml = new StringBuilder();
+  private final int servers;
+  private final int goalMs;
+  private final double pagesPerSecond;
+  private final double keptSeconds;
+  private final int warmupSeconds;
+
+  private ScenarioGenerator(long seed) {
+    this.seed = seed;
+    random = Seeds.random(seed, "scenario", 0);
+    servers = (int) between(3, 41);
+    goalMs = 10 * (int) between(6, 30);
+    pagesPerSecond = Math.rint(between(400, 1500));
+    keptSeconds = between(15, 240);
+    warmupSeconds = 30 * (int) Math.min(12, 3 + keptSeconds / 15);
+  }
+
+  /** Returns the text of a scenario file. */
+  static String generate(long seed) {
+    return new ScenarioGenerator(seed).write();
+  }
+
+  private String write() {
+    List<Draft> backends = new ArrayList<>();
+    for (int count = (int) between(4, 21); backends.size() < count; ) {
+      backends.add(draft(backends.size(), count));
+    }
+    double heldBytes = backends.stream().mapToDouble(b -> b.demand.heldBytes(keptSeconds)).sum();
+    double valueScale = Math.max(1, MIN_CACHE_BYTES / heldBytes);
+    double peak = random.nextBoolean() ? 1 : between(1.3, 2.2);
+    int peakAt = warmupSeconds + random.nextInt(DURATION_SECONDS - 150);
+    line("name: generated-%d%nseed: 1%nservers: %d", seed, servers);
+    line("cache: %.0fKB", heldBytes * valueScale / 1024);
+    line("goal: %dms%ndeadline: %dms%nwindow: 5s", goalMs, Math.min(1000, goalMs * 10 / 3));
+    line("warmup: %ds%nduration: %ds", warmupSeconds, DURATION_SECONDS);
+    line(
+        "pages_per_second: [[0s, %1$.0f], [%3$ds, %1$.0f], [%4$ds, %2$.0f], [%5$ds, %2$.0f],"
+            + " [%6$ds, %1$.0f]]",
+        pagesPerSecond, pagesPerSecond * peak, peakAt, peakAt + 30, peakAt + 120, peakAt + 150);
+    line("products: {count: %d, zipf: %.2f}", backends.get(0).demand.keys(), between(0.8, 1.2));
+    line("server_skew: %.2f", random.nextInt(4) == 0 ? between(0.2, 0.8) : 0);
+    line("backends:");
+    for (Draft backend : backends) {
+      writeBackend(backend, heldBytes / backends.size(), valueScale, peak);
+    }
+    line("events:");
+    writeEvents(backends);
+    return yaml.toString();
+  }
+
+  private Draft draft(int index, int count) {
+    double choice = index < 2 ? 0.7 * random.nextDouble() : random.nextDouble();
+    Kind kind = choice < 0.55 ? Kind.QUEUEING : choice < 0.8 ? Kind.SLOW : Kind.UNCACHEABLE;
+    double onPages = kind == Kind.SLOW || random.nextInt(3) == 0 ? between(0.15, 1) : 1;
+    int lookups = (int) between(1, kind == Kind.SLOW ? 3 : 3 + 30.0 / count);
+    double perSecond = pagesPerSecond * onPages * lookups / servers;
+    double keysPerUse =
+        switch (kind) {
+          case QUEUEING -> between(0.1, 5);
+          case SLOW -> between(0.05, 1);
+          case UNCACHEABLE -> between(50, 1000);
+        };
+    Demand demand =
+        new Demand(
+            perSecond,
+            20 + (long) (perSecond * keptSeconds * keysPerUse),
+            kind == Kind.UNCACHEABLE ? between(0.4, 0.85) : between(0.7, 1.25),
+            between(200, 30_000));
+    String name = kind.name().toLowerCase(Locale.ROOT) + "-" + index;
+    return new Draft(kind, name, onPages, lookups, demand);
+  }
+
+  private void writeBackend(Draft backend, double equalBytes, double valueScale, double peak) {
+    Demand demand = backend.demand;
+    double writes = random.nextInt(5) == 0 ? between(0.01, 0.05) : between(0.0002, 0.005);
+    double ifEqual = demand.missRatio(demand.secondsKeptIn(equalBytes, warmupSeconds));
+    double lean = random.nextDouble();
+    double missRatio = lean * ifEqual + (1 - lean) * demand.missRatio(keptSeconds) + writes;
+    double serviceMs =
+        goalMs * (backend.kind == Kind.SLOW ? between(0.1, 0.3) : between(0.01, 0.07));
+    double serviceSigma = between(0.3, backend.kind == Kind.SLOW ? 0.6 : 0.8);
+    double meanServiceSeconds = serviceMs / 1000 * StrictMath.exp(serviceSigma * serviceSigma / 2);
+    double busy = servers * demand.lookupsPerSecond() * missRatio * meanServiceSeconds;
+    double utilisation = backend.kind == Kind.SLOW ? 0.01 : between(0.08, 0.75 / peak);
+    double workers = Math.max(2, Math.ceil(busy / utilisation));
+    backend.utilisation = busy / workers;
+    double valueSigma = between(0.2, 1);
+    double medianBytes =
+        demand.valueBytes() * valueScale / StrictMath.exp(valueSigma * valueSigma / 2);
+    line(
+        "  - {name: %s, on_pages: %.2f, lookups: %d, keys: %d, zipf: %.2f, by_product: %b,",
+        backend.name,
+        backend.onPages,
+        backend.lookups,
+        demand.keys(),
+        demand.zipf(),
+        backend.kind != Kind.UNCACHEABLE && random.nextInt(3) == 0);
+    line(
+        "     value: %.0fB, value_sigma: %.2f, writes_per_second: %.3f,",
+        Math.min(medianBytes, 256 << 10), valueSigma, writes * demand.lookupsPerSecond());
+    line(
+        "     workers: %.0f, service: %.2fms, service_sigma: %.2f}",
+        workers, serviceMs, serviceSigma);
+  }
+
+  private void writeEvents(List<Draft> backends) {
+    int offenders = 1 + random.nextInt(Math.min(6, backends.size() / 2));
+    double spellSeconds = between(25, 240);
+    int everySeconds = (int) (spellSeconds * offenders * between(1, 2));
+    List<Draft> left = new ArrayList<>(backends);
+    for (int i = 0; i < offenders; i++) {
+      Draft backend = left.remove(random.nextInt(i == 0 ? 2 : left.size()));
+      double limit = backend.kind == Kind.UNCACHEABLE ? between(0.6, 1) : between(0.9, 2);
+      double factor =
+          backend.kind == Kind.SLOW ? between(2, 5) : Math.min(10, limit / backend.utilisation);
+      boolean traffic = backend.kind != Kind.SLOW && factor < 4 && random.nextInt(4) == 0;
+      line(
+          "  - {at: %ds, for: %.0fs, every: %ds, backends: [%s], %s}",
+          warmupSeconds / 2 + i * everySeconds / offenders,
+          spellSeconds,
+          everySeconds,
+          backend.name,
+          traffic
+              ? text("traffic: %.1f", factor)
+              : text("slowdown: %.1f, ramp: %.0fs", factor, spellSeconds * random.nextDouble(0.6)));
+    }
+    if (random.nextInt(3) == 0) {
+      line(
+          "  - {at: %ds, backends: [%s], new_keys: %.2f}",
+          warmupSeconds + random.nextInt(DURATION_SECONDS),
+          backends.get(random.nextInt(backends.size())).name,
+          between(0.1, 0.5));
+    }
+  }
+
+  /** Returns a number whose logarithm is even between those of the bounds. */
+  private double between(double low, double high) {
+    return low * StrictMath.pow(high / low, random.nextDouble());
+  }
+
+  private void line(String format, Object... arguments) {
+    yaml.append(text(format, arguments)).append('\n');
+  }
+
+  private static String text(String format, Object... arguments) {
+    return String.format(Locale.ROOT, format, arguments);
+  }
+}
