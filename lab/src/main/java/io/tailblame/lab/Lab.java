@@ -6,6 +6,7 @@ import io.tailblame.lab.bench.BenchCommand;
 import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
 import io.tailblame.lab.sim.SimulateCommand;
+import io.tailblame.lab.versus.VersusCommand;
 import io.tailblame.server.Main;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -37,6 +38,7 @@ public final class Lab {
     line.addSubcommand(new SimulateCommand());
     line.addSubcommand(new CompareCommand());
     line.addSubcommand(new GenerateCommand());
+    line.addSubcommand(new VersusCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }

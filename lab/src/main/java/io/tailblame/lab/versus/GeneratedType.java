@@ -1,0 +1,52 @@
+package io.tailblame.lab.versus;
+
+import io.tailblame.data.Value;
+import io.tailblame.server.config.Connector;
+import io.tailblame.server.config.FeedRoute;
+import io.tailblame.server.config.Field;
+import io.tailblame.server.config.SourceType;
+import io.tailblame.server.config.Wiring;
+import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Source;
+import java.nio.ByteBuffer;
+
+/** A backend that makes the values of {@link Data} on the spot, and whose feed has no changes. */
+public final class GeneratedType implements SourceType {
+  static final String NAME = "generated";
+
+  @Override
+  public String name() {
+    return NAME;
+  }
+
+  @Override
+  public Connector configure(Field source) {
+    Data data = new Data((int) source.get("value_bytes").integer(Long.BYTES, Value.MAX_BYTES));
+    return new Connector() {
+      @Override
+      public FeedRoute feed() {
+        return FeedRoute.DIRECT;
+      }
+
+      @Override
+      public Source openSource(Wiring wiring) {
+        return batch -> answer(data, batch);
+      }
+
+      @Override
+      public ChangeFeed openFeed(Wiring wiring) {
+        return ChangeLog.origin(1, 0);
+      }
+    };
+  }
+
+  private static void answer(Data data, Batch batch) {
+    for (int i = 0; i < batch.keys().size(); i++) {
+      ByteBuffer value = ByteBuffer.allocate(data.valueBytes);
+      data.putValue(value, Long.parseLong(batch.keys().get(i).toString()));
+      batch.answer(i, Value.wrap(value.array()));
+    }
+  }
+}

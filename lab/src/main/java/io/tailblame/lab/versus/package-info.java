@@ -1,0 +1,5 @@
+/** The sidecar against Redis, Valkey and memcached, on pages of hits. */
+@NullMarked
+package io.tailblame.lab.versus;
+
+import org.jspecify.annotations.NullMarked;
