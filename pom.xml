@@ -29,6 +29,7 @@
     <module>server</module>
     <module>spring-boot-starter</module>
     <module>examples/shop</module>
+    <module>examples/three-backends</module>
     <module>lab</module>
   </modules>
 

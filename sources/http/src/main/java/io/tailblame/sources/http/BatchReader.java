@@ -22,15 +22,17 @@ final class BatchReader {
   private static final int MAX_LINE_BYTES = 3 * Key.MAX_BYTES + 32;
   private static final Pattern HEAD = Pattern.compile("(\\d{3}) (\\d{1,12}) (.*)");
 
-  private record Head(int status, @Nullable Item item, @Nullable Body body) {}
+  private record Head(int status, @Nullable Item item, boolean kept) {}
 
   private final Map<String, Item> unanswered;
+  private final Body body;
   private final StringBuilder line = new StringBuilder();
   private boolean formatSeen;
   private @Nullable Head head;
   private long valueBytesLeft;
 
-  BatchReader(Map<String, Item> items) {
+  BatchReader(Map<String, Item> items, Body body) {
+    this.body = body;
     this.unanswered = items;
   }
 
@@ -38,8 +40,8 @@ final class BatchReader {
     while (content.hasRemaining()) {
       if (head != null && valueBytesLeft > 0) {
         int count = (int) Math.min(valueBytesLeft, content.remaining());
-        if (head.body() != null) {
-          head.body().add(content.slice(content.position(), count));
+        if (head.kept()) {
+          body.add(content.slice(content.position(), count));
         }
         content.position(content.position() + count);
         valueBytesLeft -= count;
@@ -80,16 +82,19 @@ final class BatchReader {
     Item item = unanswered.remove(Protocol.unescape(parts.group(3)));
     boolean wanted =
         item != null && status == HttpStatus.OK_200 && valueBytesLeft <= Value.MAX_BYTES;
-    head = new Head(status, item, wanted ? new Body(valueBytesLeft) : null);
+    head = new Head(status, item, wanted);
+    if (wanted) {
+      body.expect(valueBytesLeft);
+    }
   }
 
-  private static void answer(Head head) {
+  private void answer(Head head) {
     Item item = head.item();
     if (item == null) {
       return;
     }
-    if (head.body() != null) {
-      item.answer(Value.wrap(head.body().bytes()));
+    if (head.kept()) {
+      item.answer(Value.wrap(body.take()));
     } else if (head.status() == HttpStatus.NOT_FOUND_404) {
       item.answer(Value.NOT_FOUND);
     } else if (head.status() == HttpStatus.OK_200) {

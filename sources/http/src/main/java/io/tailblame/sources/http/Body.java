@@ -5,35 +5,56 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.Semaphore;
 
-/** Gathers up to {@link Value#MAX_BYTES}, in one copy if the length is known. For one thread. */
+/**
+ * Gathers one value at a time, in one copy if its length is known. For one thread at a time.
+ *
+ * <p>Its memory comes out of the backend's allowance, so that a service that starts many large
+ * replies and finishes none cannot exhaust the heap.
+ */
 final class Body {
-  private byte[] bytes;
+  private static final byte[] EMPTY = {};
+
+  private final Semaphore allowanceBytes;
+  private byte[] bytes = EMPTY;
   private int length;
 
-  /** The expected length is negative if it is not known. */
-  Body(long expectedBytes) throws Refusal {
-    bytes = new byte[checked(Math.max(0, expectedBytes))];
+  Body(Semaphore allowanceBytes) {
+    this.allowanceBytes = allowanceBytes;
+  }
+
+  /** Makes room for this many bytes in all. A negative number, for "unknown", does nothing. */
+  void expect(long sizeBytes) throws Refusal {
+    if (sizeBytes > Value.MAX_BYTES) {
+      throw new Refusal(Job.TOO_LARGE);
+    }
+    if (sizeBytes > bytes.length) {
+      int capacity = (int) Math.min(Value.MAX_BYTES, Math.max(sizeBytes, 2L * length));
+      if (!allowanceBytes.tryAcquire(capacity - bytes.length)) {
+        throw new Refusal("too many large values are arriving at once");
+      }
+      bytes = Arrays.copyOf(bytes, capacity);
+    }
   }
 
   void add(ByteBuffer content) throws Refusal {
     int count = content.remaining();
-    int needed = checked((long) length + count);
-    if (needed > bytes.length) {
-      bytes = Arrays.copyOf(bytes, Math.min(Value.MAX_BYTES, Math.max(needed, 2 * length)));
-    }
+    expect((long) length + count);
     content.get(bytes, length, count);
-    length = needed;
+    length += count;
   }
 
-  byte[] bytes() {
-    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+  /** Returns what was gathered, and starts again. */
+  byte[] take() {
+    byte[] taken = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
+    clear();
+    return taken;
   }
 
-  private static int checked(long sizeBytes) throws Refusal {
-    if (sizeBytes > Value.MAX_BYTES) {
-      throw new Refusal(Job.TOO_LARGE);
-    }
-    return (int) sizeBytes;
+  void clear() {
+    allowanceBytes.release(bytes.length);
+    bytes = EMPTY;
+    length = 0;
   }
 }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.net.URI;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.eclipse.jetty.client.HttpClient;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.http.HttpCookieStore;
@@ -20,12 +21,14 @@ import org.eclipse.jetty.util.thread.ScheduledExecutorScheduler;
 final class Client implements AutoCloseable {
   private static final int MAX_THREADS = 8;
   private static final int MAX_WAITING_REQUESTS = 4096;
+  private static final int MAX_ARRIVING_BYTES = 128 << 20;
   private static final long CONNECT_MILLIS = 2000;
 
   /** Less than common servers allow, so that they do not close a connection just as we reuse it. */
   private static final long IDLE_MILLIS = 4000;
 
   private final HttpClient jetty = new HttpClient();
+  private final Semaphore allowanceBytes = new Semaphore(MAX_ARRIVING_BYTES);
   private final Map<String, String> headers;
 
   Client(Map<String, String> headers, int connections) {
@@ -60,6 +63,10 @@ final class Client implements AutoCloseable {
               fields.put(HttpHeader.CACHE_CONTROL, "no-cache");
               headers.forEach(fields::put);
             });
+  }
+
+  Body newBody() {
+    return new Body(allowanceBytes);
   }
 
   @Override

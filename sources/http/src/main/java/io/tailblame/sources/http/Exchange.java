@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.client.Response;
+import org.eclipse.jetty.client.Result;
 import org.eclipse.jetty.http.HttpStatus;
 
 /**
@@ -14,7 +15,12 @@ import org.eclipse.jetty.http.HttpStatus;
  * service has had its say; or it is lost, when the service may still be at work.
  */
 abstract class Exchange {
+  final Body body;
   private volatile boolean sent;
+
+  Exchange(Client client) {
+    body = client.newBody();
+  }
 
   abstract void onHeaders(Response response) throws Refusal;
 
@@ -36,25 +42,27 @@ abstract class Exchange {
             })
         .onResponseHeaders(response -> step(request, () -> onHeaders(response)))
         .onResponseContent((response, content) -> step(request, () -> onContent(content)))
-        .send(
-            result -> {
-              // A response can end before an abort takes effect.
-              Throwable aborted = request.getAbortCause();
-              Throwable failure = aborted == null ? result.getFailure() : aborted;
-              try {
-                if (failure == null) {
-                  onEnd();
-                  return;
-                }
-              } catch (Refusal e) {
-                failure = e;
-              }
-              int status = result.getResponse().getStatus();
-              boolean gatewayGaveUp =
-                  status == HttpStatus.BAD_GATEWAY_502 || status == HttpStatus.GATEWAY_TIMEOUT_504;
-              onFailure(
-                  reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
-            });
+        .send(result -> onComplete(request, result));
+  }
+
+  private void onComplete(Request request, Result result) {
+    // A response can end before an abort takes effect.
+    Throwable aborted = request.getAbortCause();
+    Throwable failure = aborted == null ? result.getFailure() : aborted;
+    try {
+      if (failure == null) {
+        onEnd();
+        return;
+      }
+    } catch (Refusal e) {
+      failure = e;
+    } finally {
+      body.clear();
+    }
+    int status = result.getResponse().getStatus();
+    boolean gatewayGaveUp =
+        status == HttpStatus.BAD_GATEWAY_502 || status == HttpStatus.GATEWAY_TIMEOUT_504;
+    onFailure(reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
   }
 
   static Refusal unexpected(Response response) {

@@ -1,7 +1,6 @@
 package io.tailblame.sources.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
@@ -89,12 +88,12 @@ final class HttpFeed implements OpenFeed {
     client.close();
   }
 
-  private static final class Poll extends Exchange {
+  private final class Poll extends Exchange {
     private final @Nullable Position since;
     private final CompletableFuture<Changes> answer;
-    private @Nullable Body body;
 
     Poll(@Nullable Position since, CompletableFuture<Changes> answer) {
+      super(client);
       this.since = since;
       this.answer = answer;
     }
@@ -104,17 +103,17 @@ final class HttpFeed implements OpenFeed {
       if (response.getStatus() != HttpStatus.OK_200) {
         throw unexpected(response);
       }
-      body = new Body(response.getHeaders().getLongField("Content-Length"));
+      body.expect(response.getHeaders().getLongField("Content-Length"));
     }
 
     @Override
     void onContent(ByteBuffer content) throws Refusal {
-      requireNonNull(body).add(content);
+      body.add(content);
     }
 
     @Override
     void onEnd() throws Refusal {
-      answer.complete(parse(since, new String(requireNonNull(body).bytes(), ISO_8859_1)));
+      answer.complete(parse(since, new String(body.take(), ISO_8859_1)));
     }
 
     @Override

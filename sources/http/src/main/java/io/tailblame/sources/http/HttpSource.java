@@ -105,6 +105,7 @@ final class HttpSource implements OpenSource {
     final Fetch fetch;
 
     Part(Fetch fetch) {
+      super(client);
       this.fetch = fetch;
     }
 
@@ -132,7 +133,7 @@ final class HttpSource implements OpenSource {
       fetch.requestEnded();
     }
 
-    /** Returns whether a feed may renew this answer, having checked that it is not behind it. */
+    /** Refuses an answer that is behind the feed. Returns whether there is a feed. */
     boolean checkPosition(Response response) throws Refusal {
       if (!hasFeed && fetch.notBefore == null) {
         return false;
@@ -154,7 +155,7 @@ final class HttpSource implements OpenSource {
 
   private final class Get extends Part {
     private final Item item;
-    private @Nullable Body body;
+    private boolean found;
 
     Get(Fetch fetch, Item item) {
       super(fetch);
@@ -165,7 +166,8 @@ final class HttpSource implements OpenSource {
     void onHeaders(Response response) throws Refusal {
       int status = response.getStatus();
       if (status == HttpStatus.OK_200 || status == HttpStatus.NO_CONTENT_204) {
-        body = new Body(response.getHeaders().getLongField("Content-Length"));
+        found = true;
+        body.expect(response.getHeaders().getLongField("Content-Length"));
       } else if (status != HttpStatus.NOT_FOUND_404) {
         throw unexpected(response);
       }
@@ -182,14 +184,14 @@ final class HttpSource implements OpenSource {
 
     @Override
     void onContent(ByteBuffer content) throws Refusal {
-      if (body != null) {
+      if (found) {
         body.add(content);
       }
     }
 
     @Override
     void onEnd() {
-      item.answer(body == null ? Value.NOT_FOUND : Value.wrap(body.bytes()));
+      item.answer(found ? Value.wrap(body.take()) : Value.NOT_FOUND);
       fetch.requestEnded();
     }
 
@@ -204,7 +206,7 @@ final class HttpSource implements OpenSource {
 
     Post(Fetch fetch, Map<String, Item> items) {
       super(fetch);
-      reader = new BatchReader(items);
+      reader = new BatchReader(items, body);
     }
 
     @Override

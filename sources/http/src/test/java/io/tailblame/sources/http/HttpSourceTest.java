@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -131,6 +132,28 @@ class HttpSourceTest {
   }
 
   @Test
+  void stalledRepliesHoldBoundedMemoryAndGiveItBack() {
+    String url =
+        service.on(
+            "/k/",
+            x -> {
+              if (key(x).equals("small")) {
+                reply(x, 200, "v");
+              } else {
+                x.sendResponseHeaders(200, Value.MAX_BYTES);
+                x.getResponseBody().flush();
+              }
+            });
+    try (OpenSource source = HttpBackend.at(url + "{key}").openSource()) {
+      Outcomes stalled = Outcomes.of("0123456789".split("", 10)).lasting(Duration.ofSeconds(5));
+      assertThat(stalled.from(source))
+          .filteredOn("failed: too many large values are arriving at once"::equals)
+          .hasSize(2);
+      assertThat(Outcomes.of("small").from(source)).containsExactly("v");
+    }
+  }
+
+  @Test
   void aBatchIsOneRequestAndEachKeyHasItsOwnFate() {
     String large = "x".repeat(Value.MAX_BYTES + 1);
     String url =
@@ -178,7 +201,7 @@ class HttpSourceTest {
       Outcomes batch = Outcomes.of("a", "b", "c");
       Map<String, Job.Item> items = new HashMap<>();
       Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-      BatchReader reader = new BatchReader(items);
+      BatchReader reader = new BatchReader(items, new Body(new Semaphore(3)));
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }

@@ -50,7 +50,6 @@ final class Database {
     Properties options = new Properties();
     // A prepared statement moves values in binary, where bytea would otherwise go as hex.
     PGProperty.PREPARE_THRESHOLD.set(options, 1);
-    PGProperty.MAX_RESULT_BUFFER.set(options, "256M");
     return connect(options);
   }
 

@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A connection that fetches. For one thread at a time.
  *
- * <p>A fetch is one statement: the user's query, wrapped so that a value too large to hold is never
- * sent. The server's statement timeout is kept within the fetch's lifetime, and is set again only
- * when it no longer fits.
+ * <p>A fetch is one statement: the user's query, wrapped so that the server sends no value over the
+ * limit, and at most twice that in all. Keys that did not fit go in a further statement. The
+ * server's statement timeout is kept within the fetch's lifetime, and is set again only when it no
+ * longer fits.
  */
 final class QueryLink implements FetchThreads.Link {
   /** Lets the server's own timeout arrive first, which keeps the connection. */
@@ -32,6 +33,8 @@ final class QueryLink implements FetchThreads.Link {
 
   /** Holds a value, or else the reason why there is none. */
   private record Row(@Nullable Value value, String problem) {}
+
+  private static final Row DID_NOT_FIT = new Row(null, "");
 
   private final Connection connection;
   private final QueryShape shape;
@@ -46,10 +49,11 @@ final class QueryLink implements FetchThreads.Link {
     String cast = shape.binaryValues() ? "" : "::text";
     String sql =
         """
-      SELECT k, CASE WHEN octet_length(v) <= %d THEN v END, v IS NULL, raw
-      FROM (SELECT k::text, v%s, pg_typeof(v) = 'bytea'::regtype FROM (%s
-      ) q(k, v) OFFSET 0) r(k, v, raw)
-      """
+        SELECT k, CASE WHEN octet_length(v) <= %1$d AND sum(least(octet_length(v), %1$d))
+            OVER (ROWS UNBOUNDED PRECEDING) <= %1$d * 2 THEN v END, octet_length(v), raw
+        FROM (SELECT k::text, v%2$s, pg_typeof(v) = 'bytea'::regtype FROM (%3$s
+        ) q(k, v) OFFSET 0) r(k, v, raw)
+        """
             .formatted(Value.MAX_BYTES, cast, query);
     statement = connection.prepareStatement(sql);
   }
@@ -105,15 +109,22 @@ final class QueryLink implements FetchThreads.Link {
       isolate(job, wanted, "the query returned another key, or another spelling of this one");
       return;
     }
+    List<Wanted> rest = new ArrayList<>();
     for (Wanted each : wanted) {
       Row row = rows.get(each.key());
       if (row == null) {
         each.item().answer(Value.NOT_FOUND);
+      } else if (row.equals(DID_NOT_FIT)) {
+        rest.add(each);
       } else if (row.value() == null) {
         each.item().fail(row.problem());
       } else {
         each.item().answer(row.value());
       }
+    }
+    rows.clear();
+    if (!rest.isEmpty()) {
+      fetch(job, rest);
     }
   }
 
@@ -140,16 +151,25 @@ final class QueryLink implements FetchThreads.Link {
         if (result.getBoolean(4) != shape.binaryValues()) {
           throw new Refusal("the value's type has just changed");
         }
-        byte[] bytes = result.getBytes(2);
-        Value value =
-            result.getBoolean(3) ? Value.NOT_FOUND : bytes == null ? null : Value.wrap(bytes);
         rows.merge(
             result.getString(1),
-            new Row(value, Job.TOO_LARGE),
+            read(result),
             (first, second) -> new Row(null, "the query returned several rows for this key"));
       }
     }
     return rows;
+  }
+
+  private static Row read(ResultSet result) throws SQLException {
+    byte[] bytes = result.getBytes(2);
+    if (bytes != null) {
+      return new Row(Value.wrap(bytes), "");
+    }
+    int sizeBytes = result.getInt(3);
+    if (result.wasNull()) {
+      return new Row(Value.NOT_FOUND, "");
+    }
+    return sizeBytes > Value.MAX_BYTES ? new Row(null, Job.TOO_LARGE) : DID_NOT_FIT;
   }
 
   @Override

@@ -75,6 +75,14 @@ class QueryTest {
   }
 
   @Test
+  void aBatchTooLargeForOneReplyStillArrives() {
+    String query = "SELECT k, repeat(k::text, 12000000) FROM unnest(?::int[]) k";
+    assertThat(fetch(query, Outcomes.of("1", "2", "3", "4", "5")))
+        .map(value -> value.charAt(0) + "x" + value.length())
+        .containsExactly("1x12000000", "2x12000000", "3x12000000", "4x12000000", "5x12000000");
+  }
+
+  @Test
   void aRowUnderAnotherSpellingIsNotCalledMissing() {
     DB.sql("CREATE TABLE e AS SELECT 'Ann'::text id, 'v' v");
     assertThat(fetch("SELECT id, v FROM e WHERE lower(id) = ANY(?)", Outcomes.of("ann", "bob")))

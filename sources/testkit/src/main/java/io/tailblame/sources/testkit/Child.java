@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -122,6 +123,16 @@ public class Child implements AutoCloseable {
     }
   }
 
+  /** Returns the command that runs a class from this JVM's class path, in a small heap. */
+  public static List<String> java(Class<?> main) {
+    String classPath =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .map(entry -> Path.of(entry).toAbsolutePath().toString())
+            .collect(Collectors.joining(File.pathSeparator));
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    return List.of(java, "-Xmx256m", "-XX:+UseSerialGC", "-cp", classPath, main.getName());
+  }
+
   /** Looks for a program on the PATH, and then in the other directories. */
   static Path find(String program, Stream<Path> others) {
     return Stream.concat(
@@ -171,7 +182,7 @@ public class Child implements AutoCloseable {
     }
   }
 
-  private static int freePort() {
+  public static int freePort() {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       return socket.getLocalPort();
     } catch (IOException e) {

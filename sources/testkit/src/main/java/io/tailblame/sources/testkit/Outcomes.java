@@ -22,14 +22,16 @@ import org.jspecify.annotations.Nullable;
 public final class Outcomes implements Batch {
   public static final String NOT_FOUND = "(not found)";
 
+  private record Outcome(String words, @Nullable Value value) {}
+
   private final List<Key> keys;
-  private final List<CompletableFuture<String>> outcomes;
+  private final List<CompletableFuture<Outcome>> outcomes;
   private Duration lifetime = Duration.ofSeconds(20);
   private @Nullable Position notBefore;
 
   public Outcomes(List<Key> keys) {
     this.keys = keys;
-    outcomes = keys.stream().map(key -> new CompletableFuture<String>()).toList();
+    outcomes = keys.stream().map(key -> new CompletableFuture<Outcome>()).toList();
   }
 
   public static Outcomes of(String... keys) {
@@ -53,7 +55,21 @@ public final class Outcomes implements Batch {
   }
 
   public List<String> await() {
-    return outcomes.stream().map(outcome -> outcome.orTimeout(60, SECONDS).join()).toList();
+    return outcomes.stream()
+        .map(outcome -> outcome.orTimeout(60, SECONDS).join())
+        .map(outcome -> outcome.words() + (outcome.value() == null ? "" : text(outcome.value())))
+        .toList();
+  }
+
+  /** Fetches the keys, and returns the total size of the values without looking at them. */
+  public long bytesFrom(Source source) {
+    source.fetch(this);
+    long bytes = 0;
+    for (CompletableFuture<Outcome> outcome : outcomes) {
+      Value value = outcome.join().value();
+      bytes += value == null ? 0 : value.sizeBytes();
+    }
+    return bytes;
   }
 
   static String text(Value value) {
@@ -77,22 +93,22 @@ public final class Outcomes implements Batch {
 
   @Override
   public void answer(int index, Value value) {
-    outcomes.get(index).complete(text(value));
+    outcomes.get(index).complete(new Outcome("", value));
   }
 
   @Override
   public void answerExpiring(int index, Value value, long validForNanos) {
-    outcomes.get(index).complete("expiring: " + text(value));
+    outcomes.get(index).complete(new Outcome("expiring: ", value));
   }
 
   @Override
   public void fail(int index, String reason) {
-    outcomes.get(index).complete("failed: " + reason);
+    outcomes.get(index).complete(new Outcome("failed: " + reason, null));
   }
 
   @Override
   public void lose(String reason) {
-    outcomes.forEach(outcome -> outcome.complete("lost: " + reason));
+    outcomes.forEach(outcome -> outcome.complete(new Outcome("lost: " + reason, null)));
   }
 
   @Override
