@@ -29,6 +29,9 @@ import java.util.concurrent.Future;
 
 /** One run of a scenario on real processes, from their start to the scores. */
 final class Bench {
+  /** How long after its deadline a page's reply may arrive. */
+  static final long USUAL_SLACK_NANOS = 100_000_000;
+
   /** More late pages than this could move a window's p99. */
   private static final double MAX_LATE_SHARE = 0.001;
 
@@ -38,9 +41,11 @@ final class Bench {
   private final Layout layout;
   private final Scenario scenario;
   private final Disturbance disturbance;
+  private final long slackNanos;
   private final Map<String, Object> extras = new LinkedHashMap<>();
 
-  Bench(Setup setup, Disturbance disturbance) {
+  Bench(Setup setup, Disturbance disturbance, long slackNanos) {
+    this.slackNanos = slackNanos;
     this.setup = setup;
     this.layout = setup.layout();
     this.scenario = layout.scenario();
@@ -88,7 +93,7 @@ final class Bench {
       throws InterruptedException, ExecutionException {
     List<InetSocketAddress> servers = clients(fleet, tap);
     ExecutorService pacer = Executors.newSingleThreadExecutor();
-    try (Stage stage = new Stage(layout, fleet, tap);
+    try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
         PageLoad load = new PageLoad(stage.run(), servers, Stage.secret(layout), threads())) {
       Run run = stage.run();
       Future<Double> pages = pacer.submit(load);

@@ -39,15 +39,22 @@ public final class BenchCommand implements Callable<Integer> {
       description = "libfaketimeMT.so.1, with which --chaos also makes wall clocks jump.")
   private @Nullable Path faketime;
 
+  @Option(
+      names = "--slack",
+      paramLabel = "T",
+      description = "How long past its deadline a reply may arrive. Default: 100ms.")
+  private @Nullable String slack;
+
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     String policy = flags.policy(RunFlags.POLICIES);
+    long slackNanos = slack == null ? Bench.USUAL_SLACK_NANOS : RunFlags.nanos("--slack", slack);
     if (chaos) {
       fleet.preferPairs(scenario);
     }
     Setup setup = fleet.setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
-    return new Bench(setup, disturbance(setup.layout())).run(flags);
+    return new Bench(setup, disturbance(setup.layout()), slackNanos).run(flags);
   }
 
   private Disturbance disturbance(Layout layout) throws IOException {

@@ -32,7 +32,7 @@ public final class DemoCommand implements Callable<Integer> {
     }
     String policy = flags.policy(RunFlags.POLICIES);
     Setup setup = new FleetFlags().setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
-    int exitCode = new Bench(setup, Disturbance.NONE).run(flags);
+    int exitCode = new Bench(setup, Disturbance.NONE, Bench.USUAL_SLACK_NANOS).run(flags);
     if (policy.equals("tail-blame")) {
       System.out.println("\nTo see the same run with fixed shares, add --policy static.");
     }

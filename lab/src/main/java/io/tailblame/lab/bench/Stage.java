@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A fleet on which the scenario's clock is running and its events play, but with no load yet. */
 final class Stage implements AutoCloseable {
-  /** How long after its deadline a page's reply may arrive. */
-  private static final long DEADLINE_SLACK_NANOS = MILLISECONDS.toNanos(100);
-
   /** Time for the backends to hear of the start before it comes. */
   private static final long LEAD_NANOS = MILLISECONDS.toNanos(1000);
 
@@ -32,7 +29,8 @@ final class Stage implements AutoCloseable {
   private final ProcessEvents events;
 
   /** Waits for the whole fleet to be ready, and starts the scenario a moment later. */
-  Stage(Layout layout, ProcessFleet fleet, ReportTap tap) throws InterruptedException {
+  Stage(Layout layout, ProcessFleet fleet, ReportTap tap, long slackNanos)
+      throws InterruptedException {
     Scenario scenario = layout.scenario();
     String secret = secret(layout);
     Readiness.await(layout, layout.nodes(), fleet, secret);
@@ -40,7 +38,7 @@ final class Stage implements AutoCloseable {
         new Checker(
             scenario.backends().stream().map(BackendSpec::name).toList(),
             scenario.deadlineNanos(),
-            DEADLINE_SLACK_NANOS);
+            slackNanos);
     watch =
         new PolicyWatch(
             fleet.nodes(Role.SERVER).stream().map(fleet::clientAddress).toList(), secret, checker);

@@ -65,7 +65,7 @@ public final class UpCommand implements Callable<Integer> {
         Readiness.await(layout, setup.localNodes(), fleet, Stage.secret(layout));
         return serve(setup, fleet, restartNanos);
       }
-      try (Stage stage = new Stage(layout, fleet, tap)) {
+      try (Stage stage = new Stage(layout, fleet, tap, 0)) {
         return serve(setup, fleet, restartNanos);
       }
     }

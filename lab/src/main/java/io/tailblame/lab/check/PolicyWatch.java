@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PolicyWatch implements AutoCloseable {
   private static final int INTERVAL_MILLIS = 100;
+
+  /** An answer grows with the backends, so servers that have very many are asked less often. */
+  private static final long MILLIS_A_BACKEND = 5;
+
   private static final int TIMEOUT_MILLIS = 1000;
   private static final Pattern VERSION = Pattern.compile("policy_version:(\\d+)/(.*)/(-?\\d+)");
   private static final Pattern CAPACITY = Pattern.compile("capacity_bytes:(\\d+)");
@@ -94,8 +98,8 @@ public final class PolicyWatch implements AutoCloseable {
         while (true) {
           long askedNanos = Clock.SYSTEM.nanos();
           socket.getOutputStream().write(command("INFO"));
-          judge(server, readBulk(in), askedNanos);
-          Thread.sleep(INTERVAL_MILLIS);
+          int backends = judge(server, readBulk(in), askedNanos).targetBytes().size();
+          Thread.sleep(Math.max(INTERVAL_MILLIS, MILLIS_A_BACKEND * backends));
         }
       } catch (IOException deadOrPaused) {
         Thread.sleep(INTERVAL_MILLIS);
@@ -126,7 +130,7 @@ public final class PolicyWatch implements AutoCloseable {
     return Optional.ofNullable(in.readLine()).orElseThrow(EOFException::new);
   }
 
-  private void judge(int server, String info, long askedNanos) {
+  private Status judge(int server, String info, long askedNanos) {
     MatchResult policy = find(VERSION, info).get(0);
     PolicyVersion version =
         new PolicyVersion(number(policy, 1), policy.group(2), number(policy, 3));
@@ -142,10 +146,10 @@ public final class PolicyWatch implements AutoCloseable {
     Map<String, Long> targets =
         backends.stream().collect(Collectors.toMap(each -> each.group(1), each -> number(each, 2)));
     long sent = number(find(PEER_BYTES, info).get(0), 1);
-    Status before =
-        latest.put(
-            server, new Status(askedNanos, version, capacityBytes, new TreeMap<>(targets), sent));
+    Status status = new Status(askedNanos, version, capacityBytes, new TreeMap<>(targets), sent);
+    Status before = latest.put(server, status);
     peerBytesSent.add(before == null ? 0 : Math.max(0, sent - before.peerBytesSent()));
+    return status;
   }
 
   private static List<MatchResult> find(Pattern pattern, String info) {
