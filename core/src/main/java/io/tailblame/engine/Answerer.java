@@ -10,7 +10,6 @@ import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.store.Partition;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The answering half of the pool, for one ask. It answers from the store or the backend, never from
@@ -34,7 +33,7 @@ final class Answerer {
     this.oldestNanos = arrivedNanos - Math.max(0, Math.min(ask.maxAgeNanos(), Lease.NANOS));
   }
 
-  void answerFrom(Engine engine, @Nullable Peer delegate) {
+  void answerFrom(Engine engine) {
     List<Result> results = new ArrayList<>(ask.wanted().size());
     Dispatch dispatch = new Dispatch();
     HeapSink sink = new HeapSink();
@@ -59,16 +58,7 @@ final class Answerer {
           backend.flights.refresh(backend, key, true, dispatch);
         }
       } else {
-        boolean home = backend.homeOf(key) == null;
-        if (home) {
-          backend.recorder.peerLookup(key.hash(), -1);
-        }
-        if (home
-            && delegate != null
-            && backend.flights.delegate(backend, key, delegate, dispatch)) {
-          results.add(new Declined(index));
-          continue;
-        }
+        backend.recorder.peerLookup(key.hash(), -1);
         Waiter waiter = new PeerWaiter(backend, key, index);
         if (!backend.flights.joinForPeer(waiter, arrivedNanos, dispatch)) {
           results.add(new Declined(index));

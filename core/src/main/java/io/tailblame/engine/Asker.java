@@ -61,11 +61,6 @@ final class Asker {
     return homes;
   }
 
-  synchronized @Nullable Peer prompt(String name) {
-    Peer peer = peers.get(name);
-    return peer != null && peer.prompt ? peer : null;
-  }
-
   synchronized int promptPeers() {
     return (int) peers.values().stream().filter(peer -> peer.prompt).count();
   }
@@ -249,7 +244,7 @@ final class Asker {
       asks.remove();
       for (Flight flight : ask.takeAll()) {
         if (ask.peer.prompt && ask.acknowledged()) {
-          flight.backend.flights.askPeerAgain(flight, ask.peer, dispatch);
+          flight.backend.flights.askPeerAgain(flight, dispatch);
         } else {
           flight.backend.flights.bypassPeer(flight, nowNanos - ask.sentNanos, dispatch);
         }

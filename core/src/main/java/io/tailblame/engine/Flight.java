@@ -26,9 +26,6 @@ final class Flight {
   Fetch fetch = Fetch.NONE;
   boolean askingPeer;
 
-  /** Whether the peer being asked is the first asker, which fetches the key for the cell. */
-  boolean delegated;
-
   /** The time spent on a peer that gave nothing. */
   long wastedOnPeerNanos;
 

@@ -66,22 +66,6 @@ final class FlightTable {
     seek(flight, waiter.direct, dispatch);
   }
 
-  /**
-   * Has an asker fetch a key that nobody is seeking yet, and hand the value over. Later askers wait
-   * here for it. Returns false if the key is being sought already.
-   */
-  synchronized boolean delegate(Backend backend, Key key, Peer asker, Dispatch dispatch) {
-    if (closed || flights.containsKey(key)) {
-      return false;
-    }
-    Flight flight = new Flight(backend, key);
-    flight.askingPeer = true;
-    flight.delegated = true;
-    flights.put(key, flight);
-    dispatch.ask(asker, flight);
-    return true;
-  }
-
   /** Joins a peer's request, unless the peer would do better to fetch for itself. */
   synchronized boolean joinForPeer(Waiter waiter, long nowNanos, Dispatch dispatch) {
     if (!reach.lost(nowNanos)) {
@@ -154,11 +138,7 @@ final class FlightTable {
   }
 
   /** Asks the key's home again, in case its answer was lost. */
-  synchronized void askPeerAgain(Flight flight, Peer peer, Dispatch dispatch) {
-    if (flight.delegated && wanted(flight)) {
-      dispatch.ask(peer, flight);
-      return;
-    }
+  synchronized void askPeerAgain(Flight flight, Dispatch dispatch) {
     flight.askingPeer = false;
     carryOn(flight, false, dispatch);
   }
@@ -202,7 +182,7 @@ final class FlightTable {
 
   /** Makes sure that something is being done for a flight. */
   private void seek(Flight flight, boolean direct, Dispatch dispatch) {
-    if (flight.fetch != Fetch.NONE || (flight.askingPeer && (!direct || flight.delegated))) {
+    if (flight.fetch != Fetch.NONE || (flight.askingPeer && !direct)) {
       return;
     }
     Peer home = direct ? null : flight.backend.homeOf(flight.key);

@@ -48,8 +48,7 @@ public final class Pool {
   /** Takes a message from a peer. */
   public void receive(String from, PeerMessage message) {
     if (message instanceof Ask ask) {
-      new Answerer(network, from, ask, engine.scheduler().nanos())
-          .answerFrom(engine, asker.prompt(from));
+      new Answerer(network, from, ask, engine.scheduler().nanos()).answerFrom(engine);
     } else if (message instanceof Reply reply) {
       asker.onReply(from, reply);
     } else if (message instanceof Ping ping) {
