@@ -11,7 +11,7 @@ import picocli.CommandLine.TypeConversionException;
 /** The entry point of the commands that an operator runs. */
 @Command(name = "tailblame", mixinStandardHelpOptions = true)
 public final class Main {
-  private Main() {}
+  Main() {}
 
   public static void main(String[] args) {
     System.exit(run(new CommandLine(new Main()), args));
@@ -22,12 +22,21 @@ public final class Main {
    * exit code. A {@link ConfigException} is printed as one line, and gives 2.
    */
   public static int run(CommandLine commands, String... args) {
+    return withCommands(commands).execute(args);
+  }
+
+  static CommandLine withCommands(CommandLine commands) {
     commands.getCommandSpec().version("tailblame " + version());
+    return configure(
+        commands
+            .addSubcommand(new ServerCommand())
+            .addSubcommand(new ControllerCommand())
+            .addSubcommand(new RelayCommand())
+            .addSubcommand(new StatusCommand()));
+  }
+
+  static CommandLine configure(CommandLine commands) {
     return commands
-        .addSubcommand(new ServerCommand())
-        .addSubcommand(new ControllerCommand())
-        .addSubcommand(new RelayCommand())
-        .addSubcommand(new StatusCommand())
         .registerConverter(Address.class, converter(Address::parse))
         .setExecutionExceptionHandler(
             (failure, command, parsed) -> {
@@ -36,11 +45,10 @@ public final class Main {
               }
               command.getErr().println("tailblame: " + failure.getMessage());
               return CommandLine.ExitCode.USAGE;
-            })
-        .execute(args);
+            });
   }
 
-  static String version() {
+  private static String version() {
     String version = Main.class.getPackage().getImplementationVersion();
     return version == null ? "dev" : version;
   }

@@ -140,10 +140,12 @@ public final class Field {
 
   /** Parses the text with a function whose {@link IllegalArgumentException} states the fix. */
   public <T> T parse(Function<String, T> parser) {
+    String text = text().strip();
     try {
-      return parser.apply(text().strip());
+      return parser.apply(text);
     } catch (IllegalArgumentException e) {
-      throw invalid(String.valueOf(e.getMessage()));
+      // A parser may quote its input, which must not reveal what a variable holds.
+      throw invalid(String.valueOf(e.getMessage()).replace("'" + text + "'", "it"));
     }
   }
 

@@ -14,7 +14,7 @@ final class Spelling {
         .orElse("remove it. The fields here are: " + String.join(", ", known));
   }
 
-  /** Returns whether two names differ in just one run of at most two letters. */
+  /** Returns whether two names start alike, and differ in just one run of at most two letters. */
   static boolean close(String a, String b) {
     int shorter = Math.min(a.length(), b.length());
     int prefix = 0;
@@ -26,6 +26,6 @@ final class Spelling {
         && a.charAt(a.length() - 1 - suffix) == b.charAt(b.length() - 1 - suffix)) {
       suffix++;
     }
-    return prefix + suffix >= Math.max(2, Math.max(a.length(), b.length()) - 2);
+    return prefix > 0 && prefix + suffix >= Math.max(2, Math.max(a.length(), b.length()) - 2);
   }
 }

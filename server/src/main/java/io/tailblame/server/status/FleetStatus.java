@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param allocator the name of the rule that makes policies
  * @param coverage the heard servers' part of the fleet's pages
+ * @param policyLagSeconds the time in which its latest policies reached 99% of the heard servers
  * @param serversBehind the heard servers that have yet to apply {@code policy}
  */
 public record FleetStatus(
@@ -32,6 +33,7 @@ public record FleetStatus(
     int serversKnown,
     int serversHeard,
     long serversBehind,
+    double policyLagSeconds,
     List<String> unheard,
     double coverage,
     double goalSeconds,
@@ -89,6 +91,7 @@ public record FleetStatus(
         view.servers().stream()
             .filter(s -> s.heard() && policy.counter() - s.applied().counter() > USUAL_LAG)
             .count(),
+        view.policyLagNanos() / 1e9,
         view.servers().stream().filter(s -> !s.heard()).map(s -> s.id().name()).toList(),
         seen.coverage(),
         settings.allocator().goalNanos() / 1e9,
@@ -143,6 +146,7 @@ public record FleetStatus(
             .gauge("tailblame.fleet.servers.known", serversKnown)
             .gauge("tailblame.fleet.servers.heard", serversHeard)
             .gauge("tailblame.fleet.servers.behind", serversBehind)
+            .gauge("tailblame.fleet.policy.lag.seconds", policyLagSeconds)
             .gauge("tailblame.fleet.goal.seconds", goalSeconds)
             .gauge("tailblame.fleet.p99.seconds", p99Seconds);
     backends.forEach(
@@ -217,8 +221,13 @@ public record FleetStatus(
                 Text.count(pagesPerSecond),
                 Text.count(failedPagesPerSecond)));
     text.line(
-        "%d of %d servers heard, with %s of the pages; %d behind on policies"
-            .formatted(serversHeard, serversKnown, Text.percent(coverage), serversBehind));
+        "%d of %d servers heard, with %s of the pages; policies reach 99%% in %s, %d behind"
+            .formatted(
+                serversHeard,
+                serversKnown,
+                Text.percent(coverage),
+                Text.duration(policyLagSeconds),
+                serversBehind));
     if (!unheard.isEmpty()) {
       List<String> shown = unheard.subList(0, Math.min(unheard.size(), MAX_NAMES_SHOWN));
       text.line("unheard: " + String.join(", ", shown) + (shown.equals(unheard) ? "" : ", ..."));

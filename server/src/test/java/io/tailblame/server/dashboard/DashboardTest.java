@@ -40,6 +40,7 @@ class DashboardTest {
         40,
         39,
         0,
+        0,
         List.of("s3"),
         0.975,
         0.15,

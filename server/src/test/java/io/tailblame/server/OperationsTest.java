@@ -1,0 +1,188 @@
+package io.tailblame.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.tailblame.server.Daemon.Running;
+import io.tailblame.server.config.ConfigException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** The operator's commands, started from a file and flags as a shell would, on real sockets. */
+class OperationsTest {
+  private static final String SECRET = "0123456789abcdef";
+
+  @TempDir Path directory;
+  private final Resources running = new Resources();
+
+  @AfterEach
+  void stop() {
+    running.close();
+  }
+
+  @Test
+  void backendsAreAddedAndRemovedByEditingTheFileAndABadEditIsIgnored() throws Exception {
+    write(backend("a", ""));
+    Running server = start(new ServerCommand(), "--http 0");
+    RawClient client = running.own(new RawClient(server.address().port()));
+    eventually(() -> "a1".equals(client.call("GET", "a:1")));
+    assertThat(client.call("GET", "b:1")).asString().startsWith("-NOBACKEND");
+
+    write(backend("a", "") + backend("b", ""));
+    eventually(() -> "b1".equals(client.call("GET", "b:1")));
+    assertThat(client.call("INFO")).asString().containsPattern("backend_a:.*lookups=[1-9]");
+
+    write(backend("a", "").replace("label", "lable"));
+    eventually(() -> get(server, "/metrics", null).body().contains("file_in_force 0"));
+    eventually(() -> "b1".equals(client.call("GET", "b:1")));
+
+    write(backend("b", ""));
+    eventually(() -> String.valueOf(client.call("GET", "a:1")).startsWith("-NOBACKEND"));
+    eventually(() -> get(server, "/metrics", null).body().contains("file_in_force 1"));
+    assertThat(get(server, "/metrics", null).body())
+        .contains("cache_gets_total{cache=\"b\",result=\"miss\"}", "cache_size{cache=\"b\"} 1")
+        .doesNotContain("cache=\"a\"");
+  }
+
+  @Test
+  void observeOnlyMovesNothingAndThenAPinReachesTheServer() throws Exception {
+    String backends = backend("a", ", pin: 75%") + backend("b", ", feed: none");
+    write(backends + "observe_only: true\n");
+    Running controller = start(new ControllerCommand(), "");
+    String controllers = "controllers: [" + controller.address().port() + "]\n";
+    write(backends + controllers + "observe_only: true\n");
+    Running server = start(new ServerCommand(), "--state " + directory.resolve("state"));
+    RawClient client = running.own(new RawClient(server.address().port()));
+    eventually(() -> status(controller).matches("(?s).*observing.*1 of 1 servers heard.*"));
+    assertThat(client.call("INFO")).asString().contains("policy_version:0/");
+
+    write(backends + controllers);
+    String pinned = "backend_a:target_bytes=" + (12 << 20);
+    eventually(() -> String.valueOf(client.call("INFO")).contains(pinned));
+    eventually(
+        () -> status(controller).matches("(?s).*leading.*a +75.0% +pinned.*b has no feed.*"));
+
+    controller.close();
+    server.close();
+    Running again = start(new ServerCommand(), "--state " + directory.resolve("state"));
+    assertThat(running.own(new RawClient(again.address().port())).call("INFO"))
+        .asString()
+        .contains(pinned);
+  }
+
+  @Test
+  void aRelayCarriesAFeedToAServer() throws Exception {
+    write(backend("a", "") + "relays: [1]\n");
+    Running relay = start(new RelayCommand(), "--http 0");
+    write(backend("a", "") + "relays: [" + relay.address().port() + "]\n");
+    Running server = start(new ServerCommand(), "--http 0");
+    eventually(() -> status(relay).matches("(?s).*\na +[0-9.]+ms\n.*"));
+    eventually(() -> status(server).matches("(?s).*\na .* [0-9.]+ms\n.*"));
+    RawClient client = running.own(new RawClient(server.address().port()));
+    eventually(() -> "a1".equals(client.call("GET", "a:1")));
+    ShelfType.shelf(directory + "a").put("1", "new");
+    eventually(() -> "new".equals(client.call("GET", "a:1")));
+  }
+
+  @Test
+  void onlyProbesAreAnsweredWithoutTheSecret() throws Exception {
+    write(backend("a", "") + "secret: " + SECRET);
+    Running server = start(new ServerCommand(), "--http 0");
+    assertThat(get(server, "/health", null).statusCode()).isEqualTo(200);
+    assertThat(get(server, "/ready", null).statusCode()).isEqualTo(200);
+    for (String path : new String[] {"/metrics", "/status"}) {
+      assertThat(get(server, path, null).statusCode()).isEqualTo(401);
+      assertThat(get(server, path, "Basic ???").statusCode()).isEqualTo(401);
+      assertThat(get(server, path, "Bearer x" + SECRET).statusCode()).isEqualTo(401);
+      assertThat(get(server, path, "Bearer " + SECRET).body()).contains("capacity_bytes");
+    }
+  }
+
+  @Test
+  void statusWorksOverTls() throws Exception {
+    Programs.certify(directory);
+    String tls = "\ntls: {certificate: cert.pem, key: key.pem, trust: cert.pem}";
+    write(backend("a", "") + "secret: " + SECRET + tls);
+    Running server = start(new ServerCommand(), "--http 0");
+    eventually(() -> status(server).contains("a cache of 16MB"));
+  }
+
+  @Test
+  void aPortThatIsUnsafeOrTakenIsRefusedInOneLine() throws Exception {
+    write(backend("a", ""));
+    for (String flag : new String[] {"--http", "--peer-listen"}) {
+      assertThatThrownBy(() -> start(new ServerCommand(), flag + " 0.0.0.0:0"))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageContaining("without a secret");
+    }
+    assertThat(run("server", file(), "--listen", "0.0.0.0:0")).startsWith("2 tailblame: refusing");
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(run("server", file(), "--listen", "" + taken.getLocalPort()))
+          .startsWith("2 tailblame: cannot listen on")
+          .hasLineCount(1);
+    }
+  }
+
+  private String backend(String name, String more) {
+    ShelfType.shelf(directory + name).put("1", name + 1);
+    return "- {name: %s, type: shelf, source: {label: '%s'}%s}\n"
+        .formatted(name, directory + name, more);
+  }
+
+  private String file() {
+    return directory.resolve("fleet.yaml").toString();
+  }
+
+  private void write(String backendsAndMore) throws IOException {
+    Files.writeString(Path.of(file()), "cache: 16MB\nbackends:\n" + backendsAndMore);
+  }
+
+  private Running start(Daemon command, String flags) {
+    Main.configure(new CommandLine(command))
+        .parseArgs((file() + " --id node --listen 0 --threads 1 " + flags).strip().split(" "));
+    return running.own(command.open());
+  }
+
+  private String status(Running process) {
+    return run("status", file(), "--http", process.http().toString());
+  }
+
+  /** Returns the exit code and the output. */
+  private static String run(String... arguments) {
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
+    int code =
+        Main.withCommands(new CommandLine(new Main())).setOut(out).setErr(out).execute(arguments);
+    return code + " " + text;
+  }
+
+  private static HttpResponse<String> get(Running process, String path, String authorization)
+      throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder(URI.create("http://" + process.http() + path));
+    if (authorization != null) {
+      request.header("Authorization", authorization);
+    }
+    return HttpClient.newHttpClient().send(request.build(), HttpResponse.BodyHandlers.ofString());
+  }
+
+  private static void eventually(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition);
+  }
+}

@@ -1,0 +1,146 @@
+package io.tailblame.server.config;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class YamlTest {
+  private static final String SECRET = "correct horse: [battery] $1";
+  private static final String FILE =
+      """
+      cache: 1.5GB
+      goal: 150ms
+      policy: tail-blame
+      backends:
+        - name: no
+          type: shelf
+          pin: 12.5%
+          source: {label: '010'}
+      """;
+
+  private static Fleet read(byte[] content) {
+    Fleet fleet = Fleet.parse(Path.of("f.yaml"), content, Map.of("SECRET", SECRET));
+    fleet.backends().values().forEach(each -> each.route(each.connector(), false));
+    return fleet;
+  }
+
+  static Stream<byte[]> savedAnotherWay() {
+    return Stream.of(
+        FILE.getBytes(UTF_8),
+        ("\uFEFF" + FILE.replace("\n", "\r\n")).getBytes(UTF_8),
+        FILE.getBytes(UTF_16),
+        ("---\n# caf\u00e9\n" + FILE.replace("\n", "  \n\n").strip()).getBytes(UTF_8),
+        FILE.replace("cache: 1.5GB", "Cache: \"1536 mb\"")
+            .replace("150ms", "0.15 S")
+            .replace("tail-blame", "Tail_Blame")
+            .getBytes(UTF_8));
+  }
+
+  @ParameterizedTest
+  @MethodSource("savedAnotherWay")
+  void aFileMeansTheSameHoweverItWasSaved(byte[] content) {
+    Fleet fleet = read(content);
+    assertThat(List.of(fleet.cacheBytes(), fleet.goalNanos(), fleet.policy()))
+        .isEqualTo(List.of(3L << 29, 150_000_000L, "tail-blame"));
+    assertThat(fleet.allocatorSettings().rule("no").floor()).isEqualTo(0.125);
+  }
+
+  static Stream<Arguments> mistakes() {
+    String second = "  - {name: b, type: shelf, source: {label: b}";
+    return Stream.of(
+        Arguments.of("", "f.yaml: the file is empty"),
+        Arguments.of(
+            FILE.replace("goal", "gaol"), "f.yaml:2: gaol: unknown field; did you mean 'goal'?"),
+        Arguments.of(
+            FILE.replace("cache", "cahce"), "cache: missing; add it (is 'cahce' a misspelling"),
+        Arguments.of(FILE + "Goal: 1s", "f.yaml:9: Goal: given twice"),
+        Arguments.of(FILE.replace("150ms", "150"), "goal: cannot use '150'; write a duration with"),
+        Arguments.of(FILE.replace("1.5GB", "1,5GB"), "cache: cannot use '1,5GB'; write a size"),
+        Arguments.of(FILE.replace("1.5GB", "9999999999999GB"), "too large"),
+        Arguments.of(
+            FILE + "deadline: 2s", "deadline: cannot use '2s'; write a duration from 1ms to 1.5s"),
+        Arguments.of(FILE + "max_connections: 10,000", "with no commas"),
+        Arguments.of(FILE + "version: 2", "version: cannot use '2'"),
+        Arguments.of(FILE + "controllers: a:1", "controllers: expected a list"),
+        Arguments.of(FILE + "controllers: [a]", "controllers[0]: cannot use 'a'"),
+        Arguments.of(
+            FILE + "secret: ${UNSET}", "secret: the environment variable UNSET is not set"),
+        Arguments.of(FILE + "tls: {certificate: c.pem}", "tls.certificate: cannot read c.pem"),
+        Arguments.of(
+            FILE.replace("'010'", "a, lable: b"), "f.yaml:8: backends[0].source.lable: unknown"),
+        Arguments.of(FILE.replace("shelf", "mysql"), "type: cannot use 'mysql'; write one of"),
+        Arguments.of(FILE.replace("name: no", "name: a:b"), "name: cannot use 'a:b'"),
+        Arguments.of(FILE + second.replace("name: b", "name: no") + "}", "'no' is used twice"),
+        Arguments.of(
+            FILE + second + ", floor: 90%}", "backends[1]: the backends' floors and pins add up"),
+        Arguments.of(FILE + second + ", feed: relay}", "this feed needs a relay"),
+        Arguments.of(
+            FILE.replace("'010'}", "a, offers: none}\n    feed: direct"), "describes no feed"),
+        Arguments.of(FILE.replace("    pin", "\tpin"), "f.yaml:7: this is not valid YAML"),
+        Arguments.of(FILE + "deadline: &d 1s\npool: *d", "aliases are not supported"),
+        Arguments.of(FILE + "---\n" + FILE, "a second document"),
+        Arguments.of("a: " + "[".repeat(100_000), "nested over the limit of 16"),
+        Arguments.of(FILE + "#".repeat(1 << 20), "over the limit of 1MB"));
+  }
+
+  @ParameterizedTest(name = "{1}")
+  @MethodSource("mistakes")
+  void aMistakeIsRefusedWithItsPlaceAndItsFix(String content, String message) {
+    assertThatThrownBy(() -> read(content.getBytes(UTF_8)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith("f.yaml")
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void aFileInAnotherEncodingIsRefusedByName() {
+    assertThatThrownBy(() -> read(("# caf\u00e9\n" + FILE).getBytes(ISO_8859_1)))
+        .hasMessageContaining("save it as UTF-8");
+  }
+
+  @Test
+  void aVariableStaysTextAndIsNeverQuoted() {
+    Fleet fleet = read((FILE + "secret: ${SECRET}").getBytes(UTF_8));
+    assertThat(fleet.security().matches(SECRET.getBytes(UTF_8))).isTrue();
+    assertThat(fleet.toString()).doesNotContain("horse");
+    for (String line :
+        List.of("pool: ${SECRET}", "relays: ['${SECRET}']", "secret: horse", "secret: horse: x")) {
+      assertThatThrownBy(() -> read((FILE + line).getBytes(UTF_8)))
+          .isInstanceOf(ConfigException.class)
+          .hasMessageNotContaining("horse");
+    }
+  }
+
+  @Test
+  void aDamagedFileIsReadOrRefusedButNeverCrashesTheReader() {
+    String marks = ":-[]{},&*!|>'\"%@`?#\n\t \0\\<";
+    int refused = 0;
+    for (int seed = 0; seed < 3000; seed++) {
+      Random random = new Random(seed);
+      StringBuilder text = new StringBuilder(FILE);
+      for (int i = random.nextInt(4); i >= 0; i--) {
+        int at = random.nextInt(text.length());
+        text.replace(at, at + random.nextInt(2), "" + marks.charAt(random.nextInt(marks.length())));
+      }
+      try {
+        read(text.toString().getBytes(UTF_8));
+      } catch (ConfigException e) {
+        assertThat(e).as("seed %d", seed).hasMessageStartingWith("f.yaml");
+        refused++;
+      }
+    }
+    assertThat(refused).isBetween(2000, 2999);
+  }
+}

@@ -1,0 +1,175 @@
+package io.tailblame.server.resp;
+
+import static io.tailblame.server.RawClient.frame;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
+import static org.awaitility.Awaitility.await;
+
+import io.tailblame.cluster.link.Security;
+import io.tailblame.server.RawClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LimitsTest {
+  private static final Duration LONG = Rig.LIMITS.patience();
+  private static final String MEGABYTE = "v".repeat(1 << 20);
+
+  private static Rig rig(int connections, int replyBytes, long heldBytes, Duration patience) {
+    Rig rig = new Rig(Security.NONE, new Limits(connections, replyBytes, heldBytes, patience));
+    rig.reviews.put("big", MEGABYTE);
+    rig.time.advance(Duration.ofSeconds(1));
+    return rig;
+  }
+
+  private static String[] mget(String key, int count) {
+    return IntStream.rangeClosed(0, count)
+        .mapToObj(i -> i == 0 ? "MGET" : key)
+        .toArray(String[]::new);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "*x\r\n",
+        "*-1\r\n",
+        "*1\r\n:1\r\n",
+        "*1\r\n$\r\n",
+        "*1\r\n$4\r\nPINGPONG\r\n",
+        "*1\r\n$2097153\r\n",
+        "*99999999999999999999\r\n",
+        "GET \"reviews:1\"\r\n",
+        "POST / HTTP/1.1\r\nTB.DROP reviews:1\r\n"
+      })
+  void aMalformedFrameEndsOnlyItsOwnConnectionAfterEarlierReplies(String bytes) throws IOException {
+    try (Rig rig = new Rig()) {
+      RawClient good = rig.connect();
+      RawClient bad = rig.connect();
+      bad.send(frame("GET", "reviews:1") + bytes + frame("PING"));
+      assertThat(bad.read()).isEqualTo("one");
+      assertThat(bad.read()).asString().startsWith("-ERR Protocol error");
+      assertThat(bad.atEnd()).isTrue();
+      assertThat(good.call("GET", "reviews:1")).isEqualTo("one");
+    }
+  }
+
+  @Test
+  void keysAreServedUpToTheirLimitsAndRefusedPastThem() throws IOException {
+    try (Rig rig = new Rig()) {
+      RawClient client = rig.connect();
+      String longest = "reviews:" + "k".repeat(1024);
+      assertThat(client.call(mget(longest, 1024)))
+          .asInstanceOf(LIST)
+          .hasSize(1024)
+          .containsOnlyNulls();
+      assertThat(client.call("GET", longest + "k")).asString().startsWith("-TOOLARGE the key");
+      assertThat(client.call(mget("reviews:1", 1025))).asString().contains("at most 1024 keys");
+      assertThat(client.call("GET", "reviews:1")).isEqualTo("one");
+    }
+  }
+
+  @Test
+  void valuesPastTheLimitOfAReplyAreErrorsWhetherTheyHitOrMiss() throws IOException {
+    try (Rig rig = rig(10, 5 << 19, 256 << 20, LONG)) {
+      RawClient client = rig.connect();
+      for (int i = 0; i < 2; i++) {
+        assertThat(client.call("MGET", "reviews:big", "reviews:big", "reviews:big", "reviews:1"))
+            .asInstanceOf(LIST)
+            .satisfiesExactly(
+                item -> assertThat(item).isEqualTo(MEGABYTE),
+                item -> assertThat(item).isEqualTo(MEGABYTE),
+                item -> assertThat(item).asString().startsWith("-TOOLARGE"),
+                item -> assertThat(item).isEqualTo("one"));
+      }
+    }
+  }
+
+  @Test
+  void aConnectionPastTheLimitIsToldSo() throws IOException {
+    try (Rig rig = rig(1, 64 << 20, 256 << 20, LONG)) {
+      RawClient first = rig.connect();
+      assertThat(first.call("PING")).isEqualTo("+PONG");
+      assertThat(rig.connect().call("PING")).isEqualTo("-ERR max number of clients reached");
+      first.close();
+      await().until(() -> rig.server.clients().connections() == 0);
+      assertThat(rig.connect().call("PING")).isEqualTo("+PONG");
+    }
+  }
+
+  @Test
+  void aDeepPipelineIsHeldBackAndThenAnsweredInFull() throws IOException {
+    try (Rig rig = new Rig()) {
+      RawClient client = rig.connect();
+      rig.slow.hold();
+      client.send(
+          IntStream.range(2, 1002)
+              .mapToObj(i -> frame("GET", "slow:" + i))
+              .collect(Collectors.joining()));
+      await().until(() -> rig.slow.fetches.get() >= Limits.PIPELINE_DEPTH);
+      assertThat(rig.connect().call("PING")).isEqualTo("+PONG");
+      assertThat(rig.slow.fetches).hasValue(Limits.PIPELINE_DEPTH);
+      rig.slow.release();
+      for (int i = 0; i < 1000; i++) {
+        assertThat(client.read()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void aClientThatReadsLateHoldsLittleAndLosesNothing() throws IOException {
+    try (Rig rig = rig(10, 64 << 20, 4 << 20, LONG)) {
+      RawClient client = rig.connect();
+      client.call("GET", "reviews:big");
+      client.send(frame("GET", "reviews:big").repeat(100));
+      await().until(() -> rig.server.clients().heldBytes() > 1 << 20);
+      assertThat(rig.connect().call("GET", "reviews:1")).isEqualTo("one");
+      for (int i = 0; i < 100; i++) {
+        assertThat(client.read()).isEqualTo(MEGABYTE);
+      }
+      await().until(() -> rig.server.clients().heldBytes() == 0);
+    }
+  }
+
+  @Test
+  void aClientThatNeverReadsIsClosed() throws IOException {
+    try (Rig rig = rig(10, 64 << 20, 256 << 20, Duration.ofMillis(100))) {
+      rig.connect().send(frame(mget("reviews:big", 40)));
+      await().until(() -> rig.server.clients().dropped() == 1);
+      await().until(() -> rig.server.clients().heldBytes() == 0);
+    }
+  }
+
+  @Test
+  void whenClientsHoldTooMuchTheLargestGoesAndNotTheLatest() throws IOException {
+    try (Rig rig = rig(10, 64 << 20, 41 << 20, LONG)) {
+      rig.connect().call("GET", "reviews:big");
+      rig.connect().send(frame(mget("reviews:big", 40)));
+      await().until(() -> rig.server.clients().heldBytes() > 40 << 20);
+      RawClient modest = rig.connect();
+      rig.slow.hold();
+      modest.send(frame("MGET", "reviews:big", "reviews:big", "slow:1"));
+      await().until(() -> rig.server.clients().dropped() == 1);
+      rig.slow.release();
+      assertThat(modest.read()).asInstanceOf(LIST).containsExactly(MEGABYTE, MEGABYTE, "late");
+    }
+  }
+
+  @Test
+  void aStrangerGetsLittleRoomAndLittleTime() throws IOException {
+    Security security = Security.withSecret("0123456789abcdef");
+    try (Rig rig = new Rig(security, Rig.LIMITS)) {
+      RawClient stranger = rig.connect();
+      stranger.send("*2\r\n$4\r\nAUTH\r\n$20000\r\n");
+      assertThat(stranger.read()).asString().contains("over the limit of 16384 bytes");
+    }
+    try (Rig rig = new Rig(security, new Limits(10, 1 << 20, 1 << 20, Duration.ofMillis(50)))) {
+      RawClient idle = rig.connect();
+      assertThat(idle.read()).asString().startsWith("-NOAUTH");
+      assertThat(idle.atEnd()).isTrue();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.tailblame.server.resp;
+
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.server.RawClient;
+import io.tailblame.server.Shelf;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.time.Scheduler;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+
+/**
+ * A sidecar on a real socket, with two backends. Its engine's clock moves only when a test moves
+ * it, so no deadline or lease runs out because the machine is busy.
+ */
+final class Rig implements AutoCloseable {
+  static final Limits LIMITS = new Limits(100, 64 << 20, 256 << 20, Duration.ofMinutes(10));
+
+  final Shelf reviews = new Shelf();
+  final Shelf slow = new Shelf();
+  final Time time = new Time();
+  final Engine engine = new Engine(new ArenaStore(16 << 20), time, 1);
+  final Sidecar sidecar;
+  final RespServer server;
+
+  private final Network network;
+  private final List<RawClient> clients = new ArrayList<>();
+
+  Rig() {
+    this(Security.NONE, LIMITS);
+  }
+
+  Rig(Security security, Limits limits) {
+    reviews.put("1", "one");
+    reviews.put("2", "two");
+    slow.put("1", "late");
+    engine.addBackend(BackendSettings.of("reviews", reviews).withFeed(reviews.log));
+    engine.addBackend(BackendSettings.of("slow", slow).withMaxFetches(10_000));
+    time.advance(Duration.ofSeconds(1));
+    network = new Network(security, 1);
+    sidecar = new Sidecar(engine, security, limits, unused -> "role:master\r\nloading:0\r\n");
+    server = new RespServer(network, Address.loopback(0), sidecar);
+  }
+
+  int port() {
+    return server.address().port();
+  }
+
+  RawClient connect() throws IOException {
+    clients.add(new RawClient(port()));
+    return clients.get(clients.size() - 1);
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (RawClient client : clients) {
+      client.close();
+    }
+    slow.release();
+    server.close();
+    network.close();
+    engine.close();
+  }
+
+  static final class Time implements Scheduler {
+    private record Due(long nanos, Runnable task) {}
+
+    private final PriorityQueue<Due> due = new PriorityQueue<>(Comparator.comparing(Due::nanos));
+    private volatile long nanos = 10_000_000_000L;
+
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+
+    @Override
+    public synchronized Timer schedule(long delayNanos, Runnable task) {
+      Due entry = new Due(nanos + delayNanos, task);
+      due.add(entry);
+      return () -> cancel(entry);
+    }
+
+    /** Lets time pass with no timer run, as when the process is paused. */
+    synchronized void pause(Duration duration) {
+      nanos += duration.toNanos();
+    }
+
+    void advance(Duration duration) {
+      long endNanos = nanos + duration.toNanos();
+      for (Runnable task = next(endNanos); task != null; task = next(endNanos)) {
+        task.run();
+      }
+    }
+
+    private synchronized void cancel(Due entry) {
+      due.remove(entry);
+    }
+
+    private synchronized Runnable next(long endNanos) {
+      Due first = due.isEmpty() || due.peek().nanos() > endNanos ? null : due.remove();
+      nanos = Math.max(nanos, first == null ? endNanos : first.nanos());
+      return first == null ? null : first.task();
+    }
+  }
+}
