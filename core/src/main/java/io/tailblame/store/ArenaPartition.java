@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * another backend's space lets go of its own first.
  */
 final class ArenaPartition implements Partition {
-  private static final int WRITES_PER_TICK_BATCH = 32;
-  private static final int SWEPT_BUCKETS_PER_WRITE = (int) Tune.get("sweep", 1);
+  private static final int WRITES_PER_UPKEEP = 32;
 
   /** How often a write makes space again when others take it first. */
   private static final int MAX_ATTEMPTS = 100_000;
@@ -30,18 +29,18 @@ final class ArenaPartition implements Partition {
   private final Index index;
   private final Slabs slabs;
 
+  private boolean closed;
+  private int writes;
+
   ArenaPartition(String backend, Memory memory, Ledger ledger, Upkeep upkeep, boolean standIns) {
     this.backend = backend;
     this.ledger = ledger;
     this.upkeep = upkeep;
     this.standIns = standIns;
-    this.table = new Table(memory, ledger, accounts, standIns, upkeep::ticks);
+    this.table = new Table(memory, ledger, accounts, standIns, upkeep::rounds);
     this.index = table.index;
     this.slabs = table.slabs;
   }
-
-  private boolean closed;
-  private int writes;
 
   private static int number(Tier tier) {
     return tier == Tier.HOME ? 0 : 1;
@@ -120,9 +119,9 @@ final class ArenaPartition implements Partition {
         return;
       }
       table.resize();
-      table.ranking.sweep(SWEPT_BUCKETS_PER_WRITE);
+      table.ranking.sweep();
       outcome = table.offer(key, value, stamp, number(tier), sizeClass, price);
-      batchEnded = ++writes % WRITES_PER_TICK_BATCH == 0;
+      batchEnded = ++writes % WRITES_PER_UPKEEP == 0;
     }
     long freedBytes = 0;
     for (int attempt = 0; outcome == Outcome.NO_SPACE; attempt++) {
@@ -145,7 +144,7 @@ final class ArenaPartition implements Partition {
       freedBytes += bytes;
     }
     if (batchEnded) {
-      upkeep.advance(WRITES_PER_TICK_BATCH);
+      upkeep.advance(WRITES_PER_UPKEEP);
     }
   }
 
@@ -189,10 +188,10 @@ final class ArenaPartition implements Partition {
   }
 
   /** Ages some keys and looks again at what would be evicted next, whether or not it has writes. */
-  synchronized void tend(int sweptBuckets) {
+  synchronized void tend() {
     if (!closed) {
       table.resize();
-      table.ranking.sweep(sweptBuckets);
+      table.ranking.sweep();
       table.pickVictim(0);
       table.pickVictim(1);
     }

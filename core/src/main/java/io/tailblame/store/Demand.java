@@ -6,27 +6,25 @@ package io.tailblame.store;
  * <p>A count alone misleads: a key seen once in a long tail will probably never return, while one
  * seen once a moment ago in a user's session probably will. So the sweep reports how many uses each
  * key had in the round just past, and the rate of a kind is its keys' uses over the time that they
- * were watched. Ghosts report too, so kinds that are never kept are still measured. Time is counted
- * in writes to the whole store, which makes the rates of different backends comparable.
+ * were watched. Ghosts report too, so kinds that are never kept are still measured.
  *
  * <p>The partition's lock guards it.
  */
 final class Demand {
   /** How many uses of evidence the guess from a neighbouring kind is worth. */
-  private static final float PRIOR_USES = (float) Tune.get("prior", 8);
+  private static final float PRIOR_USES = 8;
 
-  private static final float PRIOR_AGEING = (float) Tune.get("ageing", 0.85);
+  private static final float PRIOR_AGEING = 0.85f;
 
   private final float[] rates = new float[History.KINDS];
   private final float[] uses = new float[History.KINDS];
-  private final float[] watchedTicks = new float[History.KINDS];
-  private final float[] newlyWatchedRounds = new float[History.KINDS];
+  private final float[] watchedRounds = new float[History.KINDS];
 
   Demand() {
-    learn(0, 1);
+    learn(1);
   }
 
-  /** Returns the expected uses a tick. */
+  /** Returns the expected uses a round. */
   float rate(int history) {
     return rates[History.kind(history)];
   }
@@ -35,32 +33,29 @@ final class Demand {
   void observe(int history) {
     int kind = History.sweptKind(history);
     uses[kind] += History.recentUses(history);
-    newlyWatchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.5f : 1;
+    watchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.5f : 1;
   }
 
   /** Takes note of a ghost that is being forgotten, on average half way through its round. */
   void observeLast(int history) {
     int kind = History.sweptKind(history);
     uses[kind] += History.recentUses(history);
-    newlyWatchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.25f : 0.5f;
+    watchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.25f : 0.5f;
   }
 
   /**
    * Brings the rates up to date.
    *
-   * @param roundTicks how long a round has been taking
    * @param kept the weight that the evidence so far will have next time
    */
-  void learn(float roundTicks, float kept) {
+  void learn(float kept) {
     float allUses = 1;
-    float allCountTicks = 1;
+    float allCountRounds = 1;
     for (int kind = 0; kind < History.KINDS; kind++) {
-      watchedTicks[kind] += newlyWatchedRounds[kind] * roundTicks;
-      newlyWatchedRounds[kind] = 0;
       allUses += uses[kind];
-      allCountTicks += watchedTicks[kind] * weight(kind / History.LEVELS);
+      allCountRounds += watchedRounds[kind] * weight(kind / History.LEVELS);
     }
-    float ratePerCount = allUses / allCountTicks;
+    float ratePerCount = allUses / allCountRounds;
     for (int level = 0; level < History.LEVELS; level++) {
       int first = level * History.LEVELS;
       float rate = estimate(first + History.JUST_USED, ratePerCount * weight(level), kept);
@@ -77,10 +72,10 @@ final class Demand {
   }
 
   private float estimate(int kind, float prior, float kept) {
-    float rate = (uses[kind] + PRIOR_USES) / (watchedTicks[kind] + PRIOR_USES / prior);
+    float rate = (uses[kind] + PRIOR_USES) / (watchedRounds[kind] + PRIOR_USES / prior);
     // The small terms keep unused kinds away from subnormal numbers, which are slow.
     uses[kind] = uses[kind] * kept + 1e-9f;
-    watchedTicks[kind] = watchedTicks[kind] * kept + 1e-9f;
+    watchedRounds[kind] = watchedRounds[kind] * kept + 1e-9f;
     rates[kind] = Math.max(rate, 1e-20f);
     return rates[kind];
   }

@@ -28,7 +28,7 @@ final class History {
 
   private static final int MAX_RECENT_USES = 15;
   private static final int ONE = 1 << 16;
-  private static final double DECAY_PER_ROUND = 1 / Tune.get("decay", 256);
+  private static final double DECAY_PER_ROUND = 1.0 / 2048;
   private static final int[] COUNTS = {0, 1, 2, 3, 4, 5, 7, 10, 14, 20, 30, 50, 90, 180, 400, 1000};
   private static final int[] ROUNDS_AT_AGE = {
     1, 1, 1, 1, 2, 2, 4, 4, 8, 8, 16, 32, 64, 128, 256, Integer.MAX_VALUE

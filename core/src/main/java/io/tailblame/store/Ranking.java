@@ -2,7 +2,7 @@ package io.tailblame.store;
 
 import java.nio.ByteBuffer;
 import java.util.SplittableRandom;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * Says what one partition's keys are worth: their expected rate of use, per byte. All that it needs
@@ -10,12 +10,13 @@ import java.util.function.LongSupplier;
  * guards it.
  */
 final class Ranking {
-  private static final int SAMPLE_ENTRIES = (int) Tune.get("sample", 48);
+  private static final int SAMPLE_ENTRIES = 32;
   private static final int MAX_SAMPLE_BUCKETS = 64;
   private static final int RARE_TIER_SAMPLE_ENTRIES = 8;
+  private static final int MAX_OWED_ROUNDS = 4;
   private static final int BUCKETS_BETWEEN_LESSONS = 256;
-  private static final float REMEMBERED_ROUNDS = (float) Tune.get("rounds", 4);
-  private static final float MIN_REMEMBERED_BUCKETS = (float) Tune.get("remember", 16384);
+  private static final float REMEMBERED_ROUNDS = 4;
+  private static final float MIN_REMEMBERED_BUCKETS = 16384;
 
   /** By size class: one over what an entry takes, with its part of the index. */
   private static final float[] PER_BYTE = new float[SizeClass.COUNT];
@@ -30,18 +31,19 @@ final class Ranking {
   private final SplittableRandom random = new SplittableRandom(0);
   private final Index index;
   private final Slabs slabs;
-  private final LongSupplier ticks;
+  private final DoubleSupplier rounds;
 
   private int sweepBucket;
   private int sampleBucket;
   private int sweptSinceLesson;
-  private long lessonTick;
+  private double sweptUntilRound;
+  private double owedBuckets;
 
-  Ranking(Index index, Slabs slabs, LongSupplier ticks) {
+  Ranking(Index index, Slabs slabs, DoubleSupplier rounds) {
     this.index = index;
     this.slabs = slabs;
-    this.ticks = ticks;
-    this.lessonTick = ticks.getAsLong();
+    this.rounds = rounds;
+    this.sweptUntilRound = rounds.getAsDouble();
   }
 
   float worth(int tier, int sizeClass, int history) {
@@ -59,9 +61,12 @@ final class Ranking {
     }
   }
 
-  /** Ages the keys of the next few buckets, and learns from what became of them. */
-  void sweep(int buckets) {
-    for (int n = Math.min(buckets, index.buckets()); n > 0; n--) {
+  /** Ages the keys of the buckets that are due, and learns from what became of them. */
+  void sweep() {
+    double round = rounds.getAsDouble();
+    owedBuckets += Math.min(round - sweptUntilRound, MAX_OWED_ROUNDS) * index.buckets();
+    sweptUntilRound = round;
+    for (; owedBuckets >= 1 && index.buckets() > 0; owedBuckets--) {
       sweepBucket = sweepBucket + 1 < index.buckets() ? sweepBucket + 1 : 0;
       long address = index.address(Index.start(sweepBucket));
       for (long end = address + Index.BUCKET_BYTES; address < end; address += Long.BYTES) {
@@ -80,13 +85,10 @@ final class Ranking {
   }
 
   private void learn() {
-    long now = ticks.getAsLong();
-    float roundTicks = (float) Math.max(1, now - lessonTick) * index.buckets() / sweptSinceLesson;
     float remembered = Math.max(MIN_REMEMBERED_BUCKETS, REMEMBERED_ROUNDS * index.buckets());
     for (Demand demand : demands) {
-      demand.learn(roundTicks, 1 - sweptSinceLesson / remembered);
+      demand.learn(1 - sweptSinceLesson / remembered);
     }
-    lessonTick = now;
     sweptSinceLesson = 0;
   }
 

@@ -2,7 +2,7 @@ package io.tailblame.store;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import java.util.function.LongSupplier;
+import java.util.function.DoubleSupplier;
 
 /**
  * The writer's side of one partition: it keeps index and slabs in step as entries come and go, and
@@ -14,12 +14,8 @@ final class Table {
   /** The index is halved when it needs less than this much of its size. */
   private static final double SHRINK_BELOW = 0.47;
 
-  /** Where entries are large, the index is made roomier, to hold more ghosts. */
-  private static final double ROOMY_SLOTS_PER_ENTRY = Tune.get("ghosts", 3);
-
-  private static final int ROOMY_INDEX_PARTS = (int) Tune.get("parts", 100);
   private static final int SMALLEST_INDEX_PARTS = 4096;
-  private static final int MAX_SMALLEST_INDEX_BYTES = 64 << 10;
+  private static final int MAX_SMALLEST_INDEX_BYTES = 2 << 10;
   private static final int RESIZE_STEPS = 4;
 
   /** The longest chain of slots that are moved to make room in a bucket. */
@@ -36,12 +32,12 @@ final class Table {
   private int targetBuckets;
   private long evictions;
 
-  Table(Memory memory, Ledger ledger, Account[] accounts, boolean standIns, LongSupplier ticks) {
+  Table(Memory memory, Ledger ledger, Account[] accounts, boolean standIns, DoubleSupplier rounds) {
     this.ledger = ledger;
     this.accounts = accounts;
     this.slabs = new Slabs(memory, ledger, accounts, standIns);
     this.index = new Index(memory, slabs);
-    this.ranking = new Ranking(index, slabs, ticks);
+    this.ranking = new Ranking(index, slabs, rounds);
   }
 
   /** What became of an offer. */
@@ -209,10 +205,6 @@ final class Table {
 
   private double neededBytes() {
     long entries = slabs.entries();
-    double roomy =
-        Math.min(
-            entries * ROOMY_SLOTS_PER_ENTRY * Long.BYTES,
-            (double) slabs.liveBytes() / ROOMY_INDEX_PARTS);
     // Even with no entries it needs ghosts, or no key could prove its worth.
     long limitBytes = ledger.limitBytes(accounts[0]);
     double smallest =
@@ -220,7 +212,7 @@ final class Table {
             ? 0
             : Math.min(MAX_SMALLEST_INDEX_BYTES, (double) limitBytes / SMALLEST_INDEX_PARTS);
     double least = Math.max(entries * Long.BYTES / MAX_LOAD, smallest);
-    return least == 0 ? 0 : Math.max(Math.max(least, roomy), Index.BUCKET_BYTES);
+    return least == 0 ? 0 : Math.max(least, Index.BUCKET_BYTES);
   }
 
   /** Folds the last bucket into the one that it was split from. */

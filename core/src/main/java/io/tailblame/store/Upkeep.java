@@ -1,37 +1,41 @@
 package io.tailblame.store;
 
-import java.util.concurrent.atomic.AtomicLong;
-
 /**
- * The store's sense of time, which is the number of writes offered to it. As that advances, the
- * partitions are tended in turn, so that one whose traffic has stopped still ages and gives up its
- * space. Any thread that holds no lock may call.
+ * The store's sense of time, which is the writes offered to it. A <em>round</em> is as many writes
+ * as it takes to sweep every index once, at a few buckets a write. All partitions keep to this one
+ * pace, so an age or a rate means the same in each. They are also tended in turn, so that one whose
+ * traffic has stopped still ages and gives up its space. Any thread that holds no lock may call.
  */
 final class Upkeep {
-  private final AtomicLong ticks = new AtomicLong();
+  private static final double SWEPT_BUCKETS_PER_WRITE = 4;
+
   private final Ledger ledger;
+  private volatile double rounds;
+  private int turn;
 
   Upkeep(Ledger ledger) {
     this.ledger = ledger;
   }
 
-  long ticks() {
-    return ticks.get();
+  double rounds() {
+    return rounds;
   }
 
-  /** Counts a batch of writes, always of the same size, and tends the next partition. */
+  /** Counts a batch of writes, and tends the next partition. */
   void advance(int writes) {
-    long batch = ticks.addAndGet(writes) / writes;
     Account[] accounts = ledger.accounts();
-    int partitions = accounts.length / 2;
-    if (partitions > 0) {
-      long allBuckets = 1;
-      for (int i = 0; i < partitions; i++) {
-        allBuckets += accounts[2 * i].partition.buckets();
-      }
-      ArenaPartition next = accounts[2 * (int) (batch % partitions)].partition;
-      // Half a bucket for each write, shared out by size.
-      next.tend(1 + (int) ((long) writes * partitions * next.buckets() / (2 * allBuckets)));
+    long allBuckets = 1;
+    for (int i = 0; i < accounts.length; i += 2) {
+      allBuckets += accounts[i].partition.buckets();
+    }
+    int next;
+    synchronized (this) {
+      rounds += writes * SWEPT_BUCKETS_PER_WRITE / allBuckets;
+      turn = turn + 2 < accounts.length ? turn + 2 : 0;
+      next = turn;
+    }
+    if (next < accounts.length) {
+      accounts[next].partition.tend();
     }
   }
 }

@@ -5,6 +5,7 @@ import io.tailblame.lab.baseline.GenerateCommand;
 import io.tailblame.lab.bench.BenchCommand;
 import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
+import io.tailblame.lab.micro.MicroCommand;
 import io.tailblame.lab.sim.SimulateCommand;
 import io.tailblame.lab.versus.VersusCommand;
 import io.tailblame.server.Main;
@@ -39,6 +40,7 @@ public final class Lab {
     line.addSubcommand(new CompareCommand());
     line.addSubcommand(new GenerateCommand());
     line.addSubcommand(new VersusCommand());
+    line.addSubcommand(new MicroCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }
