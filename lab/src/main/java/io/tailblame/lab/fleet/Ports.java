@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  */
 public final class Ports {
   private static final int LOWEST = 10_000;
-  private static final int END = 32_768;
+  private static final int END = 16_384;
   private static final int TRIES = 100;
 
   private Ports() {}
