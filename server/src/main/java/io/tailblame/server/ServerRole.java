@@ -42,6 +42,7 @@ final class ServerRole implements Role {
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = flags.membership(node);
     long capacityBytes = flags.capacityBytes(fleet);
+    Rehearsal.runOnce(node.scheduler());
     engine =
         node.own(
             new Engine(

@@ -1,0 +1,125 @@
+package io.tailblame.server;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.peer.Cell;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.server.resp.RespServer;
+import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.time.Scheduler;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves some made-up pages on a throwaway pair of engines, before a server opens its own ports.
+ *
+ * <p>A fresh JVM interprets its code, at a small fraction of its later speed. Handed a full share
+ * of traffic in that state, a server falls seconds behind and misses deadlines. So the paths of a
+ * page are run here until they have been compiled: hit, miss, peer, eviction, change and timeout.
+ * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
+ */
+final class Rehearsal {
+  private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
+  private static final AtomicBoolean DONE = new AtomicBoolean();
+  private static final String BACKEND = "rehearsal";
+  private static final Address ANY_PORT = Address.loopback(0);
+  private static final int CONNECTIONS = 250;
+  private static final int PAGES_A_CONNECTION = 3;
+  private static final int KEYS_A_PAGE = 8;
+  private static final int KEYS = 4000;
+  private static final int UNANSWERED_ONE_IN = 400;
+  private static final int SMALL_BYTES = 256 << 10;
+  private static final int TIMEOUT_MILLIS = 10_000;
+
+  private final Network network;
+  private final Scheduler scheduler;
+  private final ChangeLog changes = ChangeLog.origin(0, SMALL_BYTES);
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  private Rehearsal(Network network, Scheduler scheduler) {
+    this.network = network;
+    this.scheduler = scheduler;
+  }
+
+  /** Does nothing if this JVM has rehearsed. A failure is logged, since it costs only speed. */
+  static void runOnce(Scheduler scheduler) {
+    if (DONE.getAndSet(true)) {
+      return;
+    }
+    try (Network network = new Network(Security.NONE, 1)) {
+      new Rehearsal(network, scheduler).run();
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());
+    }
+  }
+
+  private void run() throws IOException {
+    try (Engine asker = engine();
+        Engine home = engine()) {
+      Cell cell = Cell.join(asker, network, "asker", CellSettings.of(BACKEND, ANY_PORT));
+      cell.discover(
+          "home", Cell.join(home, network, "home", CellSettings.of(BACKEND, ANY_PORT)).advertised());
+      Address port = new RespServer(network, ANY_PORT, asker, CONNECTIONS, clients -> "").address();
+      for (int i = 0; i < CONNECTIONS; i++) {
+        changes.append(Key.of(Integer.toString(rank())));
+        sendPages(port);
+      }
+      asker.measure().toBytes();
+    }
+  }
+
+  private Engine engine() {
+    Engine engine = new Engine(new ArenaStore(SMALL_BYTES), scheduler, random.nextLong());
+    engine.addBackend(
+        BackendSettings.of(BACKEND, batch -> scheduler.schedule(0, () -> answer(batch)))
+            .withFeed(changes)
+            .withDeadlineNanos(MILLISECONDS.toNanos(20)));
+    return engine;
+  }
+
+  private static void answer(Batch batch) {
+    for (int i = 0; i < batch.keys().size(); i++) {
+      int hash = batch.keys().get(i).hashCode() >>> 1;
+      if (hash % UNANSWERED_ONE_IN != 0) {
+        batch.answer(i, Value.wrap(new byte[hash % 1000]));
+      }
+    }
+  }
+
+  private void sendPages(Address port) throws IOException {
+    StringBuilder pages = new StringBuilder();
+    for (int page = 0; page < PAGES_A_CONNECTION; page++) {
+      pages.append("*").append(KEYS_A_PAGE + 1).append("\r\n$4\r\nMGET\r\n");
+      for (int i = 0; i < KEYS_A_PAGE; i++) {
+        String key = BACKEND + ":" + rank();
+        pages.append('$').append(key.length()).append("\r\n").append(key).append("\r\n");
+      }
+    }
+    try (Socket socket = new Socket(port.host(), port.port())) {
+      socket.setSoTimeout(TIMEOUT_MILLIS);
+      socket.getOutputStream().write(pages.toString().getBytes(US_ASCII));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    }
+  }
+
+  /** Returns a rank that is more often low than high, so that some keys are hot. */
+  private int rank() {
+    return (int) Math.pow(KEYS, random.nextDouble());
+  }
+}
