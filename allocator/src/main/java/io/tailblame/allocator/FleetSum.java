@@ -97,13 +97,7 @@ final class FleetSum {
   }
 
   private static double addGrowth(double[] sums, Counts from, Counts to, double weight) {
-    double added = 0;
-    for (int i = to.from(); i < to.to(); i++) {
-      double growth = Math.max(0, to.get(i) - from.get(i)) * weight;
-      sums[i] += growth;
-      added += growth;
-    }
-    return added;
+    return to.addGrowthTo(sums, from, weight);
   }
 
   private static double[] scale(double[] values, double factor) {

@@ -39,6 +39,10 @@ public final class ReportMerger {
       newest = first;
       to = first;
     }
+
+    boolean hasNewStretch() {
+      return newest.nanos() - to.nanos() >= SHORTEST_NANOS;
+    }
   }
 
   private final Map<String, Server> servers = new TreeMap<>();
@@ -71,6 +75,9 @@ public final class ReportMerger {
     known.incarnation = incarnation;
     known.sequence = sequence;
     known.newest = measurements;
+    if (known.hasNewStretch()) {
+      known.from = null; // It will not be needed again, and is a third of a controller's memory.
+    }
     known.receivedNanos = nowNanos;
     known.measuredNanos = nowNanos - Math.max(0, ageNanos);
     if (observedNanos < 0) {
@@ -91,7 +98,7 @@ public final class ReportMerger {
     servers.values().removeIf(server -> nowNanos - server.receivedNanos > FORGOTTEN_NANOS);
     var sum = new FleetSum();
     for (Server server : servers.values()) {
-      boolean isNew = server.newest.nanos() - server.to.nanos() >= SHORTEST_NANOS;
+      boolean isNew = server.hasNewStretch();
       if (isNew) {
         server.from = server.to;
         server.to = server.newest;

@@ -21,7 +21,6 @@ import io.tailblame.engine.Engine;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,7 +39,6 @@ final class ControlLink implements AutoCloseable {
   private final Consumer<Directive> directives;
   private final List<Link> links = new CopyOnWriteArrayList<>();
   private final Dialer dialer;
-  private final Future<?> reports;
   private boolean left;
 
   ControlLink(
@@ -57,12 +55,19 @@ final class ControlLink implements AutoCloseable {
     this.directives = directives;
     this.dialer =
         network.dial(loop, controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
-    long everyNanos = Reporter.REPORT_EVERY_NANOS;
-    this.reports = loop.scheduleWithFixedDelay(this::report, everyNanos, everyNanos, NANOSECONDS);
+    loop.execute(this::keepReporting);
   }
 
   List<String> controllers() {
     return links.stream().map(Link::remoteName).sorted().toList();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends by itself on leaving.
+  private void keepReporting() {
+    if (!left) {
+      loop.schedule(this::keepReporting, reporter.reportEveryNanos(), NANOSECONDS);
+      report();
+    }
   }
 
   private void report() {
@@ -88,7 +93,6 @@ final class ControlLink implements AutoCloseable {
   /** Tells the controllers that this server is leaving, so that they do not count it as unheard. */
   @Override
   public void close() {
-    reports.cancel(false);
     if (!loop.isShuttingDown()) {
       loop.submit(this::leave).awaitUninterruptibly();
     }

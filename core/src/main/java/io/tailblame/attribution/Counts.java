@@ -48,6 +48,23 @@ public final class Counts {
     return index >= from && index < to() ? values[index - from] : 0;
   }
 
+  /**
+   * Adds to {@code sums} how much each count has grown since {@code earlier}, times a weight, and
+   * returns the total added.
+   */
+  public double addGrowthTo(double[] sums, Counts earlier, double weight) {
+    long[] before = earlier.values;
+    int shift = from - earlier.from;
+    long total = 0;
+    for (int i = 0; i < values.length; i++) {
+      int at = i + shift;
+      long growth = Math.max(0, values[i] - (at >= 0 && at < before.length ? before[at] : 0));
+      sums[from + i] += growth * weight;
+      total += growth;
+    }
+    return total * weight;
+  }
+
   public long sum() {
     return Arrays.stream(values).sum();
   }

@@ -51,7 +51,7 @@ public final class ControlCodec {
   public static void writeDirective(ByteBuf out, Directive directive) {
     writeController(out, directive.controller());
     Wire.writeCount(out, directive.leads());
-    out.writeLong(directive.tickNanos());
+    out.writeLong(directive.tickNanos()).writeLong(directive.reportEveryNanos());
     Wire.writeOptional(out, directive.policy(), ControlCodec::writePolicy);
     Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
     out.writeBoolean(directive.wantsLearned());
@@ -62,6 +62,7 @@ public final class ControlCodec {
     return new Directive(
         readController(in),
         Wire.readCount(in, Integer.MAX_VALUE),
+        Wire.readNonNegative(in),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readPolicy),
         Wire.readOptional(in, ControlCodec::readLearned),

@@ -27,6 +27,9 @@ public final class Controller {
   /** Four ticks, even if the fourth is a little early. */
   private static final long ROUND_NANOS = 4 * TICK_NANOS - TICK_NANOS / 2;
 
+  /** Servers are asked to report less often as the fleet grows, to keep to this pace. */
+  private static final long NANOS_A_REPORT = MILLISECONDS.toNanos(1);
+
   private static final int ROUNDS_A_CELL_LIST = 5;
 
   /** Carries directives to servers, or drops them. It must not block or call back. */
@@ -186,6 +189,7 @@ public final class Controller {
             self,
             election.leads(),
             nowNanos,
+            roster.all().size() * NANOS_A_REPORT,
             sendsPolicy ? newest : null,
             learned,
             wantsLearned,

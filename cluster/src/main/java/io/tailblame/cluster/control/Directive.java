@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param leads how many servers the controller hears, if it leads; otherwise 0
  * @param tickNanos the controller's clock, for the server to echo
+ * @param reportEveryNanos how often the controller wants a report
  * @param policy the newest that the controller knows, if the server seems to lack it
  * @param learned something for the server to keep
  * @param wantsLearned whether the server should hand over what it keeps
@@ -18,6 +19,7 @@ public record Directive(
     ControllerId controller,
     int leads,
     long tickNanos,
+    long reportEveryNanos,
     @Nullable Policy policy,
     @Nullable Learned learned,
     boolean wantsLearned,

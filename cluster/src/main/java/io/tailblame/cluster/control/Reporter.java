@@ -16,16 +16,18 @@ import org.jspecify.annotations.Nullable;
  * A server's end of the control plane. One thread at a time; every time is on the server's clock.
  *
  * <p>The caller hands it each directive, applies the directive's policy if that is newer than its
- * own, and sends a report to every controller each {@link #REPORT_EVERY_NANOS}.
+ * own, and sends a report to every controller each {@link #reportEveryNanos()}.
  */
 public final class Reporter {
+  /** The time between reports, unless the fleet is so large that a controller asks for longer. */
   public static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(500);
 
   static final int MAX_CONTROLLERS = 32;
 
+  private static final long MAX_REPORT_EVERY_NANOS = SECONDS.toNanos(3);
   private static final long ECHOED_FOR_NANOS = SECONDS.toNanos(60);
 
-  private record Heard(int leads, long tickNanos, long receivedNanos) {}
+  private record Heard(int leads, long tickNanos, long reportEveryNanos, long receivedNanos) {}
 
   private final ServerId self;
   private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
@@ -44,7 +46,9 @@ public final class Reporter {
     if (before == null || directive.tickNanos() >= before.tickNanos()) {
       controllers.remove(directive.controller());
       controllers.put(
-          directive.controller(), new Heard(directive.leads(), directive.tickNanos(), nowNanos));
+          directive.controller(),
+          new Heard(
+              directive.leads(), directive.tickNanos(), directive.reportEveryNanos(), nowNanos));
     }
     if (controllers.size() > MAX_CONTROLLERS) {
       controllers.remove(controllers.keySet().iterator().next());
@@ -65,6 +69,12 @@ public final class Reporter {
   /** Says that the link to a controller closed, so that a standby need not wait for it. */
   public void lost(String controller) {
     controllers.keySet().removeIf(id -> id.name().equals(controller));
+  }
+
+  /** Returns how long to wait before the next report. */
+  public long reportEveryNanos() {
+    long wanted = controllers.values().stream().mapToLong(Heard::reportEveryNanos).max().orElse(0);
+    return Math.max(REPORT_EVERY_NANOS, Math.min(wanted, MAX_REPORT_EVERY_NANOS));
   }
 
   /** Returns the next report. */

@@ -95,7 +95,8 @@ class ControlCodecTest {
 
   @Test
   void aDirectiveSurvivesTheWireAndFuzzing() {
-    Directive directive = new Directive(CONTROLLER, 40, 77, POLICY, LEARNED, true, List.of(SERVER));
+    Directive directive =
+        new Directive(CONTROLLER, 40, 77, SECOND, POLICY, LEARNED, true, List.of(SERVER));
     byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive));
 
     assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes)))

@@ -39,6 +39,17 @@ class ElectionTest {
     }
   }
 
+  @Test
+  void aThousandServersReportLessOftenAndAreStillTakenOverInTime() {
+    SimulatedFleet fleet = new SimulatedFleet(1, 2, 1000);
+    fleet.time.runMillis(10_000);
+    assertThat(fleet.servers.get(0).reporter.reportEveryNanos()).isEqualTo(1_000_000_000);
+
+    fleet.leaders().get(0).alive = false;
+    fleet.time.runMillis(5000);
+    fleet.assertSettled();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void oneThatRestartsOrWakesIssuesNothingWhileAnotherLeads(boolean wakes) {

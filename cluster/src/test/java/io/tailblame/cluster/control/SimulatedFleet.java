@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 
 /**
  * Controllers and servers under one seeded scheduler. Each controller wants a different split, so
@@ -100,20 +101,20 @@ final class SimulatedFleet {
       pausedUntilNanos = time.nanos() + MILLISECONDS.toNanos(millis);
     }
 
-    void boot(long everyNanos, Runnable periodic) {
+    void boot(LongSupplier everyNanos, Runnable periodic) {
       incarnation = random.nextLong();
       alive = true;
       pausedUntilNanos = 0;
       clockOffsetNanos = random.nextLong(1L << 40) - time.nanos();
-      repeat(random.nextLong(everyNanos), everyNanos, periodic);
+      repeat(random.nextLong(Reporter.REPORT_EVERY_NANOS), everyNanos, periodic);
     }
 
-    private void repeat(long delayNanos, long everyNanos, Runnable work) {
+    private void repeat(long delayNanos, LongSupplier everyNanos, Runnable work) {
       long current = incarnation;
       Runnable step =
           () -> {
             work.run();
-            repeat(everyNanos, everyNanos, work);
+            repeat(everyNanos.getAsLong(), everyNanos, work);
           };
       time.schedule(delayNanos, () -> run(current, step));
     }
@@ -144,7 +145,7 @@ final class SimulatedFleet {
     }
 
     void start() {
-      boot(Controller.TICK_NANOS, () -> logic.tick(nanos()));
+      boot(() -> Controller.TICK_NANOS, () -> logic.tick(nanos()));
       logic = new Controller(new ControllerId(name, incarnation), settings, this::send, nanos());
       lastLearned = null;
     }
@@ -168,7 +169,7 @@ final class SimulatedFleet {
 
   final class ServerProcess extends Node {
     Policy policy = Policy.INITIAL;
-    private Reporter reporter;
+    Reporter reporter;
 
     ServerProcess(String name) {
       super(name);
@@ -176,7 +177,9 @@ final class SimulatedFleet {
     }
 
     void start() {
-      boot(Reporter.REPORT_EVERY_NANOS, () -> send(reporter.report(policy, measure(), nanos())));
+      boot(
+          () -> reporter.reportEveryNanos(),
+          () -> send(reporter.report(policy, measure(), nanos())));
       reporter = new Reporter(new ServerId(name, incarnation, "", null));
     }
 
