@@ -1,6 +1,8 @@
 package io.tailblame.cluster.link;
 
+import static io.tailblame.cluster.link.Pulse.BEAT_MILLIS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -10,6 +12,7 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.SslHandler;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
@@ -25,15 +28,12 @@ import org.slf4j.LoggerFactory;
  * any thread, and the rest for the socket's event loop.
  *
  * <p>A frame is its length (4 bytes), its format version (1) and its body. An empty one is a
- * heartbeat, sent after a beat with no other traffic. Silence is counted in beats that this process
- * lived through, not in time, so waking from a pause does not close links that are sound.
+ * heartbeat.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in exceptionCaught.
 final class Connection extends ByteToMessageDecoder implements Link {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final int HEADER_BYTES = 5;
-  private static final long BEAT_MILLIS = 1000;
-  private static final int MAX_SILENT_BEATS = 4;
   private static final int MAX_HANDSHAKE_BEATS = 8;
   private static final int MAX_FRAMES_A_FLUSH = 256;
 
@@ -42,12 +42,12 @@ final class Connection extends ByteToMessageDecoder implements Link {
   private final LinkHandler handler;
   private final Handshake handshake;
   private final boolean dialling;
-  private volatile boolean sentThisBeat;
+  private final Pulse pulse = new Pulse();
   private volatile @Nullable String failure;
   private @Nullable Future<?> beats;
   private boolean opened;
   private boolean broken;
-  private int silentBeats;
+  private int handshakeBeats;
 
   /** Takes over a channel that is not yet active. */
   Connection(
@@ -90,6 +90,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
       fail("the other end is not reading what is sent");
       return false;
     }
+    pulse.sent();
     write(handshake.version(), expectedBytes, writer);
     return true;
   }
@@ -108,7 +109,6 @@ final class Connection extends ByteToMessageDecoder implements Link {
       frame.release();
       throw e;
     }
-    sentThisBeat = true;
     frame.setInt(0, frame.readableBytes() - HEADER_BYTES);
     channel.writeAndFlush(frame, channel.voidPromise());
   }
@@ -137,20 +137,28 @@ final class Connection extends ByteToMessageDecoder implements Link {
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
+    // All of a process's links beat together, so that its threads wake once for them.
+    long firstMillis = BEAT_MILLIS - NANOSECONDS.toMillis(Clock.SYSTEM.nanos()) % BEAT_MILLIS;
     beats =
         context
             .executor()
-            .scheduleWithFixedDelay(this::beat, BEAT_MILLIS, BEAT_MILLIS, MILLISECONDS);
+            .scheduleWithFixedDelay(this::beat, firstMillis, BEAT_MILLIS, MILLISECONDS);
     handshake.start();
   }
 
   private void beat() {
-    if (++silentBeats >= (opened ? MAX_SILENT_BEATS : MAX_HANDSHAKE_BEATS)) {
-      fail(opened ? "the other end fell silent" : "the handshake took too long");
-    } else if (opened && !sentThisBeat) {
-      send(0, out -> {});
+    if (!opened) {
+      if (++handshakeBeats >= MAX_HANDSHAKE_BEATS) {
+        fail("the handshake took too long");
+      }
+      return;
     }
-    sentThisBeat = false;
+    Pulse.Need need = pulse.beat();
+    if (need == Pulse.Need.CLOSING) {
+      fail("the other end fell silent");
+    } else if (need == Pulse.Need.HEARTBEAT) {
+      write(handshake.version(), 0, out -> {});
+    }
   }
 
   @Override
@@ -160,14 +168,14 @@ final class Connection extends ByteToMessageDecoder implements Link {
       in.skipBytes(in.readableBytes());
       return;
     }
-    if (opened) {
-      silentBeats = 0;
-    }
     if (in.readableBytes() < HEADER_BYTES) {
       return;
     }
     int length = in.getInt(in.readerIndex());
     checkHeader(length, in.getUnsignedByte(in.readerIndex() + Integer.BYTES));
+    if (opened) {
+      pulse.heard(length > 0);
+    }
     if (in.readableBytes() - HEADER_BYTES < length) {
       return;
     }
@@ -175,7 +183,6 @@ final class Connection extends ByteToMessageDecoder implements Link {
     if (!opened) {
       opened = handshake.receive(frame, listenerCertificate());
       if (opened) {
-        silentBeats = 0;
         handler.opened(this);
       }
     } else if (length > 0) {

@@ -88,11 +88,13 @@ class LinkTest {
   void replacesABlackHoledLinkAndKeepsAnIdleOne() throws Exception {
     Inbox idle = new Inbox();
     network.dial(List.of(listener.address()), PROTOCOL, "idle", idle);
-    idle.awaitLink(0);
+    Inbox.send(idle.awaitLink(0), "needs no answer");
     try (Tap tap = new Tap(listener.address())) {
-      dial(tap.address());
-      listening.awaitLink(1);
+      Link link = dial(tap.address());
+      Link otherEnd = listening.awaitLink(1);
       tap.cut(true);
+      Inbox.send(link, "lost");
+      Inbox.send(otherEnd, "lost");
       Await.until("both ends notice", () -> dialling.closed.size() + listening.closed.size() == 2);
       tap.cut(false);
 

@@ -1,0 +1,68 @@
+package io.tailblame.cluster.link;
+
+/**
+ * Decides when a link needs a heartbeat, and when it is dead. Any thread may call {@link #sent};
+ * the rest is for the link's event loop.
+ *
+ * <p>Speed matters only on a link that is in use. So data is always followed by something coming
+ * back within two beats, and a link that waits four for it is dead, while an idle link beats
+ * rarely. A fleet has hundreds of links for each server, and most are idle at any moment.
+ *
+ * <p>Silence is counted in beats that this process lived through, not in time, so waking from a
+ * pause does not close links that are sound.
+ */
+final class Pulse {
+  static final long BEAT_MILLIS = 1000;
+
+  private static final int ANSWER_BEATS = 2;
+  private static final int MAX_UNANSWERED_BEATS = 4;
+  private static final int IDLE_BEATS = 15;
+  private static final int MAX_SILENT_BEATS = IDLE_BEATS + 5;
+
+  enum Need {
+    NOTHING,
+    HEARTBEAT,
+    CLOSING
+  }
+
+  private volatile boolean sentSinceBeat;
+  private volatile boolean unanswered;
+  private volatile boolean owing;
+  private int unansweredBeats;
+  private int owingBeats;
+  private int quietBeats;
+  private int silentBeats;
+
+  /** Data has been sent. */
+  void sent() {
+    sentSinceBeat = true;
+    unanswered = true;
+    owing = false;
+  }
+
+  /** Bytes have come, of data or of a heartbeat. */
+  void heard(boolean data) {
+    unanswered = false;
+    unansweredBeats = 0;
+    silentBeats = 0;
+    if (data && !owing) {
+      owing = true;
+      owingBeats = 0;
+    }
+  }
+
+  Need beat() {
+    quietBeats = sentSinceBeat ? 0 : quietBeats + 1;
+    sentSinceBeat = false;
+    if (++silentBeats >= MAX_SILENT_BEATS
+        || (unanswered && ++unansweredBeats >= MAX_UNANSWERED_BEATS)) {
+      return Need.CLOSING;
+    }
+    if (quietBeats >= IDLE_BEATS || (owing && ++owingBeats >= ANSWER_BEATS)) {
+      quietBeats = 0;
+      owing = false;
+      return Need.HEARTBEAT;
+    }
+    return Need.NOTHING;
+  }
+}
