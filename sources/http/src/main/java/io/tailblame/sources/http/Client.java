@@ -61,6 +61,7 @@ final class Client implements AutoCloseable {
         .headers(
             fields -> {
               fields.put(HttpHeader.CACHE_CONTROL, "no-cache");
+              fields.put(HttpHeader.ACCEPT_ENCODING, "identity");
               headers.forEach(fields::put);
             });
   }

@@ -17,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.client.Response;
 import org.eclipse.jetty.client.StringRequestContent;
+import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.http.HttpMethod;
 import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
@@ -167,7 +168,13 @@ final class HttpSource implements OpenSource {
       int status = response.getStatus();
       if (status == HttpStatus.OK_200 || status == HttpStatus.NO_CONTENT_204) {
         found = true;
-        body.expect(response.getHeaders().getLongField("Content-Length"));
+        long sizeBytes = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
+        boolean chunked = response.getHeaders().contains(HttpHeader.TRANSFER_ENCODING, "chunked");
+        if (status == HttpStatus.OK_200 && sizeBytes < 0 && !chunked) {
+          throw new Refusal(
+              "the service must send Content-Length, or a crash could cut a value short");
+        }
+        body.expect(sizeBytes);
       } else if (status != HttpStatus.NOT_FOUND_404) {
         throw unexpected(response);
       }

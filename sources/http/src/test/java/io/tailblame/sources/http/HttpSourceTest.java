@@ -13,6 +13,10 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Outcomes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -94,6 +98,24 @@ class HttpSourceTest {
       assertThat(outcomes.get(1)).startsWith("lost: ");
       assertThat(outcomes).startsWith("a").endsWith("b");
       assertThat(service.requests).hasSize(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "Content-Length: 9\r\n", "Transfer-Encoding: chunked\r\n"})
+  void aValueThatMayBeCutShortIsNotUsed(String framing) throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        OpenSource source =
+            HttpBackend.at("http://127.0.0.1:" + server.getLocalPort() + "/{key}").openSource()) {
+      Outcomes batch = Outcomes.of("a");
+      source.fetch(batch);
+      try (Socket socket = server.accept()) {
+        socket
+            .getOutputStream()
+            .write(("HTTP/1.1 200 OK\r\n" + framing + "\r\n9\r\nab").getBytes(UTF_8));
+        socket.shutdownOutput();
+        assertThat(batch.await().get(0)).matches("(failed|lost): .*");
+      }
     }
   }
 

@@ -65,6 +65,7 @@ final class Database {
     PGProperty.PASSWORD.set(options, password);
     PGProperty.APPLICATION_NAME.set(options, "tailblame");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(options, "14");
+    PGProperty.TARGET_SERVER_TYPE.set(options, "preferPrimary");
     PGProperty.CONNECT_TIMEOUT.set(options, 2);
     PGProperty.SOCKET_TIMEOUT.set(options, 15);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);

@@ -46,6 +46,12 @@ final class QueryLink implements FetchThreads.Link {
     Database.requirePrimary(connection);
     Database.execute(connection, "SET default_transaction_read_only = on");
     shape = QueryShape.of(connection, query);
+    connection.setAutoCommit(true);
+    // PostgreSQL would plan each small batch afresh, which costs about as much as running it. That
+    // pays only where the keys can rule out partitions.
+    if (shape.relations().stream().noneMatch(QueryShape.Relation::hasChildren)) {
+      Database.execute(connection, "SET plan_cache_mode = force_generic_plan");
+    }
     String cast = shape.binaryValues() ? "" : "::text";
     String sql =
         """

@@ -6,20 +6,42 @@ import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.List;
 import org.postgresql.PGResultSetMetaData;
 
 /**
  * What the server says of a query, without running it.
  *
  * @param keyTable the table that the first column comes straight from, or empty if it is computed
+ * @param relations those that the server locks to parse it, which sees through views and row
+ *     security
  */
 record QueryShape(
-    KeyType keyType, boolean binaryValues, String keySchema, String keyTable, String keyColumn) {
+    KeyType keyType,
+    boolean binaryValues,
+    String keySchema,
+    String keyTable,
+    String keyColumn,
+    List<Relation> relations) {
   static final String ADVICE =
       "the query must take one array of keys and return a key and a value,"
           + " as in SELECT id, details FROM products WHERE id = ANY(?)";
 
+  /** A table or view that the query reads. The kind is as in {@code pg_class.relkind}. */
+  record Relation(String oid, String name, String kind, boolean hasChildren) {}
+
+  private static final String LOCKED =
+      """
+      SELECT c.oid::text, c.oid::regclass::text, c.relkind::text, c.relhassubclass::text
+      FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
+      WHERE l.pid = pg_backend_pid() AND c.relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
+        AND c.relnamespace <> 'pg_catalog'::regnamespace
+      """;
+
+  /** Leaves a transaction open, whose locks keep the relations as they are. */
   static QueryShape of(Connection connection, String sql) throws SQLException, Refusal {
+    connection.setAutoCommit(false);
+    Database.rows(connection, "SELECT 1"); // The driver begins no transaction just to describe.
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       ParameterMetaData parameters = statement.getParameterMetaData();
       ResultSetMetaData columns = statement.getMetaData();
@@ -35,7 +57,12 @@ record QueryShape(
           columns.getColumnTypeName(2).equals("bytea"),
           origins.getBaseSchemaName(1),
           origins.getBaseTableName(1),
-          origins.getBaseColumnName(1));
+          origins.getBaseColumnName(1),
+          Database.rows(connection, LOCKED).stream()
+              .map(
+                  row ->
+                      new Relation(row.get(0), row.get(1), row.get(2), row.get(3).equals("true")))
+              .toList());
     }
   }
 }

@@ -14,10 +14,9 @@ import java.util.TreeSet;
  * Proof that the stream will name every key whose value changes, for as long as the catalog stays
  * as it was.
  *
- * <p>The tables that a query reads are the ones that the server locks to parse it, which sees
- * through views and row security. DDL is not in the stream, so the catalog rows that the proof
- * rests on are summed up in a fingerprint, to be compared in each round. It is made of row
- * versions, so a change that was undone between two rounds shows too.
+ * <p>DDL is not in the stream, so the catalog rows that the proof rests on are summed up in a
+ * fingerprint, to be compared in each round. It is made of row versions, so a change that was
+ * undone between two rounds shows too.
  *
  * @param keyColumns by table OID, partitions included
  * @param relations the OIDs that the fingerprint covers, as an array literal
@@ -42,14 +41,6 @@ record Schema(Map<Long, String> keyColumns, String relations, String fingerprint
            WHERE prrelid = ANY(rels)
            AND prpubid = (SELECT oid FROM pg_publication WHERE pubname = pub)
        ) parts(part))
-      """;
-
-  private static final String READ_BY_QUERY =
-      """
-      SELECT c.oid::text, c.oid::regclass::text, c.relkind::text
-      FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
-      WHERE l.pid = pg_backend_pid() AND c.relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
-        AND c.relnamespace <> 'pg_catalog'::regnamespace
       """;
 
   private static final String FAMILY =
@@ -95,14 +86,12 @@ record Schema(Map<Long, String> keyColumns, String relations, String fingerprint
 
   static Schema inspect(Connection connection, Watch watch) throws SQLException, Refusal {
     checkServer(connection);
-    connection.setAutoCommit(false);
-    Database.rows(connection, "SELECT 1"); // Begins the transaction that holds the locks.
     QueryShape shape = QueryShape.of(connection, watch.query());
-    List<List<String>> read = Database.rows(connection, READ_BY_QUERY);
+    HiddenInputs.refuse(connection, watch.query(), shape.keyType());
 
     Map<String, String> asked = columnsByTable(connection, watch);
     Set<String> oids = new TreeSet<>(asked.keySet());
-    read.forEach(relation -> oids.add(relation.get(0)));
+    shape.relations().forEach(relation -> oids.add(relation.oid()));
     String relations = "{" + String.join(",", oids) + "}";
     String fingerprint =
         Database.rows(connection, "SELECT " + FINGERPRINT, relations, watch.publication())
@@ -114,9 +103,9 @@ record Schema(Map<Long, String> keyColumns, String relations, String fingerprint
       throw new Refusal("a watched table's partitions have just changed");
     }
     checkPublication(connection, watch);
-    for (List<String> relation : read) {
-      if (!relation.get(2).equals("v") && !asked.containsKey(relation.get(0))) {
-        throw new Refusal("the query reads " + relation.get(1) + ", which is not watched; add it");
+    for (QueryShape.Relation relation : shape.relations()) {
+      if (!relation.kind().equals("v") && !asked.containsKey(relation.oid())) {
+        throw new Refusal("the query reads " + relation.name() + ", which is not watched; add it");
       }
     }
     Map<Long, String> keyColumns = new HashMap<>();

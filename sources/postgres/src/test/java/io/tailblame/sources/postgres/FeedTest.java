@@ -164,11 +164,19 @@ class FeedTest {
       textBlock =
           """
           SELECT id, (SELECT n FROM hidden) FROM p WHERE id = ANY(?) | reads other, which is not
+          SELECT id, v FROM p WHERE id = ANY(?) AND v::date > now()  | uses now()
+          SELECT id, v FROM p, today WHERE id = ANY(?) AND v = day   | uses CURRENT_DATE
+          SELECT id, "Most (n)"() FROM p WHERE id = ANY(?)           | calls Most (n)()
           SELECT id + 1, v FROM p WHERE id + 1 = ANY(?)              | must be a watched key column
           SELECT v, id FROM p WHERE v = ANY(?)                       | must be a watched key column
           """)
   void aQueryThatTheStreamDoesNotCoverIsRefused(String query, String words) {
-    DB.sql("CREATE TABLE other (n int); CREATE VIEW hidden AS SELECT n FROM other");
+    DB.sql(
+        """
+        CREATE TABLE other (n int); CREATE VIEW hidden AS SELECT n FROM other;
+        CREATE VIEW today AS SELECT current_date::text AS day;
+        CREATE FUNCTION "Most (n)"() RETURNS int STABLE LANGUAGE sql AS 'SELECT max(n) FROM other'
+        """);
     try (OpenFeed feed = backend.query(query).openFeed()) {
       FeedReader.awaitRefusal(feed, words);
     }

@@ -19,6 +19,8 @@ import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -59,19 +61,15 @@ class RedisBackendTest {
 
   @Test
   void aForbiddenKeyFailsAloneAndAWrongPasswordIsNotRepeated() {
-    redis.aclSetUser(
-        "cache",
-        "on",
-        ">hunter2",
-        "~s:a*",
-        "&tailblame:feed",
-        "+mget",
-        "+pttl",
-        "+ping",
-        "+select");
-    redis.set("s:a", "1");
+    String rules =
+        "on >hunter2 ~s:a* &tailblame:feed +mget +pttl +ping +select +info +subscribe +client|tracking";
+    redis.aclSetUser("cache", rules.split(" ", -1));
     try (OpenSource limited = backend.user("cache").password("hunter2").openSource();
+        OpenFeed feed = backend.openFeed();
         OpenSource wrong = backend.password("hunter3").openSource()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      redis.set("s:a", "1");
+      assertThat(reader.catchUp()).containsExactly("a");
       List<String> outcomes = Outcomes.of("b", "a").after(new Position(1, 1)).from(limited);
       assertThat(outcomes.get(0)).startsWith("failed: ").contains("NOPERM");
       assertThat(outcomes.get(1)).isEqualTo("1");
@@ -127,12 +125,17 @@ class RedisBackendTest {
     try (Tracking tracking = new Tracking(address, config, new byte[0], log)) {
       tracking.start();
       tracking.catchUp();
-      for (int i = 0; i < 500; i++) {
-        Position before = log.head();
-        redis.set("k" + i, "v");
+      Position before = log.head();
+      try (Socket writer = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+        writer.getOutputStream().write("PING\r\n".getBytes(UTF_8));
+        assertThat(writer.getInputStream().read()).isEqualTo('+');
+        // The pause puts the write and the round's first request in one turn of the event loop.
+        server.pause();
+        writer.getOutputStream().write("SET a v\r\n".getBytes(UTF_8));
+        new Thread(server::resume).start();
         tracking.catchUp();
-        assertThat(log.read(before).keys()).containsExactly(Key.of("k" + i));
       }
+      assertThat(log.read(before).keys()).containsExactly(Key.of("a"));
     }
   }
 
