@@ -4,14 +4,13 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.store.Table.Outcome;
-import java.lang.invoke.VarHandle;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Index}). Writers take
- * this object's lock for one entry at a time, and never hold two partitions' locks: one that needs
- * another backend's space lets go of its own first.
+ * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Reader}). Writers
+ * take this object's lock for one entry at a time, and never hold two partitions' locks: one that
+ * needs another backend's space lets go of its own first.
  */
 final class ArenaPartition implements Partition {
   private static final int WRITES_PER_UPKEEP = 32;
@@ -28,6 +27,7 @@ final class ArenaPartition implements Partition {
   private final Table table;
   private final Index index;
   private final Slabs slabs;
+  private final Reader reader;
 
   private boolean closed;
   private int writes;
@@ -40,6 +40,7 @@ final class ArenaPartition implements Partition {
     this.table = new Table(memory, ledger, accounts, standIns, upkeep::rounds);
     this.index = table.index;
     this.slabs = table.slabs;
+    this.reader = new Reader(index, slabs);
   }
 
   private static int number(Tier tier) {
@@ -48,49 +49,17 @@ final class ArenaPartition implements Partition {
 
   @Override
   public long read(Key key, ValueSink sink) {
-    long hash = key.hash();
-    while (true) {
-      int version = index.version(hash);
-      long layout = index.layout();
-      if ((int) layout == 0) {
-        return ABSENT;
-      }
-      long live = index.find(key);
-      long position = live != Index.NONE ? live : index.findGhost(hash);
-      long address = index.address(Math.max(position, 0));
-      long slot = index.memory.word(address);
-      VarHandle.acquireFence();
-      if (index.layout() != layout) {
-        continue;
-      }
-      long stamp = ABSENT;
-      if (live != Index.NONE) {
-        Slab slab = slabs.find(slot);
-        if (slab == null) {
-          continue;
-        }
-        stamp = slab.read(Slot.ordinal(slot), key.length(), sink);
-        VarHandle.acquireFence();
-      }
-      if (index.version(hash) == version) {
-        if (position != Index.NONE && slot != Slot.EMPTY) {
-          index.countUse(address, slot);
-        }
-        return stamp;
-      }
-    }
+    return reader.read(key, sink);
   }
 
   @Override
   public long touchIndex(Key key) {
-    return index.get(index.firstBucket(key.hash())) + index.version(key.hash());
+    return reader.touchIndex(key.hash());
   }
 
   @Override
   public long touchEntry(Key key) {
-    long slot = index.guess(key.hash());
-    Slab slab = slabs.find(slot);
-    return slab == null ? 0 : slab.touch(Slot.ordinal(slot));
+    return reader.touchEntry(key.hash());
   }
 
   @Override

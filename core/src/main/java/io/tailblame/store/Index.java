@@ -102,17 +102,6 @@ final class Index extends Region {
     return NONE;
   }
 
-  /** Returns the slot that is probably the key's, without looking at its entry. */
-  long guess(long hash) {
-    long bucket = firstBucket(hash);
-    int hits = withTag(bucket, hash);
-    if (hits == 0) {
-      bucket = secondBucket(hash);
-      hits = withTag(bucket, hash);
-    }
-    return hits == 0 ? Slot.EMPTY : get(lowest(bucket, hits));
-  }
-
   /** Returns the position of the slot for an entry that exists. */
   long locate(long hash, int slab, int ordinal) {
     long position = locateIn(firstBucket(hash), hash, slab, ordinal);
@@ -129,11 +118,15 @@ final class Index extends Region {
     return NONE;
   }
 
-  /** Returns a bit for each slot with the hash's tag. It has no branch to mispredict. */
   private int withTag(long bucket, long hash) {
     long address = address(bucket);
-    ByteBuffer chunk = memory.chunk(address);
-    int offset = memory.offset(address);
+    return withTag(memory.chunk(address), memory.offset(address), hash);
+  }
+
+  /**
+   * Returns a bit for each slot of a bucket with the hash's tag. It has no branch to mispredict.
+   */
+  static int withTag(ByteBuffer chunk, int offset, long hash) {
     int hits = 0;
     for (int i = 0; i < BUCKET_SLOTS; i++) {
       hits |= (Slot.tag(chunk.getLong(offset + i * Long.BYTES) ^ hash) - 1) >>> 31 << i;
@@ -141,16 +134,9 @@ final class Index extends Region {
     return hits;
   }
 
-  private static long lowest(long bucket, int hits) {
+  /** Returns where the first slot that {@code hits} marks lies, in a bucket at this place. */
+  static long lowest(long bucket, int hits) {
     return bucket + (long) Integer.numberOfTrailingZeros(hits) * Long.BYTES;
-  }
-
-  /** Counts a use of a slot that was just read. Any thread may call; a race loses the use. */
-  void countUse(long address, long slot) {
-    if (History.canCountUse(Slot.history(slot))) {
-      memory.tryReplaceWord(
-          address, slot, Slot.withHistory(slot, History.used(Slot.history(slot))));
-    }
   }
 
   /** Overwrites a slot that no reader can be relying on, or changes only its history. */

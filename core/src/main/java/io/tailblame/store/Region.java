@@ -1,7 +1,10 @@
 package io.tailblame.store;
 
 import io.tailblame.data.ValueSink;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -11,6 +14,9 @@ import java.util.Arrays;
  * even one past the end, and then gets some other bytes of the arena.
  */
 class Region {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
   final Memory memory;
   private final int segmentShift;
 
@@ -87,13 +93,17 @@ class Region {
   }
 
   final boolean matches(long position, byte[] expected, int offset, int length) {
-    int difference = 0;
+    long difference = 0;
     for (int done = 0, run; done < length; done += run) {
       run = run(position + done, length - done);
       long address = address(position + done);
       ByteBuffer chunk = memory.chunk(address);
       int start = memory.offset(address);
-      for (int i = 0; i < run; i++) {
+      int i = 0;
+      for (; i + Long.BYTES <= run; i += Long.BYTES) {
+        difference |= chunk.getLong(start + i) ^ (long) LONGS.get(expected, offset + done + i);
+      }
+      for (; i < run; i++) {
         difference |= chunk.get(start + i) ^ expected[offset + done + i];
       }
     }

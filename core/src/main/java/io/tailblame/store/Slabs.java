@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * All the slabs of one partition, and what they are charged. The partition's lock guards it, but
- * for {@link #find} and {@link #hasKey}.
+ * for {@link #find}.
  */
 final class Slabs {
   private final @Nullable Slab[] slabs = new Slab[Slot.SLABS];

@@ -123,6 +123,32 @@ class ArenaStoreConcurrencyTest {
     assertThat(store.usage().get("backend").evictions()).isZero();
   }
 
+  /** Four buckets that are always nearly full, so that most writes move another key's slot. */
+  @Test
+  void aSlotThatIsDisplacedIsNeverTakenForItsSuccessor() {
+    Store store = new ArenaStore(1 << 20);
+    Partition partition = store.open("backend");
+    int keys = 40;
+    int held = 27;
+    Runnable rotate =
+        () -> {
+          for (int step = 0; step < 1_000_000; step++) {
+            int id = step % keys;
+            partition.remove(Samples.key((id + keys - held) % keys));
+            partition.write(Samples.key(id), Value.NOT_FOUND, id, Tier.HOME);
+          }
+        };
+    alongside(
+        List.of(CompletableFuture.runAsync(rotate, NEW_THREAD)),
+        random -> {
+          int id = random.nextInt(keys);
+          long stamp = partition.read(Samples.key(id), new HeapSink());
+          if (stamp != Partition.ABSENT && stamp != id) {
+            throw new AssertionError("key " + id + " got the entry of key " + stamp);
+          }
+        });
+  }
+
   @Test
   void aClosedPartitionNeverShowsItsSuccessorsBytes() {
     Store store = new ArenaStore(64 << 10);
