@@ -2,6 +2,7 @@ package io.tailblame.lab;
 
 import io.tailblame.lab.baseline.CompareCommand;
 import io.tailblame.lab.baseline.GenerateCommand;
+import io.tailblame.lab.baseline.HindsightCommand;
 import io.tailblame.lab.bench.BenchCommand;
 import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
@@ -41,6 +42,7 @@ public final class Lab {
     line.addSubcommand(new GenerateCommand());
     line.addSubcommand(new VersusCommand());
     line.addSubcommand(new MicroCommand());
+    line.addSubcommand(new HindsightCommand());
 
     return line.setCaseInsensitiveEnumValuesAllowed(true).setExpandAtFiles(false);
   }

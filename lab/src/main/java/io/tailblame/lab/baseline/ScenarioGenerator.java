@@ -8,12 +8,12 @@ import java.util.SplittableRandom;
 
 /**
  * Makes up a scenario from a seed, to test a policy on fleets that nobody tuned it for. Each takes
- * 5 to 25 million lookups.
+ * 5 to 50 million lookups.
  *
- * <p>It knows no policy but equal shares and one shared LRU. Each backend is given workers for a
- * load somewhere between what those two would put on it, at a utilisation drawn from a wide range.
- * Events then push some backends to around their limit or past it. Nothing ensures that a split can
- * cure them, or that one is needed.
+ * <p>It knows no policy but equal shares and one shared LRU. Each backend is given workers for the
+ * lighter load of those two, at a utilisation drawn from a wide range. Events then push some
+ * backends to around their limit or past it. Nothing ensures that a split can cure them, or that
+ * one is needed.
  */
 final class ScenarioGenerator {
   private static final int DURATION_SECONDS = 480;
@@ -35,6 +35,7 @@ final class ScenarioGenerator {
     final int lookups;
     final Demand demand;
     double utilisation;
+    double serviceMs;
 
     Draft(Kind kind, String name, double onPages, int lookups, Demand demand) {
       this.kind = kind;
@@ -59,9 +60,9 @@ final class ScenarioGenerator {
     random = Seeds.random(seed, "scenario", 0);
     servers = (int) between(3, 41);
     goalMs = 10 * (int) between(6, 30);
-    pagesPerSecond = Math.rint(between(400, 1500));
-    keptSeconds = between(15, 240);
-    warmupSeconds = 30 * (int) Math.min(12, 3 + keptSeconds / 15);
+    pagesPerSecond = Math.rint(between(600, 2000));
+    keptSeconds = between(8, 150);
+    warmupSeconds = 30 * (int) Math.min(12, 4 + keptSeconds / 15);
   }
 
   /** Returns the text of a scenario file. */
@@ -105,8 +106,8 @@ final class ScenarioGenerator {
     double perSecond = pagesPerSecond * onPages * lookups / servers;
     double keysPerUse =
         switch (kind) {
-          case QUEUEING -> between(0.1, 5);
-          case SLOW -> between(0.05, 1);
+          case QUEUEING -> between(0.1, 2);
+          case SLOW -> between(0.03, 0.5);
           case UNCACHEABLE -> between(50, 1000);
         };
     Demand demand =
@@ -121,17 +122,17 @@ final class ScenarioGenerator {
 
   private void writeBackend(Draft backend, double equalBytes, double valueScale, double peak) {
     Demand demand = backend.demand;
-    double writes = random.nextInt(5) == 0 ? between(0.01, 0.05) : between(0.0002, 0.005);
+    double writes = random.nextInt(5) == 0 ? between(0.005, 0.03) : between(0.0002, 0.003);
     double ifEqual = demand.missRatio(demand.secondsKeptIn(equalBytes, warmupSeconds));
-    double lean = random.nextDouble();
-    double missRatio = lean * ifEqual + (1 - lean) * demand.missRatio(keptSeconds) + writes;
+    double missRatio = Math.min(ifEqual, demand.missRatio(keptSeconds)) + writes;
     double serviceMs =
-        goalMs * (backend.kind == Kind.SLOW ? between(0.1, 0.3) : between(0.01, 0.07));
+        goalMs * (backend.kind == Kind.SLOW ? between(0.1, 0.3) : between(0.02, 0.08));
     double serviceSigma = between(0.3, backend.kind == Kind.SLOW ? 0.6 : 0.8);
     double meanServiceSeconds = serviceMs / 1000 * StrictMath.exp(serviceSigma * serviceSigma / 2);
     double busy = servers * demand.lookupsPerSecond() * missRatio * meanServiceSeconds;
-    double utilisation = backend.kind == Kind.SLOW ? 0.01 : between(0.08, 0.75 / peak);
-    double workers = Math.max(2, Math.ceil(busy / utilisation));
+    double utilisation = backend.kind == Kind.SLOW ? 0.01 : between(0.1, 0.7 / peak);
+    double workers = Math.ceil(busy / utilisation);
+    backend.serviceMs = serviceMs;
     backend.utilisation = busy / workers;
     double valueSigma = between(0.2, 1);
     double medianBytes =
@@ -153,15 +154,18 @@ final class ScenarioGenerator {
   }
 
   private void writeEvents(List<Draft> backends) {
-    int offenders = 1 + random.nextInt(Math.min(6, backends.size() / 2));
-    double spellSeconds = between(25, 240);
-    int everySeconds = (int) (spellSeconds * offenders * between(1, 2));
     List<Draft> left = new ArrayList<>(backends);
+    left.removeIf(backend -> backend.kind != Kind.SLOW && backend.utilisation < 0.08);
+    int offenders = Math.min(left.size(), 2 + random.nextInt(1 + backends.size() / 3));
+    double spellSeconds = between(20, 150);
+    int everySeconds = (int) Math.min(DURATION_SECONDS, spellSeconds * offenders * between(1, 2));
     for (int i = 0; i < offenders; i++) {
-      Draft backend = left.remove(random.nextInt(i == 0 ? 2 : left.size()));
-      double limit = backend.kind == Kind.UNCACHEABLE ? between(0.6, 1) : between(0.9, 2);
+      Draft backend = left.remove(random.nextInt(left.size()));
+      double limit = backend.kind == Kind.UNCACHEABLE ? between(0.5, 0.9) : between(1.1, 2.2);
       double factor =
-          backend.kind == Kind.SLOW ? between(2, 5) : Math.min(10, limit / backend.utilisation);
+          backend.kind == Kind.SLOW
+              ? between(0.5, 1.2) * goalMs / backend.serviceMs
+              : Math.min(15, limit / backend.utilisation);
       boolean traffic = backend.kind != Kind.SLOW && factor < 4 && random.nextInt(4) == 0;
       line(
           "  - {at: %ds, for: %.0fs, every: %ds, backends: [%s], %s}",

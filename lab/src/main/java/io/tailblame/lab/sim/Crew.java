@@ -3,6 +3,7 @@ package io.tailblame.lab.sim;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,16 @@ final class Crew implements AutoCloseable {
 
   private final int jobs;
   private final IntConsumer work;
+  private final IntPredicate spare;
 
   /** The turn; then for each job twice the last turn that it ended, less one while it runs. */
   private final AtomicLongArray counters;
 
   private volatile @Nullable Throwable failure;
 
-  Crew(int jobs, IntConsumer work) {
+  /** Starts the threads. One that is waiting calls {@code spare} until that returns false. */
+  Crew(int jobs, IntConsumer work, IntPredicate spare) {
+    this.spare = spare;
     this.jobs = jobs;
     this.work = work;
     counters = new AtomicLongArray((jobs + 2) * SPACING);
@@ -53,7 +57,7 @@ final class Crew implements AutoCloseable {
     for (int job = 1; job < jobs; job++) {
       while (counters.get(stateOf(job)) != 2 * turn) {
         if (spins < SPINS_BEFORE_TAKING || !tryToDo(job, turn)) {
-          pause(spins++);
+          spins = pause(0, spins);
         }
       }
     }
@@ -67,7 +71,7 @@ final class Crew implements AutoCloseable {
     int spins = 0;
     for (long turn = 0; turn != CLOSED; turn = counters.get(TURN)) {
       if (turn == done) {
-        pause(spins++);
+        spins = pause(job, spins);
       } else {
         tryToDo(job, turn);
         done = turn;
@@ -94,8 +98,12 @@ final class Crew implements AutoCloseable {
     return (job + 1) * SPACING;
   }
 
+  /** Waits a moment, and returns the new count of spins. */
   @SuppressWarnings("ThreadPriorityCheck") // Yielding lets a thread that holds a job run sooner.
-  private static void pause(int spins) {
+  private int pause(int job, int spins) {
+    if (spins == 0 && spare.test(job)) {
+      return 0;
+    }
     if (spins < SPINS_BEFORE_YIELDING) {
       Thread.onSpinWait();
     } else if (spins < SPINS_BEFORE_SLEEPING) {
@@ -103,6 +111,7 @@ final class Crew implements AutoCloseable {
     } else {
       LockSupport.parkNanos(100_000);
     }
+    return spins + 1;
   }
 
   @Override

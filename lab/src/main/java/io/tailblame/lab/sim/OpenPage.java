@@ -11,7 +11,6 @@ import io.tailblame.lab.baseline.Tokens;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageRequest;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** A page from when a client sends it until it is scored and its values are checked. */
@@ -31,28 +30,36 @@ final class OpenPage extends Task implements ValueSink {
   }
 
   /**
-   * Does the next of two steps that load what the lookups will need into the processor's cache, so
-   * that the waits for memory overlap. They change no result. Returns false if both are done.
+   * Loads into the processor's cache what a few more of the lookups will need: first the index for
+   * each, then the entries. The waits for memory overlap, and no result changes. Returns false if
+   * there is no more to load.
    */
-  boolean warm() {
+  boolean warm(int lookups) {
     SimServer.Run run = server.run();
-    if (run == null || warmed == 2) {
+    int count = request.lookups();
+    if (run == null || warmed == 2 * count) {
       return false;
     }
     Backend[] backends = run.backends();
     int[] backendOf = request.backends();
+    int from = warmed % count;
+    int to = Math.min(count, from + lookups);
     long touched = 0;
-    if (warmed++ == 0) {
-      keys = new Key[request.lookups()];
-      Arrays.setAll(keys, i -> Keyspace.key(request.ids()[i]));
-      for (int i = 0; i < keys.length; i++) {
+    if (warmed < count) {
+      keys = from == 0 ? new Key[count] : keys;
+      for (int i = from; i < to; i++) {
+        keys[i] = Keyspace.key(request.ids()[i]);
+      }
+      for (int i = from; i < to; i++) {
         touched += backends[backendOf[i]].touchIndex(keys[i]);
       }
     } else {
-      for (int i = 0; i < keys.length; i++) {
+      for (int i = from; i < to; i++) {
         touched += backends[backendOf[i]].touchEntry(keys[i]);
+        touched += server.versions[backendOf[i]].touch(request.ids()[i]);
       }
     }
+    warmed += to - from;
     sunk = touched;
     return true;
   }
@@ -69,8 +76,8 @@ final class OpenPage extends Task implements ValueSink {
   }
 
   private void start(SimServer.Run run) {
-    warm();
-    warm();
+    warm(request.lookups());
+    warm(request.lookups());
     long[] tokens = new long[keys.length];
     @Nullable Miss[] misses = new Miss[keys.length];
     Page page = run.engine().openPage(request.arrivalNanos());

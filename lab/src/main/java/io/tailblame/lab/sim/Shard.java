@@ -6,9 +6,13 @@ import java.util.List;
 
 /**
  * The machines that one thread runs in each phase, and the messages that they have sent. Those sent
- * in one phase are collected in the next, so the two phases write to different boxes.
+ * in one phase are collected in the next, so the two phases write to different boxes. Its lock
+ * keeps its own thread from preparing while another has taken a phase over.
  */
 final class Shard {
+  /** Few enough that a thread which is preparing notices the next phase promptly. */
+  private static final int LOOKUPS_AT_A_TIME = 5;
+
   final int index;
   final Agenda servers = new Agenda();
   final Agenda services = new Agenda();
@@ -30,28 +34,26 @@ final class Shard {
     outboxes.get(toShard).add(task);
   }
 
-  /** Runs the servers, and uses a step in which no page starts to get ready for the next pages. */
-  void runServers(Shard[] all, long beforeNanos) {
+  synchronized void runServers(Shard[] all, long beforeNanos) {
     for (Shard from : all) {
       collect(from.sentByServices.get(index));
     }
     outboxes = sentByServers;
-    boolean busy = false;
     while (!coming.isEmpty() && coming.getFirst().atNanos < beforeNanos) {
       coming.removeFirst();
-      busy = true;
     }
     servers.runBefore(beforeNanos);
-    if (!busy) {
-      for (OpenPage page : coming) {
-        if (page.warm()) {
-          break;
-        }
-      }
-    }
   }
 
-  void runServices(Shard[] all, long beforeNanos) {
+  /** Gets a little readier for the pages to come. Returns false if there is nothing to do. */
+  synchronized boolean prepare() {
+    while (!coming.isEmpty() && !coming.getFirst().warm(LOOKUPS_AT_A_TIME)) {
+      coming.removeFirst();
+    }
+    return !coming.isEmpty();
+  }
+
+  synchronized void runServices(Shard[] all, long beforeNanos) {
     for (Shard from : all) {
       collect(from.sentByServers.get(index));
     }

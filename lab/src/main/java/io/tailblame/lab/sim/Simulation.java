@@ -24,7 +24,7 @@ public final class Simulation {
   private static final int CELL_SERVERS = 64;
 
   /** Clients post a page this early, so that its server's thread can get ready when it is idle. */
-  private static final long NOTICE_NANOS = 8 * HOP_NANOS;
+  private static final long NOTICE_NANOS = 12 * HOP_NANOS;
 
   private final World world;
   private final Workload workload;

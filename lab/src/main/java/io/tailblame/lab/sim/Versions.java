@@ -48,6 +48,11 @@ final class Versions {
     return true;
   }
 
+  /** Loads what {@link #judge} will need. The result means nothing, so it may race with a write. */
+  int touch(long id) {
+    return lastWrite[slot(id)];
+  }
+
   private int slot(long id) {
     return (int) id & (lastWrite.length - 1);
   }

@@ -47,7 +47,7 @@ final class VirtualTime {
   /** Runs, once, everything that is due up to a time. */
   void run(long endNanos, boolean serversTalk) {
     long stepNanos = serversTalk ? HOP_NANOS : 2 * HOP_NANOS;
-    try (Crew crew = new Crew(shards.length, this::runShard)) {
+    try (Crew crew = new Crew(shards.length, this::runShard, index -> shards[index].prepare())) {
       for (long nanos = 0; nanos <= endNanos + stepNanos; nanos += stepNanos) {
         serversTurn = true;
         beforeNanos = nanos;

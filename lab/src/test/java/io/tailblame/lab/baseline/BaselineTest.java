@@ -1,0 +1,119 @@
+package io.tailblame.lab.baseline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.lab.scenario.Scenarios;
+import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Allocation.Mode;
+import io.tailblame.policy.Share;
+import io.tailblame.store.Partition;
+import io.tailblame.store.Store;
+import io.tailblame.store.Tier;
+import io.tailblame.store.Usage;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class BaselineTest {
+  private static final int CAPACITY = 100_000;
+
+  private static Allocation halves(Mode mode) {
+    Share half = new Share(Share.WHOLE / 2, 0, false);
+    return new Allocation(mode, Map.of("a", half, "b", half));
+  }
+
+  private static void fill(Partition partition, int count, Tier tier) {
+    for (int id = 1; id <= count; id++) {
+      partition.write(Keyspace.key(id), Tokens.value(id, 1000), 0, tier);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HARD", "SHARED"})
+  void lruHoldsExactlyWhatAnAccessOrderedMapWould(Mode mode) {
+    Store store = new LruStore(CAPACITY);
+    store.allocate(halves(mode));
+    List<Partition> partitions = List.of(store.open("a"), store.open("b"));
+    List<Map<Long, Integer>> models =
+        List.of(new LinkedHashMap<>(16, 1, true), new LinkedHashMap<>(16, 1, true));
+    SplittableRandom random = new SplittableRandom(1);
+    HeapSink sink = new HeapSink();
+    for (int step = 0; step < 50_000; step++) {
+      long id = random.nextLong(1, 600);
+      Partition partition = partitions.get((int) id % 2);
+      Map<Long, Integer> model = models.get(mode == Mode.HARD ? (int) id % 2 : 0);
+      Integer sizeBytes = model.get(id);
+      long stamp = partition.read(Keyspace.key(id), sink);
+      assertThat(stamp).isEqualTo(sizeBytes == null ? Partition.ABSENT : id);
+      assertThat(sizeBytes == null || sink.value().sizeBytes() == sizeBytes).isTrue();
+      if (step % 10 == 0) {
+        partition.remove(Keyspace.key(id));
+        model.remove(id);
+      } else if (sizeBytes == null || step % 7 == 0) {
+        model.put(id, random.nextInt(1, 1000));
+        partition.write(Keyspace.key(id), Tokens.value(id, model.get(id)), id, Tier.HOME);
+        int limit = mode == Mode.HARD ? CAPACITY / 2 : CAPACITY;
+        while (model.values().stream().mapToInt(size -> size).sum() > limit) {
+          model.remove(model.keySet().iterator().next());
+        }
+      }
+    }
+  }
+
+  @Test
+  void lruLendsIdleSpaceAndTakesItBackOnlyAsNeeded() {
+    Store store = new LruStore(CAPACITY);
+    store.allocate(halves(Mode.LENDING));
+    fill(store.open("a"), 200, Tier.HOME);
+    fill(store.open("b"), 30, Tier.HOME);
+    assertThat(store.usage().values()).map(Usage::heldBytes).containsExactly(70_000L, 30_000L);
+    store.allocate(halves(Mode.HARD));
+    assertThat(store.usage().values()).map(Usage::heldBytes).containsExactly(50_000L, 30_000L);
+  }
+
+  @Test
+  void sharedLruLeavesCopiesATenth() {
+    Store store = new LruStore(CAPACITY);
+    fill(store.open("a"), 200, Tier.COPY);
+    fill(store.open("b"), 200, Tier.HOME);
+    assertThat(store.usage().values()).map(Usage::heldBytes).containsExactly(10_000L, 90_000L);
+  }
+
+  @Test
+  void caffeineKeepsBackendsApartWithinOneCapacity() {
+    Store store = new CaffeineStore(CAPACITY);
+    Partition a = store.open("a");
+    Partition b = store.open("b");
+    fill(a, 50, Tier.HOME);
+    a.restamp(Keyspace.key(7), stamp -> 9);
+    assertThat(a.read(Keyspace.key(7), new HeapSink())).isEqualTo(9);
+    assertThat(b.read(Keyspace.key(7), new HeapSink())).isEqualTo(Partition.ABSENT);
+    fill(b, 500, Tier.HOME);
+    assertThat(store.usage().values().stream().mapToLong(Usage::heldBytes).sum())
+        .isEqualTo(CAPACITY);
+  }
+
+  @Test
+  void generatedScenariosAreValidAndVaried() {
+    assertThat(
+            IntStream.range(0, 100)
+                .map(seed -> Scenarios.parse(ScenarioGenerator.generate(seed)).servers()))
+        .allMatch(servers -> servers >= 3 && servers <= 40)
+        .contains(3)
+        .anyMatch(servers -> servers > 30);
+    assertThat(ScenarioGenerator.generate(5)).isEqualTo(ScenarioGenerator.generate(5));
+  }
+
+  @Test
+  void hindsightFindsAGainThatOnlyALargeShareBrings() {
+    double[][] costs = {{9, 9, 9, 9, 0, 0}, {5, 5, 4, 3, 2, 1}};
+    assertThat(HindsightSplit.cheapest(costs, 5)).containsExactly(4, 1);
+  }
+}

@@ -1,0 +1,88 @@
+package io.tailblame.lab.scenario;
+
+import static io.tailblame.lab.scenario.Scenarios.SECOND;
+import static io.tailblame.lab.scenario.Scenarios.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.server.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ScenarioReaderTest {
+  @Test
+  void fillsInDefaults() {
+    assertThat(Scenarios.parse(SMALL).backends().get(1))
+        .isEqualTo(
+            new BackendSpec(
+                "review", 0.5, 2, 5000, 0.8, false, 4096, 0.5, 0, 0.5, true, 8, 8_000_000, 0.5));
+  }
+
+  @Test
+  void readsAFileSavedOnWindows() {
+    assertThat(Scenarios.parse("\uFEFF" + SMALL.replace("\n", "\r\n")))
+        .isEqualTo(Scenarios.parse(SMALL));
+  }
+
+  @Test
+  void readsEveryScenarioThatShips() throws IOException {
+    try (Stream<Path> files = Files.walk(Path.of("../scenarios"))) {
+      List<Path> shipped = files.filter(file -> file.toString().endsWith(".yaml")).toList();
+      assertThat(shipped).isNotEmpty().allMatch(file -> ScenarioReader.read(file).servers() > 0);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "cache: 1MB | cache: 1 | test.yaml:3: cache: cannot use '1'; write a size with its unit",
+        "value: 4KB | value: 2MB | backends[1].value: cannot use '2MB'; write a size from 1B to 1MB",
+        "value_sigma | value_sigm | value_sigm: unknown field",
+        "name: review | name: price | another backend has this name",
+        "name: review | name: 'a:b' | use up to 64 letters",
+        "deadline: 500ms | deadline: 2s | deadline: out of range",
+        "[[0s, 200]] | [[5s, 200], [1s, 9]] | put them in order of time",
+        "[[0s, 200]] | [[0s, 0]] | no page would arrive",
+        "duration: 16s | duration: 49h | duration: out of range",
+      })
+  void namesTheFieldAndTheFix(String good, String bad, String message) {
+    assertThatThrownBy(() -> Scenarios.parse(SMALL.replace(good, bad)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(message);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "at: 1s, backends: [price] | it has no effect",
+        "at: 1s, slowdown: 2 | backends: missing",
+        "at: 1s, slowdown: 2, backends: [prices] | write one of price, review",
+        "at: 1s, slowdown: 2, traffic: 2, backends: [price] | write two events",
+        "at: 1s, for: 1s, ramp: 2s, slowdown: 2, backends: [price] | the ramp is part of 'for'",
+        "at: 1s, for: 1s, new_keys: 0.5, backends: [price] | for: new_keys does not take",
+        "at: 1s, controller_down: true, backends: [price] | controller_down does not take",
+        "at: 1s, restart_servers: 5 | from 1 to 4",
+        "at: 1s, every: 1ms, controller_down: true | lengthen 'every'",
+      })
+  void refusesAWrongEvent(String event, String message) {
+    assertThatThrownBy(() -> Scenarios.withEvents(event))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(message);
+  }
+
+  @Test
+  void scalingKeepsTheLoadOnEachServerAndWorker() {
+    Scenario half = Scenarios.parse(SMALL).scaledTo(2);
+    assertThat(half.pages().perSecondAt(SECOND)).isEqualTo(100);
+    assertThat(half.backends()).allMatch(backend -> backend.workers() == 4);
+    assertThat(half.cacheBytes()).isEqualTo(1 << 20);
+  }
+}

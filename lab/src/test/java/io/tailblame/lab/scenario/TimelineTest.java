@@ -1,0 +1,48 @@
+package io.tailblame.lab.scenario;
+
+import static io.tailblame.lab.scenario.Scenarios.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class TimelineTest {
+  private static Timeline of(String... events) {
+    return new Timeline(Scenarios.withEvents(events));
+  }
+
+  @Test
+  void aSlowdownRampsUpWithinItsSpellAndTakesBackendsInTurn() {
+    Timeline timeline =
+        of("at: 1s, for: 3s, every: 4s, ramp: 2s, slowdown: 5, backends: [review, price]");
+    assertThat(IntStream.range(0, 12).mapToDouble(s -> timeline.slowdown(1, s * SECOND)))
+        .containsExactly(1d, 1d, 3d, 5d, 1d, 1d, 1d, 1d, 1d, 1d, 3d, 5d);
+    assertThat(timeline.slowdown(0, 7 * SECOND)).isEqualTo(5);
+  }
+
+  @Test
+  void overlappingEffectsMultiply() {
+    Timeline timeline =
+        of(
+            "at: 0s, for: 3s, every: 2s, traffic: 2, backends: [price]",
+            "at: 4s, traffic: 3, backends: [price]");
+    assertThat(IntStream.range(0, 6).mapToDouble(s -> timeline.traffic(0, s * SECOND)))
+        .containsExactly(2d, 2d, 4d, 2d, 12d, 6d);
+  }
+
+  @Test
+  void eachRestartTakesTheNextServers() {
+    Timeline timeline = of("at: 0s, for: 1s, every: 2s, restart_servers: 3");
+    assertThat(IntStream.range(0, 4).filter(s -> timeline.serverDown(s, 2 * SECOND)))
+        .containsExactly(0, 1, 3);
+    assertThat(IntStream.range(0, 4).filter(s -> timeline.serverDown(s, 3 * SECOND))).isEmpty();
+  }
+
+  @Test
+  void reportFaultsHitOnlyTheFirstServers() {
+    Timeline timeline = of("at: 0s, report_loss: 0.5, servers: 2", "at: 0s, report_delay: 3s");
+    assertThat(timeline.reportLoss(1, 0)).isEqualTo(0.5);
+    assertThat(timeline.reportLoss(2, 0)).isZero();
+    assertThat(timeline.reportDelayNanos(3, 0)).isEqualTo(3 * SECOND);
+  }
+}

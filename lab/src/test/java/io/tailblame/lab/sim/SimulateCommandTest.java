@@ -1,0 +1,84 @@
+package io.tailblame.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tailblame.lab.Lab;
+import io.tailblame.lab.scenario.Scenarios;
+import io.tailblame.server.Main;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulateCommandTest {
+  private final StringWriter errors = new StringWriter();
+  @TempDir Path folder;
+
+  /** In the flags, an at sign stands for the test's folder. */
+  private int run(String command, String flags) throws IOException {
+    Path file = Files.writeString(folder.resolve("small.yaml"), Scenarios.SMALL);
+    String[] arguments =
+        Stream.concat(Stream.of(command, file.toString()), Stream.of(flags.split(" ", -1)))
+            .map(argument -> argument.replace("@", folder + "/"))
+            .toArray(String[]::new);
+    return Main.run(Lab.commandLine().setErr(new PrintWriter(errors)), arguments);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "--policy caffeine --pool off",
+        "--policy robinhood --eviction lru --tax 0.1 --tax-period 1s",
+        "--policy shared-lru --servers 2 --cache 2MB",
+        "--cycle 5s --refresh off",
+      })
+  void writesEveryScoreAndGuard(String flags) throws IOException {
+    assertThat(run("simulate", flags + " --duration 4s --json @out.json")).isZero();
+    JsonNode json = new ObjectMapper().readTree(folder.resolve("out.json").toFile());
+    assertThat(json.fieldNames())
+        .toIterable()
+        .contains(
+            ("windows_over_goal slow_pages p99_ms miss_ratio turnover_s p50_ms p999_ms"
+                    + " worst_server_p99_ms failed_pages longest_breach_s lookups_per_second"
+                    + " peer_bytes_per_lookup checked_reads max_staleness_ms")
+                .split(" ", -1));
+    assertThat(json.get("violations")).hasSize(6);
+    assertThat(json.get("lookups_per_second").asDouble()).isPositive();
+  }
+
+  @Test
+  void tracesTheSharesThatItWasGiven() throws IOException {
+    assertThat(run("simulate", "--policy static --shares price=0.25 --trace @trace.csv")).isZero();
+    assertThat(Files.readAllLines(folder.resolve("trace.csv")))
+        .anyMatch(row -> row.startsWith("20.0,review,0.75000,"));
+  }
+
+  @Test
+  void compareRunsEachContenderAndSeed() throws IOException {
+    assertThat(run("compare", "--policies static,static+lru --seeds 7 --results @runs")).isZero();
+    assertThat(folder.resolve("runs/small.static+lru.7.json")).content().contains("\"seed\" : 7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "--policy lfu, write one of",
+    "--duration 5, --duration: cannot use '5'",
+    "--json @missing/out.json, cannot write",
+    "--shares tax=0.5, no backend named 'tax'",
+    "--cycle 1500ms, whole number of seconds",
+    "--replay @missing.jsonl, there is no such file",
+  })
+  void refusesABadFlagBeforeItStarts(String flags, String message) throws IOException {
+    assertThat(run("simulate", flags)).isEqualTo(2);
+    assertThat(errors.toString()).contains(message);
+  }
+}

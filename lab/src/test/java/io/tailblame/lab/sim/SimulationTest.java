@@ -1,0 +1,163 @@
+package io.tailblame.lab.sim;
+
+import static io.tailblame.lab.scenario.Scenarios.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.lab.baseline.LruStore;
+import io.tailblame.lab.check.Violation;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.Scenarios;
+import io.tailblame.lab.scenario.Timeline;
+import io.tailblame.lab.score.Summary;
+import io.tailblame.lab.score.Window;
+import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.lab.traffic.PageGenerator;
+import io.tailblame.policy.Allocation;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.store.Partition;
+import io.tailblame.store.Store;
+import io.tailblame.store.Tier;
+import io.tailblame.store.Usage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SimulationTest {
+  private static final Scenario EVERY_EVENT =
+      Scenarios.withEvents(
+          "at: 2s, for: 3s, every: 6s, ramp: 1s, slowdown: 9, backends: [review, price]",
+          "at: 3s, for: 2s, traffic: 2, backends: [price]",
+          "at: 5s, for: 2s, writes: 10, backends: [price]",
+          "at: 6s, new_keys: 0.5, backends: [price]",
+          "at: 7s, for: 3s, down: true, backends: [price]",
+          "at: 8s, for: 1s, every: 5s, restart_servers: 1",
+          "at: 11s, for: 3s, pause_servers: 2",
+          "at: 9s, for: 3s, controller_down: true",
+          "at: 14s, report_loss: 0.5, report_delay: 1s, servers: 2");
+
+  private final List<Window> windows = new ArrayList<>();
+
+  private static Simulation simulation(
+      Scenario scenario, boolean pooled, int threads, LongFunction<Store> stores) {
+    Timeline timeline = new Timeline(scenario);
+    AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
+    Setup setup = new Setup("tail-blame", settings, 1, stores, true);
+    return new Simulation(
+        scenario, timeline, new PageGenerator(scenario, timeline, 0, 1), setup, threads);
+  }
+
+  private Summary run(Scenario scenario, boolean pooled, int threads) {
+    return simulation(scenario, pooled, threads, ArenaStore::sizesOnly).run(windows::add);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void everyEventKeepsThePromisesAndThreadsChangeNothing(boolean pooled) {
+    Summary summary = run(EVERY_EVENT, pooled, 1);
+    assertThat(summary.verdict().evidence()).isEmpty();
+    assertThat(summary.verdict().checkedReads()).isGreaterThan(10_000);
+    assertThat(summary.verdict().maxStalenessNanos()).isPositive();
+    assertThat(summary.peerBytesPerLookup() > 0).isEqualTo(pooled);
+    assertThat(run(EVERY_EVENT, pooled, 3)).isEqualTo(summary);
+    assertThat(run(EVERY_EVENT.withRun(2, 4 * SECOND, 16 * SECOND), pooled, 1))
+        .isNotEqualTo(summary);
+  }
+
+  @Test
+  void aMissTakesTwoHopsAndItsService() {
+    Scenario scenario =
+        Scenarios.parse(Scenarios.SMALL.replace("service: 8ms", "service: 8ms, service_sigma: 0"));
+    assertThat(run(scenario, false, 1).p50Ms()).isLessThan(8.6);
+    assertThat(windows).hasSize(10).anyMatch(window -> Math.abs(window.p99Ms() - 8.5) < 0.1);
+  }
+
+  @Test
+  void pagesFailWhileABackendIsDownAndRecoverAfter() {
+    run(Scenarios.withEvents("at: 6s, for: 4s, down: true, backends: [review]"), false, 1);
+    assertThat(windows.subList(3, 5)).allMatch(window -> window.failedPages() > window.pages() / 3);
+    assertThat(windows.subList(7, 10)).allMatch(window -> window.failedPages() == 0);
+  }
+
+  @Test
+  void aPausedServerHoldsUpOnlyItsOwnPages() {
+    Scenario scenario = Scenarios.withEvents("at: 6s, for: 4s, pause_servers: 1");
+    Simulation simulation = simulation(scenario, true, 1, ArenaStore::sizesOnly);
+    assertThat(simulation.run(windows::add).worstServerP99Ms()).isGreaterThan(3000);
+    assertThat(simulation.healthyServers().failedPages()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WRONG_VALUE", "STALE", "OVER_CAPACITY"})
+  void aBrokenStoreIsCaught(Violation kind) {
+    Summary summary =
+        simulation(Scenarios.withEvents(), false, 1, bytes -> new BrokenStore(bytes, kind))
+            .run(windows::add);
+    assertThat(summary.verdict().violations().get(kind)).isPositive();
+    assertThat(summary.exitCode()).isOne();
+  }
+
+  private record BrokenStore(Store sound, Violation kind) implements Store {
+    BrokenStore(long capacityBytes, Violation kind) {
+      this(new LruStore(capacityBytes * (kind == Violation.OVER_CAPACITY ? 2 : 1)), kind);
+    }
+
+    @Override
+    public long capacityBytes() {
+      return sound.capacityBytes();
+    }
+
+    @Override
+    public Partition open(String backend) {
+      return new BrokenPartition(sound.open(backend), kind);
+    }
+
+    @Override
+    public void allocate(Allocation allocation) {
+      sound.allocate(allocation);
+    }
+
+    @Override
+    public Map<String, Usage> usage() {
+      return sound.usage();
+    }
+  }
+
+  private record BrokenPartition(Partition sound, Violation kind) implements Partition {
+    @Override
+    public long read(Key key, ValueSink sink) {
+      return sound.read(kind == Violation.WRONG_VALUE ? Keyspace.key(1) : key, sink);
+    }
+
+    @Override
+    public void write(Key key, Value value, long stamp, Tier tier) {
+      sound.write(key, value, stamp, tier);
+    }
+
+    @Override
+    public void restamp(Key key, LongUnaryOperator change) {
+      if (kind != Violation.STALE) {
+        sound.restamp(key, change);
+      }
+    }
+
+    @Override
+    public void remove(Key key) {
+      sound.remove(key);
+    }
+
+    @Override
+    public void close() {
+      sound.close();
+    }
+  }
+}

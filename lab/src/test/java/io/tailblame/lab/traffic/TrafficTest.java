@@ -1,0 +1,135 @@
+package io.tailblame.lab.traffic;
+
+import static io.tailblame.lab.scenario.Scenarios.SECOND;
+import static io.tailblame.lab.scenario.Scenarios.SMALL;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tailblame.data.Key;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.Scenarios;
+import io.tailblame.lab.scenario.Timeline;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TrafficTest {
+  private static List<PageRequest> pages(Scenario scenario, int part, int parts) {
+    PageGenerator pages = new PageGenerator(scenario, new Timeline(scenario), part, parts);
+    return Stream.generate(pages::next).takeWhile(Objects::nonNull).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 1, 1.3})
+  void zipfPassesAChiSquaredTest(double exponent) {
+    int count = 500;
+    int draws = 2_000_000;
+    Zipf zipf = new Zipf(count, exponent);
+    SplittableRandom random = new SplittableRandom(1);
+    int[] seen = new int[count + 1];
+    IntStream.range(0, draws).forEach(i -> seen[(int) zipf.draw(random)]++);
+    double total = IntStream.rangeClosed(1, count).mapToDouble(r -> Math.pow(r, -exponent)).sum();
+    double chiSquared = 0;
+    for (int rank = 1; rank <= count; rank++) {
+      double expected = draws * Math.pow(rank, -exponent) / total;
+      chiSquared += Math.pow(seen[rank] - expected, 2) / expected;
+    }
+    assertThat(seen[0]).isZero();
+    assertThat(chiSquared).isCloseTo(count, within(4 * Math.sqrt(2.0 * count)));
+  }
+
+  @Test
+  void partsAddUpToARisingRate() {
+    Scenario scenario = Scenarios.parse(SMALL.replace("[[0s, 200]]", "[[0s, 0], [10s, 2000]]"));
+    List<PageRequest> all =
+        IntStream.range(0, 3).boxed().flatMap(part -> pages(scenario, part, 3).stream()).toList();
+    assertThat(all.stream().filter(page -> page.arrivalNanos() < 10 * SECOND).count())
+        .isCloseTo(10_000, withinPercentage(4));
+    assertThat(all.size()).isCloseTo(30_000, withinPercentage(3));
+  }
+
+  @Test
+  void trafficMultipliesLookupsOnAverage() {
+    List<PageRequest> pages =
+        pages(Scenarios.withEvents("at: 0s, traffic: 1.5, backends: [price]"), 0, 1);
+    long[] byBackend = new long[2];
+    pages.forEach(page -> Arrays.stream(page.backends()).forEach(backend -> byBackend[backend]++));
+    assertThat(byBackend[0] / (double) pages.size()).isCloseTo(4.5, within(0.05));
+    assertThat(byBackend[1] / (double) pages.size()).isCloseTo(1, within(0.06));
+  }
+
+  @Test
+  void routingByProductKeepsAProductOnOneServerThatIsUp() {
+    Scenario scenario =
+        Scenarios.parse(
+            SMALL + "routing: by_product\nevents: [{at: 0s, for: 1m, restart_servers: 1}]");
+    int[] serverOf = new int[501];
+    for (PageRequest page : pages(scenario, 0, 1)) {
+      int product = (int) page.ids()[0];
+      assertThat(page.server()).isPositive();
+      assertThat(serverOf[product]).isIn(0, page.server());
+      serverOf[product] = page.server();
+    }
+  }
+
+  @Test
+  void newKeysReplaceTheirShareOfRanksWithIdsNeverSeen() {
+    Scenario scenario =
+        Scenarios.withEvents("at: 5s, every: 10s, new_keys: 0.2, backends: [review]");
+    Keyspace keys = new Keyspace(scenario, new Timeline(scenario), 1);
+    assertThat(LongStream.rangeClosed(1, 5000)).allMatch(r -> keys.idOf(r, 4 * SECOND) == r);
+    assertThat(LongStream.rangeClosed(1, 5000).filter(r -> keys.idOf(r, 5 * SECOND) > 5000).count())
+        .isCloseTo(1000, withinPercentage(10));
+    assertThat(LongStream.rangeClosed(1, 5000).map(r -> keys.idOf(r, 15 * SECOND)))
+        .doesNotHaveDuplicates()
+        .allMatch(id -> id <= keys.maxId());
+  }
+
+  @Test
+  void sizesAreLogNormalAboutTheMedian() {
+    Scenario scenario = Scenarios.withEvents();
+    Keyspace keys = new Keyspace(scenario, new Timeline(scenario), 1);
+    int[] sizes = IntStream.rangeClosed(1, 5000).map(keys::sizeBytes).sorted().toArray();
+    assertThat(sizes[2500]).isCloseTo(4096, withinPercentage(4));
+    assertThat(sizes[4207] / 4096.0).isCloseTo(Math.exp(0.5), withinPercentage(4));
+  }
+
+  @Test
+  void anIdMayHaveLeadingZerosButMustFit() {
+    assertThat(Keyspace.parse(Key.of("000000000000000000000017"))).isEqualTo(17);
+    assertThat(Stream.of("", "1x", "-1", "9".repeat(19)).map(Key::of).map(Keyspace::parse))
+        .containsOnly(Keyspace.NOT_AN_ID);
+  }
+
+  @Test
+  void writesFollowTheirEventsAndStopWhileTheBackendIsDown() {
+    Scenario scenario =
+        Scenarios.withEvents(
+            "at: 0s, for: 10s, writes: 20, backends: [price]",
+            "at: 10s, down: true, backends: [price]");
+    WriteGenerator writes = new WriteGenerator(scenario, new Timeline(scenario), 0);
+    assertThat(Stream.generate(writes::next).takeWhile(Objects::nonNull))
+        .hasSizeBetween(9600, 10_400)
+        .allMatch(write -> write.atNanos() < 10 * SECOND);
+  }
+
+  @Test
+  void workersServeInOrderAndRefuseWhatQueuesPastTheDeadline() {
+    Scenario scenario =
+        Scenarios.parse(
+            SMALL.replace(
+                "workers: 8, service: 2ms", "workers: 2, service: 300ms, service_sigma: 0"));
+    WorkerQueue queue = new WorkerQueue(scenario, new Timeline(scenario), 0);
+    long ms = 1_000_000;
+    assertThat(LongStream.of(0, 0, 0, 0, 0, 100 * ms).map(queue::admit))
+        .containsExactly(300 * ms, 300 * ms, 600 * ms, 600 * ms, WorkerQueue.OVERDUE, 900 * ms);
+  }
+}
