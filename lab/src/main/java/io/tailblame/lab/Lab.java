@@ -22,7 +22,7 @@ import picocli.CommandLine.ScopeType;
     exitCodeOnExecutionException = Lab.FAILED)
 public final class Lab {
   /** The exit code when the run itself could not be carried out. */
-  static final int FAILED = 3;
+  public static final int FAILED = 3;
 
   private Lab() {}
 

@@ -73,7 +73,8 @@ final class Rehearsal {
         Engine home = engine()) {
       Cell cell = Cell.join(asker, network, "asker", CellSettings.of(BACKEND, ANY_PORT));
       cell.discover(
-          "home", Cell.join(home, network, "home", CellSettings.of(BACKEND, ANY_PORT)).advertised());
+          "home",
+          Cell.join(home, network, "home", CellSettings.of(BACKEND, ANY_PORT)).advertised());
       Address port = new RespServer(network, ANY_PORT, asker, CONNECTIONS, clients -> "").address();
       for (int i = 0; i < CONNECTIONS; i++) {
         changes.append(Key.of(Integer.toString(rank())));

@@ -17,17 +17,17 @@ import java.util.Base64;
 import javax.net.ssl.HttpsURLConnection;
 
 /** Fetches a process's status with the fleet's secret and TLS settings. */
-final class StatusClient {
+public final class StatusClient {
   private static final int TIMEOUT_MILLIS = 3000;
   private static final int MAX_BYTES = 16 << 20;
 
   private final Fleet fleet;
 
-  StatusClient(Fleet fleet) {
+  public StatusClient(Fleet fleet) {
     this.fleet = fleet;
   }
 
-  String fetch(Address address) throws IOException {
+  public String fetch(Address address) throws IOException {
     Path trust = fleet.trust();
     URI uri = URI.create((trust == null ? "http://" : "https://") + address + "/status");
     HttpURLConnection request = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);

@@ -2,9 +2,11 @@ package io.tailblame.lab.bench;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tailblame.lab.Lab;
 import io.tailblame.lab.RunFlags;
 import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.check.Verdict;
+import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Link;
 import io.tailblame.lab.fleet.Node;
@@ -17,6 +19,7 @@ import io.tailblame.lab.load.Run;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.server.config.Units;
+import io.tailblame.server.dashboard.Dashboard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -26,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a scenario on real processes, from their start to the scores. */
 final class Bench {
@@ -69,16 +73,24 @@ final class Bench {
         ProcessFleet fleet = new ProcessFleet(setup, tap, disturbance::environment)) {
       int exitCode = -1;
       try {
-        Summary summary = measure(fleet, tap);
+        Summary summary = measure(fleet, tap, flags.report());
         exitCode = flags.finish(scenario, summary, extras);
         extras.forEach((name, figure) -> System.out.printf("%-22s %s%n", name, figure));
         return exitCode;
+      } catch (FleetException e) {
+        return failed(e);
       } finally {
         if (exitCode != 0 && fleet.keepFiles()) {
           System.err.println("The processes' logs are in " + fleet.directory());
         }
       }
     }
+  }
+
+  /** Says why a fleet failed, and returns the exit code. */
+  static int failed(FleetException failure) {
+    System.err.println("tailblame: " + failure.getMessage());
+    return Lab.FAILED;
   }
 
   private static List<InetSocketAddress> clients(ProcessFleet fleet, Router router) {
@@ -89,18 +101,20 @@ final class Bench {
         .toList();
   }
 
-  private Summary measure(ProcessFleet fleet, ReportTap tap)
+  private Summary measure(ProcessFleet fleet, ReportTap tap, @Nullable Dashboard report)
       throws InterruptedException, ExecutionException {
     List<InetSocketAddress> servers = clients(fleet, tap);
     ExecutorService pacer = Executors.newSingleThreadExecutor();
     try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
-        PageLoad load = new PageLoad(stage.run(), servers, Stage.secret(layout), threads())) {
+        PageLoad load = new PageLoad(stage.run(), servers, Stage.secret(layout), threads());
+        Charts charts = new Charts(layout, fleet, stage.run(), report)) {
+      Charts.announce(layout);
       Run run = stage.run();
       Future<Double> pages = pacer.submit(load);
       stage.writes().start();
       disturbance.begin(fleet, run.checker(), stage.watch(), stage.writes()::setExtraPerSecond);
       Progress progress = new Progress(run, fleet, stage.watch());
-      progress.follow();
+      progress.follow(charts::add);
       extras.put("cores", progress.cores());
       double lateShare = pages.get();
       extras.putAll(disturbance.end());

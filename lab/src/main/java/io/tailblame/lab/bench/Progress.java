@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Follows a run from one thread: prints each window, and reads what the processes have used. */
@@ -41,7 +42,7 @@ final class Progress {
   }
 
   /** Returns when the last window has been printed. It throws if a process dies. */
-  void follow() throws InterruptedException {
+  void follow(Consumer<Window> shownTo) throws InterruptedException {
     Scores scores = run.scores();
     System.out.printf(COLUMNS, Window.HEADER, "largest shares, and backends in trouble");
     for (int window = 0; window < scores.windows(); window++) {
@@ -54,6 +55,7 @@ final class Progress {
       Window shown = scores.window(window);
       long middleNanos = (shown.startNanos() + scores.windowEndNanos(window)) / 2;
       System.out.printf(COLUMNS, shown.line(), shares() + trouble(middleNanos));
+      shownTo.accept(shown);
     }
   }
 

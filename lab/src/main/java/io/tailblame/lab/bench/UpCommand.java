@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.lab.RunFlags;
 import io.tailblame.lab.backend.BackendPorts;
+import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.ProcessFleet;
@@ -68,6 +69,8 @@ public final class UpCommand implements Callable<Integer> {
       try (Stage stage = new Stage(layout, fleet, tap, 0)) {
         return serve(setup, fleet, restartNanos);
       }
+    } catch (FleetException e) {
+      return Bench.failed(e);
     }
   }
 
@@ -107,6 +110,8 @@ public final class UpCommand implements Callable<Integer> {
         }
       }
     }
+    Charts.announce(layout);
+    System.out.println("status: ./tailblame status " + fleet.fleetFile());
     System.out.printf(
         "ready: %d servers from %s on; logs and pids in %s; Ctrl-C stops it%n",
         layout.scenario().servers(), layout.client(Node.server(0)), fleet.directory());

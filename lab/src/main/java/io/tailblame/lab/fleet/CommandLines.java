@@ -14,6 +14,10 @@ import java.util.Locale;
  */
 final class CommandLines {
   private static final int MAX_THREADS = 8;
+  private static final int MANY_SERVERS = 200;
+  private static final List<String> SMALL_HEAP =
+      List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m", "-Xmx1g");
+  private static final List<String> LARGE_HEAP = List.of("-XX:+UseG1GC", "-Xmx4g");
 
   private final Setup setup;
   private final FleetFiles files;
@@ -45,15 +49,15 @@ final class CommandLines {
     List<String> options =
         new ArrayList<>(
             List.of(
-                "-XX:+UseSerialGC",
-                "-Xms64m",
-                "-Xmn32m",
-                "-Xmx1g",
                 "-XX:MaxDirectMemorySize=4096g",
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:CICompilerCount=2",
                 "--enable-native-access=ALL-UNNAMED"));
+    // A controller's heap grows with the fleet.
+    boolean large =
+        node.role() == Role.CONTROLLER && setup.layout().scenario().servers() > MANY_SERVERS;
+    options.addAll(large ? LARGE_HEAP : SMALL_HEAP);
     if (coresEach == 0) {
       options.add("-XX:TieredStopAtLevel=1");
     }

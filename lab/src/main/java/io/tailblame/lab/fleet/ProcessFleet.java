@@ -20,6 +20,8 @@ import java.util.stream.Stream;
  * the directory.
  */
 public final class ProcessFleet implements Fleet, AutoCloseable {
+  private static final String FLEET_FILE = "fleet.yaml";
+
   private final Layout layout;
   private final Function<Node, Map<String, String>> environment;
   private final Path directory = Files.createTempDirectory("tailblame-");
@@ -37,15 +39,21 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     this.environment = environment;
     FleetFiles files = new FleetFiles(setup, router);
     CommandLines commands = new CommandLines(setup, files);
+    files.write(Node.DRIVER, fleetFile());
     for (Node node : setup.localNodes()) {
       Path data = Files.createDirectories(dataDirectory(node));
-      Path file = data.resolveSibling(node.role() == Role.BACKENDS ? "plan.json" : "fleet.yaml");
+      Path file = data.resolveSibling(node.role() == Role.BACKENDS ? "plan.json" : FLEET_FILE);
       files.write(node, file);
       processes.put(
           node, new NodeProcess(commands.of(node, file, data), folder(node), layout.isSpread()));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     processes.keySet().forEach(this::start);
+  }
+
+  /** Returns a fleet file that has every process's true address, as {@code status} needs. */
+  public Path fleetFile() {
+    return directory.resolve(FLEET_FILE);
   }
 
   public Path directory() {

@@ -28,6 +28,9 @@ public final class Writes implements AutoCloseable {
   private static final long TICK_MILLIS = 100;
   private static final long STORM_STEP_MILLIS = 10;
 
+  /** Writes leave on this grid, so that those to one backend share a packet. */
+  private static final long GRID_NANOS = MILLISECONDS.toNanos(25);
+
   private final Run run;
   private final Network network;
   private final EventLoop loop;
@@ -103,7 +106,8 @@ public final class Writes implements AutoCloseable {
               link.write(id);
               scheduleNext();
             };
-        loop.schedule(send, write.atNanos() - run.elapsedNanos(), NANOSECONDS);
+        long dueNanos = (write.atNanos() / GRID_NANOS + 1) * GRID_NANOS;
+        loop.schedule(send, dueNanos - run.elapsedNanos(), NANOSECONDS);
       }
     }
 

@@ -1,0 +1,170 @@
+package io.tailblame.lab.bench;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tailblame.lab.Lab;
+import io.tailblame.server.Main;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RealProcessesTest {
+  private static final String SCENARIO =
+      """
+      name: small
+      seed: 1
+      servers: 2
+      cache: 8MB
+      goal: 150ms
+      deadline: 500ms
+      window: 1s
+      warmup: 1s
+      duration: 6s
+      pages_per_second: [[0s, 50]]
+      products: {count: 100, zipf: 1}
+      backends:
+        - {name: a, lookups: 3, keys: 100, zipf: 1, value: 1KB, value_sigma: 0.5,
+           writes_per_second: 20, workers: 8, service: 1ms}
+        - {name: b, on_pages: 0.5, lookups: 1, keys: 100000, zipf: 0, value: 100B, feed: false,
+           workers: 8, service: 1ms}
+      events:
+      """;
+
+  @TempDir private Path directory;
+
+  private String scenario(String events) throws IOException {
+    return Files.writeString(directory.resolve("small.yaml"), SCENARIO + events).toString();
+  }
+
+  @Test
+  void benchPlaysEveryKindOfEventAndBreaksNoPromise() throws IOException {
+    String file =
+        scenario(
+            """
+              - {at: 1s, for: 1s, backends: [a], slowdown: 5}
+              - {at: 1s, for: 1s, backends: [a], traffic: 2}
+              - {at: 1s, for: 1s, backends: [a], writes: 5}
+              - {at: 2s, backends: [a], new_keys: 0.5}
+              - {at: 2s, for: 2s, backends: [b], down: true}
+              - {at: 1s, for: 2s, report_loss: 0.5}
+              - {at: 2s, for: 1s, report_delay: 1s, servers: 1}
+              - {at: 4s, for: 1s, controller_down: true}
+              - {at: 1s, for: 500ms, pause_servers: 1}
+              - {at: 4s, for: 2s, restart_servers: 1}
+            """);
+    Path json = directory.resolve("scores.json");
+    String[] arguments = {"bench", file, "--controllers=1", "--slack=2500ms", "--json=" + json};
+
+    assertThat(Main.run(Lab.commandLine(), arguments)).isZero();
+
+    JsonNode scores = new ObjectMapper().readTree(json.toFile());
+    assertThat(scores.get("checked_reads").asLong()).isGreaterThan(100);
+    assertThat(scores.get("failed_pages").asDouble()).as("b was down").isBetween(0.05, 0.99);
+    assertThat(scores.get("turnover_s").asDouble()).isPositive();
+    assertThat(ProcessHandle.current().children()).isEmpty();
+  }
+
+  @Test
+  void upServesWhatIsWrittenAndLeavesNoProcessWhenKilled() throws Exception {
+    String file = scenario("  - {at: 0s, for: 1h, pause_servers: 1}\n");
+    Process up =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djava.io.tmpdir=" + directory,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Lab.class.getName(),
+                "up",
+                file,
+                "--controllers=0",
+                "--pool=off")
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String said = readUntilReady(up);
+      int backend = port(said, ":(\\d+) +backend a");
+      int server = port(said, "server-1 .* redis [\\d.]+:(\\d+)");
+      assertThat(call(server, "GET", "a:0017")).startsWith("a:17:v0:");
+      assertThat(call(backend, "SET", "a:17", "hello")).isEqualTo("+OK");
+      while (!call(server, "GET", "a:0017").equals("hello") || up.children().count() < 4) {
+        Thread.sleep(50); // Until the write shows, and the shell that pauses server-0 is there.
+      }
+
+      List<ProcessHandle> children = up.children().toList();
+      up.destroyForcibly();
+      for (ProcessHandle child : children) {
+        // One that has ended has no command, even if nothing has reaped it.
+        while (child.info().command().isPresent()) {
+          Thread.sleep(50);
+        }
+      }
+    } finally {
+      up.destroyForcibly();
+    }
+  }
+
+  @Test
+  void badFlagsAreRefusedBeforeAnythingStarts() throws IOException {
+    String file = scenario("  - {at: 1s, for: 1s, restart_servers: 1}\n");
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertThat(refusal("up", file, "--port=" + taken.getLocalPort())).contains("is in use");
+    }
+    assertThat(refusal("up", file, "--port=65535")).contains("--port: cannot use 65535");
+    assertThat(refusal("bench", file, "--shrink=2")).contains("cache: 4MB is too small");
+    assertThat(refusal("bench", file, "--servers-on=127.0.0.1")).contains("go together");
+    assertThat(refusal("demo", "--policy=caffeine")).contains("write one of tail-blame");
+  }
+
+  private static String refusal(String... arguments) {
+    StringWriter message = new StringWriter();
+    assertThat(Main.run(Lab.commandLine().setErr(new PrintWriter(message, true)), arguments))
+        .isEqualTo(2);
+    return message.toString();
+  }
+
+  private static String readUntilReady(Process process) throws IOException {
+    BufferedReader lines = process.inputReader(UTF_8);
+    StringBuilder said = new StringBuilder();
+    for (String line = ""; !line.startsWith("ready"); said.append(line).append('\n')) {
+      line = lines.readLine();
+      assertThat(line).as("the line after %s", said).isNotNull();
+    }
+    return said.toString();
+  }
+
+  private static int port(String said, String pattern) {
+    Matcher matcher = Pattern.compile(pattern).matcher(said);
+    assertThat(matcher.find()).as("%s in %s", pattern, said).isTrue();
+    return Integer.parseInt(matcher.group(1));
+  }
+
+  private static String call(int port, String... words) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      StringBuilder request = new StringBuilder("*" + words.length + "\r\n");
+      for (String word : words) {
+        request.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+      }
+      socket.getOutputStream().write(request.toString().getBytes(UTF_8));
+      BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+      String first = in.readLine();
+      return first.startsWith("$") ? in.readLine() : first;
+    }
+  }
+}
