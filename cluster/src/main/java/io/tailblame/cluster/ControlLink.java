@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.Directive;
@@ -18,26 +18,38 @@ import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.engine.Engine;
+import io.tailblame.policy.Policy;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's links to every controller, around a {@link Reporter}. It works on one event loop, and
- * any other thread may call it.
+ * A server's links to every controller, around a {@link Reporter}. Any thread may call it, but an
+ * event loop must not close it.
+ *
+ * <p>Reports are measured and encoded on a thread of their own, under this object's lock. That work
+ * grows with the backends, and on an event loop it would hold up lookups. Event loops take only the
+ * reporter's lock, which is never held for long.
  */
 final class ControlLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
 
-  private final EventLoop loop;
   private final Engine engine;
   private final PolicyKeeper keeper;
   private final Reporter reporter;
   private final Consumer<Directive> directives;
   private final List<Link> links = new CopyOnWriteArrayList<>();
+  private final ScheduledExecutorService thread =
+      new ScheduledThreadPoolExecutor(
+          1,
+          new DefaultThreadFactory("tailblame-report", true),
+          new ThreadPoolExecutor.DiscardPolicy());
   private final Dialer dialer;
   private boolean left;
 
@@ -48,60 +60,58 @@ final class ControlLink implements AutoCloseable {
       Engine engine,
       PolicyKeeper keeper,
       Consumer<Directive> directives) {
-    this.loop = network.loops().next();
     this.engine = engine;
     this.keeper = keeper;
     this.reporter = new Reporter(self);
     this.directives = directives;
-    this.dialer =
-        network.dial(loop, controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
-    loop.execute(this::keepReporting);
+    this.dialer = network.dial(controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
+    thread.execute(this::keepReporting);
   }
 
   List<String> controllers() {
     return links.stream().map(Link::remoteName).sorted().toList();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It ends by itself on leaving.
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
   private void keepReporting() {
-    if (!left) {
-      loop.schedule(this::keepReporting, reporter.reportEveryNanos(), NANOSECONDS);
-      report();
+    synchronized (reporter) {
+      thread.schedule(this::keepReporting, reporter.reportEveryNanos(), NANOSECONDS);
     }
+    report(false);
   }
 
-  private void report() {
+  private synchronized void report(boolean last) {
     try {
       if (!links.isEmpty() && !left) {
-        PolicyKeeper.Applied last = keeper.last();
-        reporter.applied(last.version(), last.nanos());
-        Measurements measurements = engine.measure();
-        send(reporter.report(engine.policy(), measurements, Clock.SYSTEM.nanos()));
+        ByteBuf encoded = Unpooled.buffer();
+        ControlCodec.writeReport(encoded, nextReport(last));
+        byte[] bytes = ByteBufUtil.getBytes(encoded);
+        links.forEach(link -> link.send(bytes.length, out -> out.writeBytes(bytes)));
       }
     } catch (RuntimeException e) {
       LOG.error("A report failed", e);
     }
+    left |= last;
   }
 
-  private void send(Report report) {
-    ByteBuf encoded = Unpooled.buffer();
-    ControlCodec.writeReport(encoded, report);
-    byte[] bytes = ByteBufUtil.getBytes(encoded);
-    links.forEach(link -> link.send(bytes.length, out -> out.writeBytes(bytes)));
+  private Report nextReport(boolean last) {
+    Measurements measurements = engine.measure();
+    PolicyKeeper.Applied applied = keeper.last();
+    Policy policy = engine.policy();
+    synchronized (reporter) {
+      reporter.applied(applied.version(), applied.nanos());
+      return last
+          ? reporter.lastReport(policy, measurements, Clock.SYSTEM.nanos())
+          : reporter.report(policy, measurements, Clock.SYSTEM.nanos());
+    }
   }
 
   /** Tells the controllers that this server is leaving, so that they do not count it as unheard. */
   @Override
   public void close() {
-    if (!loop.isShuttingDown()) {
-      loop.submit(this::leave).awaitUninterruptibly();
-    }
+    thread.shutdownNow();
+    report(true);
     dialer.close();
-  }
-
-  private void leave() {
-    left = true;
-    send(reporter.lastReport(engine.policy(), engine.measure(), Clock.SYSTEM.nanos()));
   }
 
   private final class Handler implements LinkHandler {
@@ -109,20 +119,24 @@ final class ControlLink implements AutoCloseable {
     public void opened(Link link) {
       LOG.info("Reporting to controller {}", link.remoteName());
       links.add(link);
-      report();
+      thread.execute(() -> report(false));
     }
 
     @Override
     public void received(Link link, ByteBuf frame) {
       Directive directive = ControlCodec.readDirective(frame);
-      reporter.receive(directive, Clock.SYSTEM.nanos());
+      synchronized (reporter) {
+        reporter.receive(directive, Clock.SYSTEM.nanos());
+      }
       directives.accept(directive);
     }
 
     @Override
     public void closed(Link link) {
       links.remove(link);
-      reporter.lost(link.remoteName());
+      synchronized (reporter) {
+        reporter.lost(link.remoteName());
+      }
     }
   }
 }

@@ -82,6 +82,7 @@ public final class Controller {
   }
 
   public void receive(Report report, long nowNanos) {
+    election.checkForPause(nowNanos);
     ServerId server = report.server();
     if (roster.isOld(report) || !roster.hasRoomFor(server)) {
       return;
@@ -120,7 +121,7 @@ public final class Controller {
 
   /** Reconsiders its role, and runs a round if one is due. Returns whether it ran one. */
   public boolean tick(long nowNanos) {
-    Role before = election.role();
+    Role before = status.role();
     election.tick(roster, learner.settings().observeOnly(), nowNanos);
     if (election.role() == before && nowNanos - roundNanos < ROUND_NANOS) {
       return false;

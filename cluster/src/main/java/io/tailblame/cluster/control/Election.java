@@ -36,6 +36,23 @@ final class Election {
     this.listeningSinceNanos = nowNanos;
   }
 
+  /**
+   * Goes back to listening if ticks have stopped for a while. Call it before acting on anything.
+   */
+  void checkForPause(long nowNanos) {
+    if (nowNanos - tickedNanos > PAUSE_NANOS) {
+      tickedNanos = nowNanos;
+      listen(nowNanos);
+    }
+  }
+
+  private void listen(long nowNanos) {
+    role = Role.LISTENING;
+    leads = 0;
+    listeningSinceNanos = nowNanos;
+    caughtUpNanos = NEVER;
+  }
+
   /** Takes the echo of one of this controller's own ticks. */
   void echoed(long tickNanos, long nowNanos) {
     if (tickNanos >= listeningSinceNanos && caughtUpNanos == NEVER) {
@@ -44,10 +61,10 @@ final class Election {
   }
 
   void tick(Roster roster, boolean observeOnly, long nowNanos) {
+    checkForPause(nowNanos);
     boolean cutOff = !roster.hearsAny(nowNanos);
-    if (nowNanos - tickedNanos > PAUSE_NANOS || (cutOff && caughtUpNanos != NEVER)) {
-      listeningSinceNanos = nowNanos;
-      caughtUpNanos = NEVER;
+    if (cutOff && caughtUpNanos != NEVER) {
+      listen(nowNanos);
     }
     tickedNanos = nowNanos;
     int heard = roster.heard(nowNanos).size();

@@ -72,6 +72,22 @@ class ElectionTest {
   }
 
   @Test
+  void oneThatReadsAReportBeforeItsFirstTickAfterAPauseSendsNoOldPolicy() {
+    SimulatedFleet fleet = settled(1, 1);
+    ControllerProcess controller = fleet.controllers.get(0);
+    controller.pause(30_000);
+    fleet.time.runMillis(20_000);
+    fleet.issued.clear();
+    ServerProcess wiped = fleet.servers.get(0);
+    wiped.start();
+
+    controller.logic.receive(
+        wiped.reporter.report(Policy.INITIAL, wiped.measure(), wiped.nanos()), controller.nanos());
+
+    assertThat(fleet.issued).isEmpty();
+  }
+
+  @Test
   void aNewControllerIssuesAboveTheHighestVersionOfAnyServer() {
     SimulatedFleet fleet = settled(1, 1);
     ControllerProcess controller = fleet.controllers.get(0);

@@ -188,7 +188,7 @@ final class SimulatedFleet {
       alive = false;
     }
 
-    private Measurements measure() {
+    Measurements measure() {
       return new Measurements(nanos(), 1 << 30, Counts.NONE, 0, Counts.NONE, Counts.NONE, Map.of());
     }
 
