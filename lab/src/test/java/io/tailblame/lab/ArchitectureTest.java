@@ -1,0 +1,106 @@
+package io.tailblame.lab;
+
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import io.tailblame.time.Clock;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+
+/** Holds the arrows in the architecture page. It is here because the lab sees every module. */
+class ArchitectureTest {
+  private static final String[] CORE = {
+    "io.tailblame",
+    "io.tailblame.attribution",
+    "io.tailblame.data",
+    "io.tailblame.engine",
+    "io.tailblame.metrics",
+    "io.tailblame.policy",
+    "io.tailblame.source",
+    "io.tailblame.store",
+    "io.tailblame.time"
+  };
+  private static final String ALLOCATOR = "io.tailblame.allocator..";
+
+  private static final JavaClasses CODE =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("io.tailblame");
+
+  @Test
+  void modulesDependOneWay() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .ensureAllClassesAreContainedInArchitecture()
+        .layer("core")
+        .definedBy(CORE)
+        .layer("allocator")
+        .definedBy(ALLOCATOR)
+        .layer("cluster")
+        .definedBy("io.tailblame.cluster..")
+        .layer("sources")
+        .definedBy("io.tailblame.sources..")
+        .layer("server")
+        .definedBy("io.tailblame.server..")
+        .layer("lab")
+        .definedBy("io.tailblame.lab..")
+        .whereLayer("core")
+        .mayNotAccessAnyLayer()
+        .whereLayer("allocator")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("cluster")
+        .mayOnlyAccessLayers("core", "allocator")
+        .whereLayer("sources")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("lab")
+        .mayNotBeAccessedByAnyLayer()
+        .check(CODE);
+  }
+
+  @Test
+  void theCorePackagesHaveNoCycle() {
+    slices()
+        .matching("io.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(CODE.that(resideInAnyPackage(CORE)));
+  }
+
+  @Test
+  void theCoreAndTheAllocatorOpenNoSocket() {
+    noClasses()
+        .that(resideInAnyPackage(CORE).or(resideInAnyPackage(ALLOCATOR)))
+        .should()
+        .dependOnClassesThat(resideInAnyPackage("java.net..", "java.nio.channels..", "io.netty.."))
+        .check(CODE);
+  }
+
+  /** So it runs in virtual time, and a wall clock that jumps means nothing to it. */
+  @Test
+  void whatKeepsThePromisesIsToldTheTime() {
+    noClasses()
+        .that(
+            resideInAnyPackage(
+                "io.tailblame.engine",
+                "io.tailblame.store",
+                "io.tailblame.attribution",
+                "io.tailblame.cluster.control",
+                ALLOCATOR))
+        .should()
+        .callMethod(System.class, "nanoTime")
+        .orShould()
+        .callMethod(System.class, "currentTimeMillis")
+        .orShould()
+        .callMethod(Instant.class, "now")
+        .orShould()
+        .accessField(Clock.class, "SYSTEM")
+        .orShould()
+        .callMethod(Thread.class, "start")
+        .check(CODE);
+  }
+}
