@@ -41,6 +41,9 @@ final class Bench {
 
   private static final int PAGES_A_SECOND_A_THREAD = 2000;
 
+  /** A slow server needs a new connection for each page, which costs far more than the page. */
+  private static final int FEWEST_THREADS = 4;
+
   private final Setup setup;
   private final Layout layout;
   private final Scenario scenario;
@@ -131,7 +134,9 @@ final class Bench {
 
   private int threads() {
     int wanted = (int) Math.ceil(scenario.pages().peakPerSecond() / PAGES_A_SECOND_A_THREAD);
-    return Math.max(1, Math.min(wanted, Runtime.getRuntime().availableProcessors() - 1));
+    return Math.max(
+        1,
+        Math.min(Math.max(FEWEST_THREADS, wanted), Runtime.getRuntime().availableProcessors() - 1));
   }
 
   /** Reports the scores of some of the pages, unless they are all of them. */

@@ -62,8 +62,8 @@ final class Judge {
   }
 
   /** Ends a page that was sent, whether it was answered, cut off or given up on. */
-  void ended(Flight flight, int failedLookups) {
-    run.checker().pageEnded(flight.server(), flight.sentNanos(), Clock.SYSTEM.nanos());
+  void ended(Flight flight, int failedLookups, long unansweredAtNanos) {
+    run.checker().pageEnded(flight.server(), flight.sentNanos(), unansweredAtNanos);
     score(flight.page(), flight.server(), failedLookups);
   }
 

@@ -5,6 +5,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.lab.check.Pulse;
 import io.tailblame.lab.traffic.PageRequest;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -27,6 +28,7 @@ final class Lane {
   private static final int USUAL_VALUE_BYTES = 1 << 16;
 
   private final EventLoop loop;
+  private final Pulse pulse;
   private final Bootstrap bootstrap;
   private final List<InetSocketAddress> servers;
   private final @Nullable String secret;
@@ -43,6 +45,7 @@ final class Lane {
       Judge judge,
       Runnable pageEnded) {
     this.loop = loop;
+    this.pulse = new Pulse(loop);
     this.bootstrap =
         new Bootstrap()
             .group(loop)
@@ -87,7 +90,7 @@ final class Lane {
   }
 
   void ended(Flight flight, int failedLookups) {
-    judge.ended(flight, failedLookups);
+    judge.ended(flight, failedLookups, pulse.notBeforeNanos());
     pageEnded.run();
   }
 
