@@ -12,7 +12,7 @@ pages_per_second: [[0s, 50], [10s, 300]]
 products: {count: 20000, zipf: 0.9}
 backends:
   - {name: reviews, lookups: 3, keys: 6000, zipf: 0.6, value: 4KB, value_sigma: 0.3,
-     writes_per_second: 1, workers: 16, service: 10ms}
+     writes_per_second: 1, workers: 48, service: 18ms}
   - {name: catalog, lookups: 4, keys: 20000, zipf: 0.9, by_product: true, value: 4KB, value_sigma: 0.5,
      writes_per_second: 2, workers: 24, service: 5ms}
   - {name: media, lookups: 3, keys: 50000, zipf: 0.9, by_product: true, value: 6KB, value_sigma: 0.5,
