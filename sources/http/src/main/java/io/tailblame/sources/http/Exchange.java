@@ -3,6 +3,7 @@ package io.tailblame.sources.http;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
 import org.eclipse.jetty.client.Request;
 import org.eclipse.jetty.client.Response;
 import org.eclipse.jetty.client.Result;
@@ -62,7 +63,8 @@ abstract class Exchange {
     int status = result.getResponse().getStatus();
     boolean gatewayGaveUp =
         status == HttpStatus.BAD_GATEWAY_502 || status == HttpStatus.GATEWAY_TIMEOUT_504;
-    onFailure(reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
+    boolean definite = failure instanceof Refusal || failure instanceof SSLHandshakeException;
+    onFailure(reasonFor(failure), sent && (gatewayGaveUp || !definite));
   }
 
   static Refusal unexpected(Response response) {
@@ -71,7 +73,7 @@ abstract class Exchange {
 
   /** Jetty's own messages can quote the URL or the bytes received, so only their kind is told. */
   private static String reasonFor(Throwable failure) {
-    if (failure instanceof Refusal) {
+    if (failure instanceof Refusal || failure instanceof SSLHandshakeException) {
       return Refusal.reasonFor(failure);
     }
     return failure instanceof TimeoutException

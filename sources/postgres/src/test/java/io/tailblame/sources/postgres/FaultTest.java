@@ -30,7 +30,6 @@ class FaultTest {
   void aCommitThatIsStreamedBeforeItIsVisibleIsHeld() throws Exception {
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
-      FeedReader.caughtUp(feed);
       cache.awaitCached(Map.of("1", "old"));
       setStandby("absent");
       FutureTask<String> write = new FutureTask<>(() -> db.sql("UPDATE p SET v = 'new'"));
@@ -51,7 +50,6 @@ class FaultTest {
   void writesAroundACrashAreSeenAndHitsResume() {
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
-      FeedReader.caughtUp(feed);
       cache.awaitCached(Map.of("1", "old", "2", "old", "4", NOT_FOUND));
       db.sql("DELETE FROM p WHERE id = 1");
       db.restart();

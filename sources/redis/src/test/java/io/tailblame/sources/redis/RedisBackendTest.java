@@ -145,7 +145,6 @@ class RedisBackendTest {
     redis.set("s:a", "old");
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
-      FeedReader.caughtUp(feed);
       cache.awaitCached(Map.of("a", "old"));
       switch (commands) {
         case "FLUSHALL" -> redis.flushAll();
@@ -167,11 +166,10 @@ class RedisBackendTest {
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
       redis.set("s:lasting", "v", SetParams.setParams().ex(3600));
-      cache.awaitRenewal("lasting");
-      redis.set("s:brief", "v", SetParams.setParams().px(1000));
-      FeedReader.caughtUp(feed);
+      redis.set("s:brief", "v", SetParams.setParams().px(2000));
+      cache.awaitCached(Map.of("lasting", "v"));
       cache.get("brief");
-      letTheBoundPass();
+      cache.awaitRenewal("lasting"); // Takes 2 s or more, so the other key has expired.
       letTheBoundPass();
       assertThat(cache.get("brief")).isEqualTo(NOT_FOUND);
     }
@@ -183,7 +181,6 @@ class RedisBackendTest {
     redis.set("s:a", "old");
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
-      FeedReader.caughtUp(feed);
       cache.awaitCached(Map.of("a", "old", "b", NOT_FOUND));
       assertThat(redis.clientKill(new ClientKillParams().type(ClientType.valueOf(type))))
           .isPositive();

@@ -69,25 +69,33 @@ public final class FetchThreads implements OpenSource {
             1,
             MINUTES,
             new LinkedBlockingQueue<>(maxLinks),
-            task -> Follower.daemon(threadName, task));
+            task -> Follower.daemon(threadName, task),
+            new ThreadPoolExecutor
+                .DiscardPolicy()); // Only once closed, which has failed the batch.
     threads.allowCoreThreadTimeOut(true);
   }
 
   @Override
   public void fetch(Batch batch) {
-    String reason;
+    String refusal = null;
     synchronized (this) {
-      if (!closed && waiting.size() < MAX_WAITING_BATCHES) {
+      if (closed) {
+        refusal = "the source is closed";
+      } else if (waiting.size() == MAX_WAITING_BATCHES) {
+        refusal = "too many fetches are waiting for a connection";
+      } else {
         waiting.add(new Waiting(batch, Clock.SYSTEM.nanos()));
-        if (working < maxLinks) {
-          working++;
-          threads.execute(this::work);
+        if (working == maxLinks) {
+          return;
         }
-        return;
+        working++;
       }
-      reason = closed ? "the source is closed" : "too many fetches are waiting for a connection";
     }
-    batch.failAll(reason);
+    if (refusal == null) {
+      threads.execute(this::work); // Waking a thread is slow, so it is done outside the lock.
+    } else {
+      batch.failAll(refusal);
+    }
   }
 
   private void work() {

@@ -40,9 +40,12 @@ public final class TestCache implements AutoCloseable {
     return Awaitility.await().atMost(Duration.ofSeconds(30)).pollInterval(Duration.ofMillis(20));
   }
 
-  /** Waits until the feed vouches for the backend and each key hits, with the value given. */
+  /**
+   * Waits until the feed vouches for every write so far and each key hits, with the value given.
+   */
   public void awaitCached(Map<String, String> values) {
-    eventually().until(() -> backend.feedAgeNanos() < SECONDS.toNanos(1));
+    long calledNanos = scheduler.nanos();
+    eventually().until(() -> scheduler.nanos() - calledNanos > backend.feedAgeNanos());
     values.forEach(
         (key, value) ->
             eventually().until(() -> lookUp(key), new Reply(value, true, false)::equals));
