@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
@@ -20,11 +19,14 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.time.format.DateTimeFormatter;
+import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 
 /**
@@ -43,6 +45,13 @@ final class PageLogReader {
               JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build())
           .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
 
+  private static final DateTimeFormatter TIME =
+      new DateTimeFormatterBuilder()
+          .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
+          .parseLenient()
+          .appendOffset("+HH", "Z")
+          .toFormatter(Locale.ROOT);
+
   private final Path file;
   private final List<String> backends;
   private final List<Map<String, Integer>> ids = new ArrayList<>();
@@ -53,7 +62,7 @@ final class PageLogReader {
 
   PageLogReader(Path file, Scenario scenario) {
     this.file = file;
-    backends = scenario.backends().stream().map(BackendSpec::name).toList();
+    backends = scenario.backends().stream().map(spec -> fold(spec.name())).toList();
     for (int backend = 0; backend < backends.size(); backend++) {
       ids.add(new HashMap<>());
       sizes.add(new ArrayList<>());
@@ -99,7 +108,7 @@ final class PageLogReader {
     long[] idOf = new long[list.size()];
     for (int i = 0; i < list.size(); i++) {
       String backend = field(list.get(i), "backend").asText();
-      backendOf[i] = backends.indexOf(backend);
+      backendOf[i] = backends.indexOf(fold(backend));
       if (backendOf[i] < 0) {
         throw error("backend: the scenario has no '" + backend + "'; it has " + backends);
       }
@@ -118,7 +127,11 @@ final class PageLogReader {
     if (!size.canConvertToExactIntegral()
         || size.doubleValue() < 0
         || size.doubleValue() > Value.MAX_BYTES) {
-      throw error("size: cannot use " + size + "; write bytes, from 0 to " + Value.MAX_BYTES);
+      throw error(
+          "size: cannot use "
+              + size
+              + "; write a number, with no quotes, from 0 to "
+              + Value.MAX_BYTES);
     }
     Integer known = ids.get(backend).putIfAbsent(key.asText(), sizes.get(backend).size() + 1);
     if (known != null) {
@@ -145,9 +158,13 @@ final class PageLogReader {
   }
 
   private static BigDecimal seconds(String text) {
-    Instant instant = OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
+    Instant instant = OffsetDateTime.parse(text.strip().replace(' ', 'T'), TIME).toInstant();
     return BigDecimal.valueOf(instant.getEpochSecond())
         .add(BigDecimal.valueOf(instant.getNano(), 9));
+  }
+
+  private static String fold(String backend) {
+    return backend.strip().toLowerCase(Locale.ROOT);
   }
 
   private JsonNode field(JsonNode object, String name) {

@@ -32,7 +32,7 @@ class PageLogTest {
             """
             \uFEFF{'time': '2025-11-28T10:30:09.5+01:00', 'url': '/', 'lookups': []}\r
 
-            {'time': '2025-11-28 09:30:00Z', 'lookups': [{'backend': 'review', 'key': 'é', 'size': 70},\
+            {'time': '2025-11-28 09:30:00+0000', 'lookups': [{'backend': 'Review ', 'key': 'é', 'size': 70},\
              {'backend': 'review', 'key': 7, 'size': 9}, {'backend': 'review', 'key': 'é', 'size': 1}]}
             """);
     Workload pages = log.replay(scenario, new Timeline(scenario));
