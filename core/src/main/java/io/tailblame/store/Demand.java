@@ -14,6 +14,9 @@ final class Demand {
   /** How many uses of evidence the guess from a neighbouring kind is worth. */
   private static final float PRIOR_USES = 8;
 
+  /** Evidence beyond this adds no precision that matters, and would only be slow to go stale. */
+  private static final float ENOUGH_USES = 512;
+
   private static final float PRIOR_AGEING = 0.85f;
 
   private final float[] rates = new float[History.KINDS];
@@ -73,6 +76,7 @@ final class Demand {
 
   private float estimate(int kind, float prior, float kept) {
     float rate = (uses[kind] + PRIOR_USES) / (watchedRounds[kind] + PRIOR_USES / prior);
+    kept = Math.min(kept, ENOUGH_USES / (uses[kind] + 1));
     // The small terms keep unused kinds away from subnormal numbers, which are slow.
     uses[kind] = uses[kind] * kept + 1e-9f;
     watchedRounds[kind] = watchedRounds[kind] * kept + 1e-9f;

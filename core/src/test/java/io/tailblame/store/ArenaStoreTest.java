@@ -145,6 +145,22 @@ class ArenaStoreTest {
   }
 
   @Test
+  void aLongSpellWithNoMissesDoesNotMakeColdKeysLookBetterThanWarmOnes() {
+    int keys = 60_000;
+    for (int i = 0; i < keys; i++) {
+      use(a, i, 80, Tier.HOME);
+    }
+    int misses = 0;
+    for (int i = 0; i < 1_000_000; i++) {
+      misses += use(a, (long) Math.pow(keys, random.nextDouble()), 80, Tier.HOME) ? 0 : 1;
+      if (i >= 800_000 && i % 10 == 0) {
+        use(a, keys + i, 80, Tier.HOME);
+      }
+    }
+    assertThat(misses).isLessThan(300);
+  }
+
+  @Test
   void aBackendThatGoesQuietGivesUpItsSpace() {
     useMany(a, 0, 7500, 200_000, Tier.HOME);
     useMany(b, 0, 7000, 200_000, Tier.HOME);

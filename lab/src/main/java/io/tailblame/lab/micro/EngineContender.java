@@ -1,0 +1,171 @@
+package io.tailblame.lab.micro;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.store.Usage;
+import io.tailblame.time.SystemScheduler;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Semaphore;
+import org.jspecify.annotations.Nullable;
+
+/** The shipping engine over an arena, with a live feed for each backend and attribution on. */
+final class EngineContender implements Contender {
+  private static final int MAX_PAGE_KEYS = 256;
+
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final Values values;
+  private final Engine engine;
+  private final Backend[] backends;
+
+  EngineContender(long capacityBytes, int backendCount, Values values) {
+    this.values = values;
+    engine = new Engine(new ArenaStore(capacityBytes), scheduler, 1);
+    backends = new Backend[backendCount];
+    Arrays.setAll(
+        backends,
+        i ->
+            engine.addBackend(
+                BackendSettings.of("backend" + i, this::fetch)
+                    .withFeed(ChangeLog.origin(1, 1 << 20))));
+    double[] equal = new double[backendCount];
+    Arrays.fill(equal, 1.0 / backendCount);
+    share(equal);
+  }
+
+  private void fetch(Batch batch) {
+    for (int i = 0; i < batch.keys().size(); i++) {
+      batch.answer(i, Value.wrap(values.make(Values.idOf(batch.keys().get(i)))));
+    }
+  }
+
+  private Backend backendOf(long id) {
+    return backends[Contender.backendOf(id, backends.length)];
+  }
+
+  @Override
+  public Session session() {
+    return new EngineSession();
+  }
+
+  @Override
+  public void drop(long id) {
+    backendOf(id).drop(Values.key(id));
+  }
+
+  @Override
+  public void share(double[] parts) {
+    Map<String, Share> shares = new HashMap<>();
+    for (int i = 0; i < parts.length; i++) {
+      shares.put(backends[i].name(), new Share((int) (parts[i] * Share.WHOLE), 0, false));
+    }
+    PolicyVersion version = new PolicyVersion(engine.policy().version().counter() + 1, "micro", 1);
+    engine.apply(new Policy(version, new Allocation(Allocation.Mode.LENDING, shares)));
+  }
+
+  @Override
+  public Usage usage(int backend) {
+    return Objects.requireNonNull(engine.store().usage().get(backends[backend].name()));
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+    scheduler.close();
+  }
+
+  /** Each hit is copied into one buffer, and read from there. */
+  private final class EngineSession implements Session, ValueSink {
+    private final Key[] keys = new Key[MAX_PAGE_KEYS];
+    private final Backend[] from = new Backend[MAX_PAGE_KEYS];
+    private final @Nullable Miss[] misses = new Miss[MAX_PAGE_KEYS];
+    private final byte[] buffer = new byte[2 * values.meanBytes()];
+    private final Semaphore answered = new Semaphore(0);
+    private final Runnable release = answered::release;
+    private int length;
+
+    @SuppressWarnings("UnusedVariable") // Storing it keeps the loads that it sums.
+    private long touched;
+
+    @Override
+    public int page(long[] ids) {
+      int missed = 0;
+      try (Page page = engine.openPage()) {
+        touch(ids);
+        Round round = page.round();
+        for (int i = 0; i < ids.length; i++) {
+          misses[i] = round.lookup(from[i], keys[i], this);
+          if (misses[i] == null) {
+            values.check(ids[i], buffer, length);
+          } else {
+            missed++;
+          }
+        }
+        round.send(release);
+        answered.acquireUninterruptibly();
+        for (int i = 0; missed > 0 && i < ids.length; i++) {
+          check(ids[i], misses[i]);
+        }
+      }
+      return missed;
+    }
+
+    private void touch(long[] ids) {
+      for (int i = 0; i < ids.length; i++) {
+        keys[i] = Values.key(ids[i]);
+        from[i] = backendOf(ids[i]);
+      }
+      long sum = 0;
+      for (int i = 0; i < ids.length; i++) {
+        sum += from[i].touchIndex(keys[i]);
+      }
+      for (int i = 0; i < ids.length; i++) {
+        sum += from[i].touchEntry(keys[i]);
+      }
+      touched = sum;
+    }
+
+    private void check(long id, @Nullable Miss miss) {
+      if (miss != null) {
+        Value value = miss.value();
+        if (value == null) {
+          throw new IllegalStateException("a lookup failed", miss.failure());
+        }
+        values.check(id, value.bytes(), value.bytes().length);
+      }
+    }
+
+    @Override
+    public void begin(int lengthBytes, int sizeBytes) {
+      length = 0;
+    }
+
+    @Override
+    public void append(ByteBuffer source, int offset, int count) {
+      source.get(/* index= */ offset, buffer, /* offset= */ length, /* length= */ count);
+      length += count;
+    }
+
+    @Override
+    public void notFound() {
+      length = 0;
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.tailblame.lab.micro;
+
+import io.tailblame.data.Key;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
+/**
+ * Keys and values that follow from an id, so that every answer can be checked.
+ *
+ * @param meanBytes sizes are spread evenly from half of this to one and a half times it
+ */
+record Values(int meanBytes) {
+  static final int KEY_BYTES = 16;
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long SCATTER = 0x9E3779B97F4A7C15L;
+  private static final long KEY_PREFIX = 0x3A746375646F7270L; // "product:"
+
+  static Key key(long id) {
+    byte[] bytes = new byte[KEY_BYTES];
+    LONGS.set(bytes, 0, KEY_PREFIX);
+    LONGS.set(bytes, Long.BYTES, id);
+    return Key.wrap(bytes);
+  }
+
+  static long idOf(Key key) {
+    return (long) LONGS.get(key.array(), key.offset() + Long.BYTES);
+  }
+
+  int sizeBytes(long id) {
+    return (meanBytes / 2 + (int) ((((id * SCATTER) >>> 32) * meanBytes) >>> 32) + 4) & -Long.BYTES;
+  }
+
+  byte[] make(long id) {
+    byte[] bytes = new byte[sizeBytes(id)];
+    for (int i = 0; i < bytes.length; i += Long.BYTES) {
+      LONGS.set(bytes, i, id + i);
+    }
+    return bytes;
+  }
+
+  /** Reads every byte, as a caller would, and throws unless they are this id's. */
+  void check(long id, byte[] bytes, int length) {
+    int words = length / Long.BYTES;
+    long sum = 0;
+    for (int i = 0; i < words; i++) {
+      sum += (long) LONGS.get(bytes, i * Long.BYTES);
+    }
+    if (length != sizeBytes(id) || sum != words * (id + 4L * (words - 1))) {
+      throw new IllegalStateException("wrong value for key " + id);
+    }
+  }
+}
