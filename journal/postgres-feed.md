@@ -1,0 +1,43 @@
+# Proving that a PostgreSQL row has not changed
+
+## The problem
+
+A stream that is quiet proves nothing: it may be stuck, or may never have been going to carry the change. A feed has to
+show that it holds every write acknowledged before some moment, on its own clock.
+
+## The marker
+
+Each round commits `pg_logical_emit_message` and reads the stream up to it. The message is transactional, because the
+commit is what flushes earlier `synchronous_commit = off` writes into the stream. A heartbeat table would do the same,
+but needs DDL, a grant and vacuuming. The cost is ten transaction ids a second for each backend and relay.
+
+One thread does a whole round: marker, read, check visibility, publish. A second thread that read all the time would
+publish up to 100 ms sooner, which the 2 s bound does not need.
+At 34,500 single-row commits a second for 20 s, on a busy machine, the evidence was 75 ms old at the median and 183 ms at worst.
+
+A commit that waits for a synchronous standby is streamed before queries see it. A refetch would then read the old row
+and be renewed for ever. Commits are held until `pg_current_snapshot()` shows them; with that check taken out, the test
+for this case serves the old row.
+
+## The slot
+
+A permanent slot would keep entries across a relay's restart, but a dead relay would fill the disk. A temporary one goes
+with its connection. A paused relay keeps its connection, so the session sets its own `wal_sender_timeout`, and
+`idle_session_timeout` and `lock_timeout` for the states before streaming. The price is that the only relay's restart
+empties that backend's cache. Two relays avoid it, since offsets are LSNs and the epoch is a hash of the postmaster's
+start time and the schema. The system identifier would have been wrong for that: a restored backup has the same one, and
+reuses LSNs.
+
+## What the stream does not carry
+
+- **DDL.** `ALTER ... USING`, a swap by rename and a table taken out of the publication all change values silently. Event
+  triggers need a superuser. Instead each round hashes the `xmin` of the catalog rows involved, which also shows a change
+  that was undone between two rounds.
+- **Other tables.** We do not parse the query. The server locks what it reads, so `pg_locks` lists it, through views.
+- **Time and functions.** `valid_until > now()` is a natural query for promotions, and would be stale for ever. The plan
+  is searched for clocks and for functions that are not immutable.
+- **Other spellings.** Matching rows by their printed key makes `07` a permanent "not found", which is consistent but
+  wrong. Asking the server to normalise keys would not help, since the cache is keyed by what the client sent. So only
+  types whose one spelling we can check are allowed.
+
+One thing is still taken on trust: that a row affects only the key in its watched column.
