@@ -9,7 +9,7 @@ deadline: 500ms
 window: 5s
 warmup: 1m
 duration: 1m
-pages_per_second: [[0s, 1000], [30s, 10000]]
+pages_per_second: [[0s, 500], [30s, 2000]]
 products: {count: 100000, zipf: 1.1}
 backends:
   - {name: b00, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 64B, writes_per_second: 200, workers: 250, service: 2ms}

@@ -28,8 +28,12 @@ final class Rollout {
     Map.Entry<PolicyVersion, Long> lacked = issuedNanos.higherEntry(applied);
     long lagNanos =
         awaited != null && !awaited.getKey().isAfter(applied)
-            ? nowNanos - Math.min(report.appliedForNanos(), nowNanos) - awaited.getValue()
+            ? nowNanos
+                - Math.min(report.appliedForNanos(), nowNanos)
+                - Math.max(awaited.getValue(), before.joinedNanos())
             : before.policyLagNanos();
-    return Math.max(lagNanos, lacked == null ? 0 : madeNanos - lacked.getValue());
+    return Math.max(
+        lagNanos,
+        lacked == null ? 0 : madeNanos - Math.max(lacked.getValue(), before.joinedNanos()));
   }
 }

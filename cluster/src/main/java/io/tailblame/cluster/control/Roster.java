@@ -36,6 +36,7 @@ final class Roster {
       List<Echo> echoes,
       long capacityBytes,
       long learnedSteps,
+      long joinedNanos,
       long receivedNanos,
       long madeNanos,
       long policyLagNanos) {
@@ -79,6 +80,7 @@ final class Roster {
             report.echoes(),
             report.measurements().capacityBytes(),
             report.learnedSteps(),
+            before != null && sameRun ? before.joinedNanos() : nowNanos,
             nowNanos,
             madeNanos,
             before != null && sameRun ? rollout.lagNanos(before, report, madeNanos, nowNanos) : 0));

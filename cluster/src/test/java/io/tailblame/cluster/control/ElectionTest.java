@@ -176,6 +176,13 @@ class ElectionTest {
     fleet.time.runMillis(3000);
     assertThat(controller.status().policyLagNanos()).isEqualTo(2_000_000);
 
+    fleet.servers.get(3).policy = Policy.INITIAL;
+    fleet.servers.get(3).start();
+    fleet.time.runMillis(3000);
+    assertThat(controller.status().policyLagNanos())
+        .as("it counts from the restart")
+        .isEqualTo(2_000_000);
+
     fleet.cuts.add("c0>s3");
     controller.configure(SimulatedFleet.wanting(0.6));
     fleet.time.runMillis(10_000);
