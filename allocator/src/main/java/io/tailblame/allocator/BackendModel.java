@@ -7,6 +7,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /** All that {@link TailBlame} has learned about one backend. */
 final class BackendModel implements Memory {
+  private static final double FLOOR = 1e-3;
   private static final double RECENT_SECONDS = 3;
   private static final double USUAL_SECONDS = 3600;
 
@@ -19,6 +20,7 @@ final class BackendModel implements Memory {
   final MissCurve copies = new MissCurve();
   final Speed speed = new Speed();
   final Offences offences = new Offences();
+  final Offences surges = new Offences();
   final PoolChoice pool = new PoolChoice();
   final Average lookupsPerSecond = new Average();
   final Average usualLookupsPerSecond = new Average();
@@ -31,6 +33,11 @@ final class BackendModel implements Memory {
 
   /** The bytes a second that arrive on the mean server. */
   final Average fillPerSecond = new Average();
+
+  /** Past harm, over the fetch ratio of its time to a power. */
+  final Average pastHarm = new Average();
+
+  static final double ELASTICITY = Tune.of("elasticity", 3);
 
   private final Average fetchesPerLookup = new Average();
   private final Average curveMissesPerLookup = new Average();
@@ -51,10 +58,21 @@ final class BackendModel implements Memory {
     copyBytes = backend.copyBytes();
     speed.learn(backend, seconds, fleet.coverage() > 0.75);
     offences.learn(speed.slowdown(), seconds);
+    double surge = lookupsPerSecond.get() / Math.max(1e-9, usualLookupsPerSecond.get());
+    surges.learn(surge < 1.15 ? 1 : surge, seconds);
     learnBlame(backend, fleet, goalNanos);
     if (rate > 0) {
       double memorySeconds = Math.max(10, Math.min(600, CURVE_TURNOVERS * turnoverSeconds));
       learnCurves(backend, heardSeconds, Average.kept(heardSeconds, memorySeconds));
+      double slow =
+          (backend.blocked().perSecondOver(goalNanos)
+                  + backend.alsoBlocked().perSecondOver(goalNanos))
+              / fleet.pages().perSecond();
+      pastHarm.add(
+          Harm.ofSlowPages(Math.min(1, slow))
+              / Math.pow(Math.max(FLOOR, fetchesPerLookup.get()), ELASTICITY),
+          heardSeconds,
+          Average.kept(heardSeconds, USUAL_SECONDS));
     }
   }
 
@@ -66,7 +84,9 @@ final class BackendModel implements Memory {
     double real = fetchesPerLookup.get();
     double predicted = curveMissesPerLookup.get();
     double misses = homes.missesAt(sizeBytes);
-    return real < predicted ? misses * real / predicted : misses + real - predicted;
+    return misses < predicted && real < predicted
+        ? misses * real / predicted
+        : misses + real - predicted;
   }
 
   private void learnBlame(BackendObservation backend, Observation fleet, double goalNanos) {
@@ -106,7 +126,8 @@ final class BackendModel implements Memory {
 
   @Override
   public void exchange(DoubleUnaryOperator exchange) {
-    for (Memory part : List.of(homes, copies, speed, offences, pool, usualLookupsPerSecond)) {
+    for (Memory part :
+        List.of(homes, copies, speed, offences, surges, pool, usualLookupsPerSecond, pastHarm)) {
       part.exchange(exchange);
     }
   }

@@ -91,6 +91,10 @@ final class Claim {
     return new Bid.Lot(homeBid, Math.max(lowest, ideal.least()), most, home);
   }
 
+  double foreseen() {
+    return harm.foreseen(fetchRatio(model.homeBytes / capacityBytes));
+  }
+
   /** Says why its share moves from one part of the cache to another. */
   String reason(double from, double to) {
     if (from < rule.floor() || from > rule.ceiling()) {

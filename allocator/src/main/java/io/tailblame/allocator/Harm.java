@@ -34,7 +34,13 @@ final class Harm {
 
   private static final double RISK = Tune.of("risk", 1);
   private static final double KNOWN = Tune.of("known", 1);
-  private static final double SURGE = Tune.of("surge", 1);
+
+  private static final int K = (int) Tune.of("k", 4);
+  private static final double SURGY = Tune.of("surgy", 0.3);
+  private final double trust;
+  private final double pastHarm;
+  private static final double PAST = Tune.of("past", 0.5);
+  private final double provenPower;
 
   private record State(double chance, double slowdown, double lookups, double partOverGoal) {}
 
@@ -58,17 +64,23 @@ final class Harm {
     lookupsPerPage = lookups / Math.max(1e-9, outlook.pagesPerSecond());
     double usualLookups = model.usualLookupsPerSecond.get();
     likelyCeiling = PROVISIONING * usualLookups * model.fetchesPerLookupAt(equalShareBytes);
+    trust = outlook.trust();
+    pastHarm = PAST * model.pastHarm.get();
+    provenPower = power(speed.provenPerSecond() / (likelyCeiling + 1e-9));
 
-    double[] forecast = model.offences.forecast(outlook.fleetOffences());
+    double[] forecast = model.offences.forecast(outlook.fleetOffences(), outlook.novelty());
     double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.offences.spellSeconds());
     double presence = spellSeconds / (spellSeconds + outlook.lagSeconds());
     addPresent(presence, forecast);
-    for (int degree = 0; degree < forecast.length; degree++) {
-      for (int surge = 0; surge < SURGES.length; surge++) {
+    double[] surges = model.surges.history();
+    for (int surge = 0; surge < surges.length; surge++) {
+      double chance =
+          (1 - SURGY) * surges[surge] + SURGY * (surge < SURGES.length ? SURGES[surge] : 0);
+      for (int degree = 0; degree < forecast.length; degree++) {
         add(
-            RISK * (1 - presence) * forecast[degree] * SURGES[surge],
+            RISK * (1 - presence) * forecast[degree] * chance,
             Offences.slowdown(degree),
-            Math.max(lookups, usualLookups * Math.pow(2, SURGE * surge / 2.0)));
+            Math.max(lookups, usualLookups * Offences.slowdown(surge)));
       }
     }
 
@@ -78,18 +90,23 @@ final class Harm {
             + WAIT_WEIGHT * lookupsPerPage * speed.usualNanos() * speed.slowdown() / goalNanos;
   }
 
+  static double ofSlowPages(double slowPages) {
+    double budgetUsed = slowPages / 0.01;
+    return budgetUsed * budgetUsed / (1 + budgetUsed * budgetUsed) + SLOW_PAGE_WEIGHT * slowPages;
+  }
+
   double at(double fetchesPerLookup) {
     double missingPages = 1 - Math.exp(-fetchesPerLookup * lookupsPerPage);
-    double harm = harmPerFetchRatio * fetchesPerLookup;
+    double harm =
+        harmPerFetchRatio * fetchesPerLookup
+            + pastHarm * Math.pow(fetchesPerLookup, BackendModel.ELASTICITY);
     for (State state : states) {
       double overload = overloadChance(fetchesPerLookup * state.lookups * state.slowdown);
-      double slowPages = missingPages * state.partOverGoal;
-      double budgetUsed = slowPages / 0.01;
-      double breach = budgetUsed * budgetUsed / (1 + budgetUsed * budgetUsed);
+
       harm +=
           state.chance
               * (overload * (1 + SLOW_PAGE_WEIGHT * missingPages)
-                  + (1 - overload) * (breach + SLOW_PAGE_WEIGHT * slowPages));
+                  + (1 - overload) * ofSlowPages(missingPages * state.partOverGoal));
     }
     return harm;
   }
@@ -115,7 +132,9 @@ final class Harm {
   }
 
   private void add(double chance, double slowdown, double lookupsPerSecond) {
-    states.add(new State(chance, slowdown, lookupsPerSecond, speed.partOver(goalNanos / slowdown)));
+    if (chance > 1e-7)
+      states.add(
+          new State(chance, slowdown, lookupsPerSecond, speed.partOver(goalNanos / slowdown)));
   }
 
   /**
@@ -132,7 +151,21 @@ final class Harm {
       double sixth = square * square * square;
       return sixth / (1 + sixth);
     }
-    return Math.max(0, load * load - proven * proven)
-        / (load * load + likelyCeiling * likelyCeiling + 1e-9);
+    double loadPower = power(load / (likelyCeiling + 1e-9));
+    return trust * Math.max(0, loadPower - provenPower) / (loadPower + 1);
+  }
+
+  private static double power(double x) {
+    double y = x * x;
+    return K == 2 ? y : K == 3 ? y * x : K == 4 ? y * y : y * y * y;
+  }
+
+  /** Returns the chance of overload that it would foresee with no discount. */
+  double foreseen(double fetchesPerLookup) {
+    double sum = 0;
+    for (State state : states) {
+      sum += state.chance * overloadChance(fetchesPerLookup * state.lookups * state.slowdown);
+    }
+    return speed.hasKnownCeiling() ? 0 : sum / trust;
   }
 }

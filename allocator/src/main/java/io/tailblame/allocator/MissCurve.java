@@ -58,6 +58,15 @@ final class MissCurve implements Memory {
 
   /** Returns the misses for each lookup, if every server kept this many bytes. */
   double missesAt(double sizeBytes) {
+    return (exactly(sizeBytes)
+            + exactly((1 - SMEAR / 2) * sizeBytes)
+            + exactly((1 - SMEAR) * sizeBytes))
+        / 3;
+  }
+
+  private static final double SMEAR = Tune.of("smear", 0.3);
+
+  private double exactly(double sizeBytes) {
     double misses = incurable();
     double left = sizeBytes;
     for (int heat = HeatScale.HOTTEST; heat >= HeatScale.COLDEST; heat--) {

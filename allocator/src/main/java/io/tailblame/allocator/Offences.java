@@ -16,7 +16,11 @@ final class Offences implements Memory {
   private static final double PRIOR_SECONDS = Tune.of("priorSeconds", 300);
 
   /** How much of the forecast comes from how backends in general have behaved. */
-  private static final double FLEET_WEIGHT = Tune.of("fleetWeight", 0.35);
+  private static final double FW_MIN = Tune.of("fwMin", 0.15);
+
+  private static final double FW_MAX = Tune.of("fwMax", 0.75);
+  double spells;
+  private double severeSeconds;
 
   private final double[] seconds = new double[DEGREES];
   private double spellSeconds;
@@ -32,6 +36,10 @@ final class Offences implements Memory {
     int below = Math.min(DEGREES - 2, (int) degree);
     seconds[below] += (below + 1 - degree) * elapsedSeconds;
     seconds[below + 1] += (degree - below) * elapsedSeconds;
+    boolean counted = severeSeconds >= 5;
+    severeSeconds =
+        slowdown >= 2 ? severeSeconds + elapsedSeconds : slowdown > 1 ? severeSeconds : 0;
+    spells = spells * kept + (!counted && severeSeconds >= 5 ? 1 : 0);
     spellSeconds = slowdown > 1 ? spellSeconds + elapsedSeconds : 0;
   }
 
@@ -49,7 +57,8 @@ final class Offences implements Memory {
   }
 
   /** Returns the chance of each degree at some time to come, given the mean backend's history. */
-  double[] forecast(double[] fleetHistory) {
+  double[] forecast(double[] fleetHistory, double novelty) {
+    double FLEET_WEIGHT = Math.max(FW_MIN, Math.min(FW_MAX, novelty));
     double[] parts = history();
     Arrays.setAll(parts, d -> (1 - FLEET_WEIGHT) * parts[d] + FLEET_WEIGHT * fleetHistory[d]);
     return parts;
@@ -71,5 +80,6 @@ final class Offences implements Memory {
   @Override
   public void exchange(DoubleUnaryOperator exchange) {
     Memory.exchange(seconds, exchange);
+    spells = exchange.applyAsDouble(spells);
   }
 }

@@ -8,4 +8,9 @@ package io.tailblame.allocator;
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
 record Outlook(
-    double goalNanos, double pagesPerSecond, double lagSeconds, double[] fleetOffences) {}
+    double goalNanos,
+    double pagesPerSecond,
+    double lagSeconds,
+    double[] fleetOffences,
+    double trust,
+    double novelty) {}

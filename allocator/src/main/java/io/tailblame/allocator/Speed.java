@@ -21,7 +21,17 @@ final class Speed implements Memory {
   /** A median within this factor of the usual one is noise. */
   private static final double CALM = 1.25;
 
-  private static final double BUNCHED = 1.6;
+  /** How far the spread may stray from the usual one, beyond sampling noise, with no queue. */
+  private static final double SHAPE_TOLERANCE = 0.2;
+
+  /** A queue that grows or drains can pass for a slowdown, but not this many windows in a row. */
+  private static final int STEADY_WINDOWS = 3;
+
+  /** Until it has been steady for this long, the proof only creeps up, by the factor below. */
+  private static final int SETTLED_WINDOWS = 8;
+
+  private static final double CREEP = 1.1;
+
   private static final double CALM_MEMORY_SECONDS = 60;
   private static final double SLOW_MEMORY_SECONDS = 4 * 3600;
   private static final double PROOF_MEMORY_SECONDS = 7 * 24 * 3600;
@@ -43,8 +53,12 @@ final class Speed implements Memory {
   private boolean queueing;
   private double queueingSeconds;
 
-  /** A queue's first second looks like a slowdown, so a proof needs three windows in a row. */
-  private final double[] recentProofs = new double[3];
+  /** The median latency when raw throughput last raised the proof. */
+  private double provenAtNanos;
+
+  private double lastStretch = 1;
+  private long steadyWindows;
+  private long windowsSinceQueue;
 
   private double[] window = Latencies.empty();
   private double windowSeconds;
@@ -106,21 +120,42 @@ final class Speed implements Memory {
   private void judge(Latencies fetches, boolean wholeFleet) {
     double median = fetches.quantileNanos(0.5);
     double spread = Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
-    if (usualNanos == 0 || median * CALM * CALM < usualNanos) {
+    double calm = CALM * Math.exp(usualSpread / Math.sqrt(fetches.perSecond()));
+    if (usualNanos == 0 || median * calm * calm < usualNanos) {
       usualNanos = median;
       usualSpread = spread;
     }
     double stretch = median / usualNanos;
-    boolean failing = windowFailures > 0.01 * fetches.perSecond();
-    boolean bunched = usualSpread - spread > Math.log(BUNCHED);
-    // A queue that swings can spread latencies out again, so it lasts until they are back in reach.
-    boolean stillQueued = queueing && stretch > 2 * slowdown;
-    queueing = stretch > CALM * CALM && (bunched || failing || stillQueued);
     double perSecond = fetches.perSecond() / windowSeconds;
+    boolean failing = windowFailures > 0.01 * fetches.perSecond();
+    double tolerance = usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(fetches.perSecond()));
+    boolean sameShape = !failing && Math.abs(spread - usualSpread) < Math.max(0.25, tolerance);
+    boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;
+    steadyWindows = sameShape ? (sameSpeed ? steadyWindows + 1 : 1) : 0;
+    boolean steady = steadyWindows >= STEADY_WINDOWS;
+    boolean bunched = !sameShape && (failing || spread < usualSpread);
+    boolean stillQueued = queueing && !steady && stretch > CALM * slowdown;
+    queueing = stretch > CALM * calm && (bunched || stillQueued);
+    windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
     provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
     if (wholeFleet) {
-      prove(perSecond, queueing ? 1 : Math.max(1, stretch));
+      double proof = perSecond * Math.min(stretch, lastStretch);
+      if (steadyWindows < SETTLED_WINDOWS) {
+        proof =
+            steady && windowsSinceQueue > SETTLED_WINDOWS
+                ? Math.min(proof, CREEP * provenPerSecond)
+                : 0;
+      }
+      if (Math.max(perSecond, proof) > provenPerSecond) {
+        provenPerSecond = Math.max(perSecond, proof);
+        provenAtNanos = perSecond > proof ? median : 0;
+      }
+      // It may have queued from a cold start, before its usual latency was known.
+      if (provenAtNanos > 4 * usualNanos) {
+        queuedAtPerSecond = provenPerSecond;
+      }
     }
+    lastStretch = stretch;
     queueingSeconds = queueing ? queueingSeconds + windowSeconds : 0;
     if (queueing) {
       slowdown = Math.max(1, Math.min(stretch, provenPerSecond / perSecond));
@@ -129,19 +164,11 @@ final class Speed implements Memory {
       }
       return;
     }
-    slowdown = stretch < CALM ? 1 : stretch;
-    double memory = stretch < CALM ? CALM_MEMORY_SECONDS : SLOW_MEMORY_SECONDS;
-    double news = 1 - Average.kept(windowSeconds, stretch * CALM < 1 ? 2 : memory);
+    slowdown = stretch < calm ? 1 : stretch;
+    double memory = stretch < calm ? CALM_MEMORY_SECONDS : SLOW_MEMORY_SECONDS;
+    double news = 1 - Average.kept(windowSeconds, stretch * calm < 1 ? 2 : memory);
     usualNanos *= Math.pow(stretch, news);
     usualSpread += (spread - usualSpread) * news;
-  }
-
-  private void prove(double perSecond, double stretch) {
-    recentProofs[2] = recentProofs[1];
-    recentProofs[1] = recentProofs[0];
-    recentProofs[0] = perSecond * stretch;
-    double sustained = Math.min(recentProofs[0], Math.min(recentProofs[1], recentProofs[2]));
-    provenPerSecond = Math.max(provenPerSecond, Math.max(perSecond, sustained));
   }
 
   @Override

@@ -35,6 +35,9 @@ final class TailBlame implements Allocator {
   private static final double LAG = Tune.of("lag", 1);
   private static final int DEBUG = (int) Tune.of("debug", 0);
   private int steps;
+  private static final double CALIB = Tune.of("calib", 1);
+  private double seen;
+  private double foreseen;
 
   private final AllocatorSettings settings;
   private final Average pagesPerSecond = new Average();
@@ -61,6 +64,10 @@ final class TailBlame implements Allocator {
     learn(observation, split);
     List<Claim> claims = claims(observation, split, current);
     int count = claims.size();
+    for (Claim claim : claims) {
+      foreseen += claim.foreseen() * observation.seconds();
+      seen += claim.model.speed.isQueueing() ? observation.seconds() : 0;
+    }
 
     List<Bid.Lot> lots = new ArrayList<>();
     claims.forEach(claim -> lots.add(claim.idealLot(claim.copy)));
@@ -69,10 +76,7 @@ final class TailBlame implements Allocator {
 
     double coverage = observation.coverage();
     double seconds =
-        observation.seconds()
-            * coverage
-            * coverage
-            / (1 + observation.ageSeconds() / STALE_SECONDS);
+        observation.seconds() * coverage / (1 + observation.ageSeconds() / STALE_SECONDS);
     double kept = Average.kept(seconds, COPY_SECONDS);
     double[] copies = new double[count];
     Arrays.setAll(
@@ -92,8 +96,14 @@ final class TailBlame implements Allocator {
 
     if (DEBUG > 0 && ++steps % DEBUG == 0) {
       System.err.printf(
-          "step %d p99 %.0f turnover %.0f%n",
-          steps, observation.p99Nanos() / 1e6, observation.capacityBytes() / fillPerSecond.get());
+          "seen "
+              + (int) seen
+              + " foreseen "
+              + (int) foreseen
+              + " step %d p99 %.0f turnover %.0f%n",
+          steps,
+          observation.p99Nanos() / 1e6,
+          observation.capacityBytes() / fillPerSecond.get());
       for (int i = 0; i < count; i++) {
         System.err.printf(
             "%d %-16s share %.4f ideal %.4f %s%n",
@@ -153,10 +163,23 @@ final class TailBlame implements Allocator {
       double[] history = model(name).offences.history();
       Arrays.setAll(fleetOffences, d -> fleetOffences[d] + history[d] / split.size());
     }
+    double spells = 0;
+    double once = 0;
+    for (String name : split.names) {
+      double its = model(name).offences.spells;
+      spells += its;
+      once += its < 1.5 ? its : 0;
+    }
     double lagSeconds =
         LAG * turnoverSeconds(observation) + observation.ageSeconds() + observation.seconds();
     var outlook =
-        new Outlook((double) settings.goalNanos(), pagesPerSecond.get(), lagSeconds, fleetOffences);
+        new Outlook(
+            (double) settings.goalNanos(),
+            pagesPerSecond.get(),
+            lagSeconds,
+            fleetOffences,
+            Math.min(1, (seen + CALIB) / (foreseen + CALIB)),
+            (once + 0.5) / (spells + 1));
     double capacity = observation.capacityBytes();
     List<Claim> claims = new ArrayList<>();
     for (String name : split.names) {

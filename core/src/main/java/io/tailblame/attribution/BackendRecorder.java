@@ -10,6 +10,9 @@ public final class BackendRecorder {
   /** How long a value can be served when no feed renews it: its lease, less a lookup's deadline. */
   private static final long UNRENEWED_NANOS = 1_500_000_000L;
 
+  /** A backend that holds little still remembers enough to tell what a fair share would do. */
+  private static final int LEAST_SPAN_DIVISOR = 16;
+
   final String name;
 
   /** Its place in the recorder's tables, which a later backend may take over. */
@@ -93,7 +96,8 @@ public final class BackendRecorder {
     counters.addAndGet(counter.index(), amount);
   }
 
-  long total(Counter counter) {
+  /** Returns a count. Those of pages' lookups are as of the last measurement. */
+  public long total(Counter counter) {
     return counters.get(counter.index());
   }
 
@@ -102,7 +106,10 @@ public final class BackendRecorder {
     (longest ? blocked : alsoBlocked).incrementAndGet(LatencyScale.bucket(nanos));
   }
 
-  BackendMeasurements measure(Usage usage, long nowNanos) {
+  BackendMeasurements measure(Usage usage, long capacityBytes, long nowNanos) {
+    long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
+    homeKeys.ageEvery(Math.max(leastBytes, usage.heldBytes() - usage.copyBytes()));
+    copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
     if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= UNRENEWED_NANOS) {
       expiredAtNanos = nowNanos;
       homeKeys.expireAll();

@@ -21,6 +21,9 @@ final class KeySample {
   private static final float HOT_USES = 64;
   private static final float FORGOTTEN_USES = 0.1f;
 
+  /** Uses halve in four steps. */
+  private static final float AGEING_STEP = 0.84f;
+
   /** What an entry is taken to cost beside its value: its key, header and index slot. */
   private static final int OVERHEAD_BYTES = 48;
 
@@ -62,6 +65,8 @@ final class KeySample {
   /** One key in 2^shift is sampled. */
   private int shift;
 
+  private long filledBytes;
+
   KeySample(long salt) {
     this.salt = salt;
   }
@@ -99,9 +104,17 @@ final class KeySample {
     }
   }
 
-  /** Multiplies every key's uses by {@code factor}, and forgets those that fade away. */
-  synchronized void age(float factor) {
-    rebuild(table.tags.length, factor);
+  /**
+   * Ages the keys if this many bytes have missed since it last did, and forgets those that fade
+   * away. Going by its own misses and not by the clock, it remembers about as long as a cache of
+   * that size would, which for small values is very long.
+   */
+  synchronized void ageEvery(long spanBytes) {
+    if (filledBytes < spanBytes) {
+      return;
+    }
+    filledBytes = 0;
+    rebuild(table.tags.length, AGEING_STEP);
     if (shift > 0 && table.keys < MAX_KEYS / 8) {
       shift--;
       rebuild(SLOTS, 1);
@@ -150,6 +163,7 @@ final class KeySample {
   }
 
   private synchronized void update(int tag, int sizeBytes, boolean changed) {
+    filledBytes += (long) Math.max(0, sizeBytes) << shift;
     int slot = table.slot(tag);
     if (table.tags[slot] != 0) {
       tally(slot, -1);

@@ -19,12 +19,6 @@ public final class Recorder {
   private static final int STRIPES =
       Integer.highestOneBit(4 * Runtime.getRuntime().availableProcessors() - 1);
 
-  /**
-   * Key samples age by what the cache takes in, not by the clock, so that they remember about as
-   * long as a cache of any size does. Uses halve in four steps, each of one capacity.
-   */
-  private static final float AGEING_STEP = (float) Math.pow(0.5, 1.0 / 4);
-
   final LongAdder failedPages = new LongAdder();
   final AtomicLongArray blockedByPeers = new AtomicLongArray(LatencyScale.BUCKETS);
   final AtomicLongArray blockedOutside = new AtomicLongArray(LatencyScale.BUCKETS);
@@ -36,8 +30,6 @@ public final class Recorder {
   private final long[] pages = new long[LatencyScale.BUCKETS];
   private volatile int slots;
   private long openings;
-  private long closedFilledBytes;
-  private long agedAtFilledBytes;
 
   /** The seed picks the keys to sample, and should differ among servers. */
   public Recorder(long seed) {
@@ -75,12 +67,14 @@ public final class Recorder {
       stripe.movePagesTo(pages);
       backends.values().forEach(stripe::moveLookupsTo);
     }
-    ageSamples(store.capacityBytes());
     Map<String, Usage> usage = store.usage();
     Map<String, BackendMeasurements> measured = new HashMap<>();
     backends.forEach(
         (name, backend) ->
-            measured.put(name, backend.measure(usage.getOrDefault(name, UNUSED), nowNanos)));
+            measured.put(
+                name,
+                backend.measure(
+                    usage.getOrDefault(name, UNUSED), store.capacityBytes(), nowNanos)));
     return new Measurements(
         nowNanos,
         store.capacityBytes(),
@@ -101,22 +95,7 @@ public final class Recorder {
       for (Stripe stripe : stripes) {
         stripe.moveLookupsTo(backend);
       }
-      closedFilledBytes += backend.total(Counter.FILLED_BYTES);
       usedSlots.clear(backend.slot);
-    }
-  }
-
-  private void ageSamples(long capacityBytes) {
-    long filledBytes = closedFilledBytes;
-    for (BackendRecorder backend : backends.values()) {
-      filledBytes += backend.total(Counter.FILLED_BYTES);
-    }
-    if (filledBytes - agedAtFilledBytes > capacityBytes) {
-      agedAtFilledBytes = filledBytes;
-      for (BackendRecorder backend : backends.values()) {
-        backend.homeKeys.age(AGEING_STEP);
-        backend.copyKeys.age(AGEING_STEP);
-      }
     }
   }
 }

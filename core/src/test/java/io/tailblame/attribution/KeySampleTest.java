@@ -61,7 +61,10 @@ class KeySampleTest {
   @Test
   void forgetsKeysThatAreNoLongerUsed() {
     sample.use(1, 952);
-    sample.age(0.05f);
+    for (int i = 0; i < 20; i++) {
+      sample.filled(2, 1000);
+      sample.ageEvery(1000);
+    }
 
     assertThat(sample.bytesByHeat()).isEqualTo(Counts.NONE);
   }

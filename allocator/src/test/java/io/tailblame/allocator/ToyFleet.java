@@ -1,0 +1,112 @@
+package io.tailblame.allocator;
+
+import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.HeatScale;
+import io.tailblame.attribution.LatencyScale;
+import io.tailblame.attribution.Series;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Share;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/**
+ * Makes the observations of a fleet with no randomness in it. Each backend holds its share at once,
+ * and each page calls each backend once.
+ */
+final class ToyFleet {
+  static final long MS = 1_000_000;
+  static final AllocatorSettings SETTINGS = AllocatorSettings.of(150 * MS);
+  static final double CAPACITY_BYTES = 1e9;
+  static final double PAGES_PER_SECOND = 10_000;
+
+  /** Its keys fall in 16 classes, each with the same uses and twice the bytes of the one before. */
+  static final class Backend {
+    double dataBytes = 2 * CAPACITY_BYTES;
+    double incurable = 0.02;
+    double medianNanos = 10 * MS;
+    double slowdown = 1;
+    double ceilingPerSecond = Double.MAX_VALUE;
+    double filledPart = 1;
+    double peerHitRatio = -1;
+    double fetchesPerSecond;
+  }
+
+  final Map<String, Backend> backends = new LinkedHashMap<>();
+  Allocator allocator;
+  Allocation allocation = Allocation.SHARED;
+  Decision last;
+  double coverage = 1;
+
+  ToyFleet(String policy, AllocatorSettings settings, String... names) {
+    allocator = Allocators.create(policy, settings);
+    Arrays.stream(names).forEach(name -> backends.put(name, new Backend()));
+  }
+
+  Backend backend(String name) {
+    return backends.get(name);
+  }
+
+  double part(String name) {
+    Share share = allocation.shares().get(name);
+    return share == null ? 1.0 / backends.size() : share.millionths() / 1e6;
+  }
+
+  ToyFleet run(int seconds) {
+    for (int i = 0; i < seconds; i++) {
+      last = allocator.step(observe(), allocation);
+      allocation = last.allocation();
+    }
+    return this;
+  }
+
+  Observation observe() {
+    double[] pages = Latencies.empty();
+    Map<String, BackendObservation> observed = new LinkedHashMap<>();
+    backends.forEach((name, backend) -> observed.put(name, observe(backend, part(name))));
+    double waiting = backends.values().stream().mapToDouble(b -> b.fetchesPerSecond).sum();
+    double scale = Math.min(1, PAGES_PER_SECOND / waiting);
+    for (BackendObservation backend : observed.values()) {
+      backend.fetchLatency().addTo(backend.get(Series.BLOCKED), scale);
+      backend.blocked().addTo(pages, 1);
+    }
+    pages[0] += Math.max(0, PAGES_PER_SECOND - waiting);
+    var none = new Latencies(Latencies.empty());
+    int heard = (int) Math.round(40 * coverage);
+    return new Observation(
+        1, 40, heard, coverage, 0.5, CAPACITY_BYTES, new Latencies(pages), 0, none, none, observed);
+  }
+
+  private static BackendObservation observe(Backend backend, double part) {
+    var seen = new BackendObservation();
+    seen.heldBytes = part * backend.filledPart * CAPACITY_BYTES;
+    seen.get(Series.HOME_USES)[HeatScale.UNSEEN] = backend.incurable * PAGES_PER_SECOND;
+    double fetches = backend.incurable * PAGES_PER_SECOND;
+    double left = seen.heldBytes;
+    for (int rank = 0; rank < 16; rank++) {
+      double bytes = backend.dataBytes / (1 << (16 - rank));
+      double uses = (1 - backend.incurable) * PAGES_PER_SECOND / 16;
+      seen.get(Series.HOME_BYTES)[20 - rank] = bytes;
+      seen.get(Series.HOME_USES)[20 - rank] = uses;
+      fetches += uses * (1 - Math.min(1, left / bytes));
+      left = Math.max(0, left - bytes);
+    }
+    backend.fetchesPerSecond = fetches;
+    double served = Math.min(fetches, backend.ceilingPerSecond / backend.slowdown);
+    for (int i = 0; i < 100; i++) {
+      double z = Math.log((i + 0.5) / (99.5 - i)) / 1.7;
+      double nanos = backend.medianNanos * backend.slowdown * Math.exp(0.5 * z);
+      int bucket = LatencyScale.bucket((long) nanos + (served < fetches ? 500 * MS : 0));
+      seen.get(Series.FETCH_LATENCY)[bucket] += served / 100;
+    }
+    seen.counters[Counter.LOOKUPS.index()] = PAGES_PER_SECOND;
+    seen.counters[Counter.FETCHES.index()] = fetches;
+    seen.counters[Counter.FETCH_FAILURES.index()] = fetches - served;
+    seen.counters[Counter.FILLED_BYTES.index()] = served * 50_000;
+    if (backend.peerHitRatio >= 0) {
+      seen.counters[Counter.PEER_ASKS.index()] = fetches;
+      seen.counters[Counter.PEER_HITS.index()] = fetches * backend.peerHitRatio;
+    }
+    return seen;
+  }
+}
