@@ -15,6 +15,7 @@ public final class Backend {
   final BackendRecorder recorder;
   final Freshness freshness;
   final FlightTable flights;
+  final CatchUp catchUp;
   final Scheduler scheduler;
 
   private final @Nullable FeedFollower follower;
@@ -34,6 +35,7 @@ public final class Backend {
     this.freshness = new Freshness(partition, recorder, scheduler);
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
+    this.catchUp = new CatchUp(this, addedNanos);
     ChangeFeed feed = settings.feed();
     this.follower = feed == null ? null : new FeedFollower(name(), feed, freshness, scheduler);
     // With a feed, an entry that is not renewed has changed, so there is no reason to wait. Without
@@ -109,6 +111,7 @@ public final class Backend {
 
   void tick() {
     if (follower != null) {
+      catchUp.tick(scheduler.nanos());
       follower.noteAge(feedAgeNanos());
       follower.poll();
     }

@@ -14,6 +14,9 @@ public final class Miss extends Waiter {
   long waitNanos;
   boolean onPeer;
 
+  /** Whether the key has an entry that newer evidence from the feed would make a hit. */
+  boolean revivable;
+
   private @Nullable Runnable listener;
 
   Miss(Round round, Backend backend, Key key, long oldestNanos, long expiresNanos, boolean direct) {

@@ -83,7 +83,9 @@ public final class Round {
       }
       backend.recorder.count(Counter.EXPIRED);
     }
-    return miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
+    Miss miss = miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
+    miss.revivable = stamp != Partition.ABSENT && feed.renews(stamp);
+    return miss;
   }
 
   /**
@@ -130,11 +132,11 @@ public final class Round {
       }
     }
     for (Miss miss : misses) {
-      if (miss.key.length() <= Key.MAX_BYTES) {
-        miss.backend.flights.join(miss, dispatch);
-      } else {
+      if (miss.key.length() > Key.MAX_BYTES) {
         String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
         dispatch.fail(miss, new LookupException(Kind.REFUSED, miss.backend.name(), reason));
+      } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
+        miss.backend.flights.join(miss, dispatch);
       }
     }
     if (refreshes != null) {
