@@ -40,8 +40,8 @@ public final class VersusCommand implements Callable<Integer> {
   @Option(names = "--cores", description = "Cores for the server. The load gets the rest.")
   private int cores = 4;
 
-  @Option(names = "--connections", description = "Each has one page in flight.")
-  private int connections = 48;
+  @Option(names = "--threads", description = "Load threads. Each takes a core and 4 connections.")
+  private int threads = 8;
 
   @Option(names = "--duration", paramLabel = "T", description = "The length of each run.")
   private String duration = "3s";
@@ -57,8 +57,9 @@ public final class VersusCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     int available = Runtime.getRuntime().availableProcessors();
-    if (cores < 1 || cores >= available || connections < 1) {
-      throw new ConfigException("give the server 1 to " + (available - 1) + " cores, and a client");
+    if (cores < 1 || threads < 1 || cores + threads > available) {
+      throw new ConfigException(
+          "--cores and --threads must fit in the " + available + " cores here");
     }
     String self = String.valueOf(ProcessHandle.current().pid());
     new ProcessBuilder("taskset", "-acp", cores + "-" + (available - 1), self)
@@ -78,14 +79,14 @@ public final class VersusCommand implements Callable<Integer> {
   private void compare(Data data) throws IOException, InterruptedException {
     long keys = Units.sizeBytes(dataSize) / data.valueBytes;
     long cacheBytes = keys * (data.valueBytes + 100) * 3 / 2 + (64 << 20);
-    Load load = new Load(keys, skew, connections);
+    Load load = new Load(keys, skew, threads);
     print("%n%s values, %,d keys", Units.formatSize(data.valueBytes), keys);
     Contender sidecar = Contender.tailblame(data, cores, cacheBytes);
     running.add(sidecar);
     Result misses = load.fill(sidecar);
     print(
         "tailblame started in %s, and filled at %,.0f misses/s",
-        Units.formatDuration(sidecar.startNanos), misses.pagesPerSecond() * Load.PAGE_KEYS);
+        Units.formatDuration(sidecar.startNanos), misses.pagesPerSecond() * Client.PAGE_KEYS);
     for (String program : redises) {
       running.add(best(program, data, load));
     }
@@ -114,8 +115,8 @@ public final class VersusCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     List<Contender> tried = new ArrayList<>();
     List<Long> rates = new ArrayList<>();
-    for (int threads = 1; threads <= cores; threads++) {
-      Contender contender = Contender.redis(program, threads, data, cores);
+    for (int ioThreads = 1; ioThreads <= cores; ioThreads++) {
+      Contender contender = Contender.redis(program, ioThreads, data, cores);
       tried.add(contender);
       load.fill(contender);
       rates.add((long) load.read(contender, Units.durationNanos(duration), 0, 0).pagesPerSecond());

@@ -59,7 +59,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.out = new Encoder(channel.alloc());
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
-        new Pages(sidecar, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
+        new Pages(
+            sidecar, request, out, outbox, reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);
   }

@@ -10,6 +10,7 @@ import io.tailblame.data.ValueSink;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Writes one connection's replies into chunks of direct memory. For its event loop only.
@@ -19,8 +20,8 @@ import java.util.List;
  * overwritten by whatever comes next, until {@link #acceptValue} says that the lookup was a hit.
  */
 final class Encoder implements ValueSink {
-  private static final int FIRST_CHUNK_BYTES = 16 << 10;
-  private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final int FIRST_CHUNK_BYTES = Integer.getInteger("first", 16) << 10;
+  private static final int MAX_CHUNK_BYTES = Integer.getInteger("chunk", 256) << 10;
   private static final int FRAMING_BYTES = 16;
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
 
@@ -144,12 +145,20 @@ final class Encoder implements ValueSink {
   }
 
   /** Hands over what was written since the last cut. The receiver must release the buffers. */
-  void cut(List<? super ByteBuf> into) {
+  void cut(Consumer<ByteBuf> receiver) {
     seal();
     for (int i = 0; i < sealed.size(); i++) {
-      into.add(sealed.get(i));
+      receiver.accept(sealed.get(i));
     }
     sealed.clear();
+  }
+
+  /** Starts again at the front of the chunk, if all that was written has been cut and released. */
+  void rewind() {
+    if (position == cutAt && chunk.refCnt() == 1) {
+      cutAt = 0;
+      position = 0;
+    }
   }
 
   /** Returns how much memory this has taken since the last call. */

@@ -33,7 +33,7 @@ final class Reply {
 
   /** Takes what has been written to {@code out} as the next part. */
   void take(Encoder out) {
-    out.cut(parts);
+    out.cut(parts::add);
     roomBytes = out.room();
     heldBytes += out.takeAllocatedBytes();
   }

@@ -147,14 +147,14 @@ class LimitsTest {
   void whenClientsHoldTooMuchTheLargestGoesAndNotTheLatest() throws IOException {
     try (Rig rig = rig(10, 64 << 20, 41 << 20, LONG)) {
       rig.connect().call("GET", "reviews:big");
-      rig.connect().send(frame(mget("reviews:big", 40)));
+      rig.slow.hold();
+      rig.connect().send(frame("GET", "slow:1") + frame(mget("reviews:big", 40)));
       await().until(() -> rig.server.clients().heldBytes() > 40 << 20);
       RawClient modest = rig.connect();
-      rig.slow.hold();
-      modest.send(frame("MGET", "reviews:big", "reviews:big", "slow:1"));
+      modest.send(frame("MGET", "slow:1", "reviews:big", "reviews:big"));
       await().until(() -> rig.server.clients().dropped() == 1);
       rig.slow.release();
-      assertThat(modest.read()).asInstanceOf(LIST).containsExactly(MEGABYTE, MEGABYTE, "late");
+      assertThat(modest.read()).asInstanceOf(LIST).containsExactly("late", MEGABYTE, MEGABYTE);
     }
   }
 
