@@ -23,7 +23,8 @@ messages lost for five minutes the leader never changed (`ElectionTest`).
 
 **"Yield to the higher rank" is not enough.** Let the higher-ranked leader reach 2 servers of 10. The
 standby sees no leader on most of its servers and takes over. The old leader sees a rival, but outranks
-it. Neither ever yields, and each answers the other's policy with a newer one, for good. A claim now
+it. Neither ever yields, and each answers the other's policy with a newer one, for good: 60 policies
+in 30 s with this rule taken out of the simulation, against none. A claim now
 carries how many servers its controller hears, and a leader yields to one that hears over twice as many:
 that rival cannot see it on half of its own servers, so will never be the one to yield.
 
