@@ -3,9 +3,11 @@ package io.tailblame;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -22,9 +24,6 @@ final class BulkLookup<V> {
   private final @Nullable Value[] hits;
   private final List<Miss> misses = new ArrayList<>();
 
-  @SuppressWarnings("UnusedVariable") // Keeps the compiler from dropping the early loads.
-  private long touched;
-
   BulkLookup(BackendCache<V> from, Collection<String> keys) {
     this.from = from;
     this.texts = keys.toArray(new String[0]);
@@ -37,14 +36,9 @@ final class BulkLookup<V> {
 
   /** Makes the lookups, and returns those that missed. */
   List<Miss> start(Round round, HeapSink sink) {
-    long loaded = 0;
-    for (Key key : keys) {
-      loaded += from.backend.touchIndex(key);
-    }
-    for (Key key : keys) {
-      loaded += from.backend.touchEntry(key);
-    }
-    touched = loaded;
+    Backend[] backends = new Backend[keys.length];
+    Arrays.fill(backends, from.backend);
+    from.cache.engine().warm(backends, keys, keys.length);
     for (int i = 0; i < keys.length; i++) {
       Miss miss = round.lookup(from.backend, keys[i], sink);
       if (miss == null) {

@@ -72,16 +72,6 @@ public final class Backend {
     return flights.fetchesInFlight();
   }
 
-  /** See {@link Partition#touchIndex}. */
-  public long touchIndex(Key key) {
-    return partition.touchIndex(key);
-  }
-
-  /** See {@link Partition#touchEntry}. */
-  public long touchEntry(Key key) {
-    return partition.touchEntry(key);
-  }
-
   /** Sets the pool through which misses go, or null for none. */
   void poolThrough(@Nullable Pool pool) {
     this.pool = settings.pooled() ? pool : null;

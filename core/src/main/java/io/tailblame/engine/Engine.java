@@ -4,8 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.attribution.Measurements;
 import io.tailblame.attribution.Recorder;
+import io.tailblame.data.Key;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.Share;
+import io.tailblame.store.Partition;
 import io.tailblame.store.Store;
 import io.tailblame.time.Scheduler;
 import java.util.Collection;
@@ -109,6 +111,18 @@ public final class Engine implements AutoCloseable {
   /** Opens a page whose latency counts from an earlier reading of the engine's clock. */
   public Page openPage(long startedNanos) {
     return new Page(this, recorder.startPage(), startedNanos);
+  }
+
+  /**
+   * Hints that the first {@code count} keys are about to be looked up, each in the backend at the
+   * same index. Their waits for memory then overlap.
+   */
+  public void warm(Backend[] from, Key[] keys, int count) {
+    Partition[] partitions = new Partition[count];
+    for (int i = 0; i < count; i++) {
+      partitions[i] = from[i].partition;
+    }
+    store.warm(partitions, keys, count);
   }
 
   /** Applies a policy and returns true, unless it is no newer than the one in force. */

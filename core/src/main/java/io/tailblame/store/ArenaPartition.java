@@ -19,14 +19,14 @@ final class ArenaPartition implements Partition {
   private static final int MAX_ATTEMPTS = 100_000;
 
   final String backend;
+  final Index index;
+  final Slabs slabs;
 
   private final Ledger ledger;
   private final Upkeep upkeep;
   private final boolean standIns;
   private final Account[] accounts = {new Account(this, Tier.HOME), new Account(this, Tier.COPY)};
   private final Table table;
-  private final Index index;
-  private final Slabs slabs;
   private final Reader reader;
 
   private boolean closed;
@@ -53,16 +53,6 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public long touchIndex(Key key) {
-    return reader.touchIndex(key.hash());
-  }
-
-  @Override
-  public long touchEntry(Key key) {
-    return reader.touchEntry(key.hash());
-  }
-
-  @Override
   public void write(Key key, Value value, long stamp, Tier tier) {
     if (standIns && key.length() + value.bytes().length > Slab.MAX_STAND_IN_BYTES) {
       throw new IllegalArgumentException(
@@ -70,7 +60,7 @@ final class ArenaPartition implements Partition {
               .formatted(Slab.MAX_STAND_IN_BYTES, key.length() + value.bytes().length));
     }
     Account account = accounts[number(tier)];
-    int valueBytes = standIns ? value.sizeBytes() : value.bytes().length;
+    int valueBytes = Slab.sizeBytes(value, standIns);
     int wantedBytes = Slab.HEADER_BYTES + key.length() + valueBytes;
     if (valueBytes > Slab.MAX_VALUE_BYTES
         || key.length() > Key.MAX_BYTES

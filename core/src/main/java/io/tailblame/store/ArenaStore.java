@@ -1,5 +1,6 @@
 package io.tailblame.store;
 
+import io.tailblame.data.Key;
 import io.tailblame.policy.Allocation;
 import java.util.Arrays;
 import java.util.List;
@@ -87,6 +88,13 @@ public final class ArenaStore implements Store {
   public void allocate(Allocation allocation) {
     ledger.allocate(allocation);
     partitions().forEach(ArenaPartition::cutToLimit);
+  }
+
+  @Override
+  public void warm(Partition[] partitions, Key[] keys, int count) {
+    if (count > 1) {
+      Warmer.warm(memory, partitions, keys, count);
+    }
   }
 
   @Override

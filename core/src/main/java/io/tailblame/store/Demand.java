@@ -19,9 +19,14 @@ final class Demand {
 
   private static final float PRIOR_AGEING = 0.85f;
 
+  private static final long ONE_USE = 1L << Integer.SIZE;
+
   private final float[] rates = new float[History.KINDS];
   private final float[] uses = new float[History.KINDS];
   private final float[] watchedRounds = new float[History.KINDS];
+
+  /** By kind, since the last lesson: uses in the upper half, and half rounds in the lower. */
+  private final long[] tallies = new long[History.KINDS];
 
   Demand() {
     learn(1);
@@ -34,16 +39,12 @@ final class Demand {
 
   /** Takes note of a key that the sweep has reached. */
   void observe(int history) {
-    int kind = History.sweptKind(history);
-    uses[kind] += History.recentUses(history);
-    watchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.5f : 1;
+    tallies[History.sweptKind(history)] += ONE_USE * History.recentUses(history) + 2;
   }
 
   /** Takes note of a ghost that is being forgotten, on average half way through its round. */
   void observeLast(int history) {
-    int kind = History.sweptKind(history);
-    uses[kind] += History.recentUses(history);
-    watchedRounds[kind] += kind % History.LEVELS == History.NEWCOMER ? 0.25f : 0.5f;
+    tallies[History.sweptKind(history)] += ONE_USE * History.recentUses(history) + 1;
   }
 
   /**
@@ -52,9 +53,15 @@ final class Demand {
    * @param kept the weight that the evidence so far will have next time
    */
   void learn(float kept) {
+    tallies[0] = 0; // Empty slots, which it is cheaper to count than to skip.
     float allUses = 1;
     float allCountRounds = 1;
     for (int kind = 0; kind < History.KINDS; kind++) {
+      // A newcomer arrived, on average, half way through its round.
+      float roundsEach = kind % History.LEVELS == History.NEWCOMER ? 0.25f : 0.5f;
+      watchedRounds[kind] += roundsEach * (int) tallies[kind];
+      uses[kind] += (float) (tallies[kind] >>> Integer.SIZE);
+      tallies[kind] = 0;
       allUses += uses[kind];
       allCountRounds += watchedRounds[kind] * weight(kind / History.LEVELS);
     }

@@ -40,6 +40,9 @@ final class History {
   /** By age: the next age of an unused key, in 65,536ths. */
   private static final int[] NEXT_AGE = new int[LEVELS];
 
+  /** By history. */
+  private static final byte[] KIND_NOW = new byte[KINDS * (MAX_RECENT_USES + 1)];
+
   static {
     for (int level = 0; level < LEVELS; level++) {
       for (int uses = 0; uses <= MAX_RECENT_USES; uses++) {
@@ -47,6 +50,10 @@ final class History {
         NEXT_LEVEL[level * LEVELS + uses] = (int) (ONE * levelOf(count));
       }
       NEXT_AGE[level] = ONE * level + ONE / ROUNDS_AT_AGE[level];
+    }
+    for (int history = 0; history < KIND_NOW.length; history++) {
+      int now = recentUses(history) == 0 ? history : swept(history, (ONE / 2) << 16);
+      KIND_NOW[history] = (byte) sweptKind(now);
     }
   }
 
@@ -88,16 +95,15 @@ final class History {
 
   /** Returns the kind that the key is now, its recent uses included. */
   static int kind(int history) {
-    int uses = recentUses(history);
-    int level = (NEXT_LEVEL[(history >>> 8) * LEVELS + uses] + ONE / 2) >>> 16;
-    return uses == 0 ? sweptKind(history) : level * LEVELS + JUST_USED;
+    return Byte.toUnsignedInt(KIND_NOW[history]);
   }
 
   /** Returns the history after a sweep, which is never 0. */
   static int swept(int history, int randomBits) {
     int uses = recentUses(history);
     int level = (NEXT_LEVEL[(history >>> 8) * LEVELS + uses] + (randomBits >>> 16)) >>> 16;
-    int age = (NEXT_AGE[sweptKind(history) % LEVELS] + (randomBits & (ONE - 1))) >>> 16;
-    return of(level, uses == 0 ? age : JUST_USED);
+    int age = (NEXT_AGE[sweptKind(history) & (LEVELS - 1)] + (randomBits & (ONE - 1))) >>> 16;
+    int unused = (uses - 1) >> 31; // A mask, since a branch here would be a coin toss.
+    return of(level, (age & unused) | (JUST_USED & ~unused));
   }
 }

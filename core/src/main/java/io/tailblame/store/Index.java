@@ -167,6 +167,16 @@ final class Index extends Region {
     return start(last - Integer.highestOneBit(last));
   }
 
+  /** Loads the keys that the next few calls of {@link #split} will hash. */
+  void warmToSplit(int splits) {
+    long[] slots = new long[splits * BUCKET_SLOTS];
+    long parent = start(buckets() - Integer.highestOneBit(buckets()));
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = get(parent + (long) i * Long.BYTES);
+    }
+    Warmer.warmKeys(memory, slabs, slots);
+  }
+
   /** Adds a bucket, and moves to it the slots of its parent that now belong there. */
   void split() {
     int added = buckets();

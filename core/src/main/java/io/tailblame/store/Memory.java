@@ -96,8 +96,17 @@ final class Memory {
     return (long) WORD.getAcquire(chunk(address), offset(address));
   }
 
+  /** Reads a word with no ordering, which is cheaper. */
+  long peek(long address) {
+    return chunk(address).getLong(offset(address));
+  }
+
   void setWord(long address, long word) {
-    WORD.setRelease(chunk(address), offset(address), word);
+    setWord(chunk(address), offset(address), word);
+  }
+
+  static void setWord(ByteBuffer chunk, int offset, long word) {
+    WORD.setRelease(chunk, offset, word);
   }
 
   /** Replaces the word unless it has changed. It may also fail for no reason. */

@@ -32,19 +32,6 @@ public interface Partition {
 
   void remove(Key key);
 
-  /**
-   * Touches the index memory that a read of {@code key} will need, so that the cache misses of many
-   * keys overlap. The result means nothing, but must be consumed or the load is optimised away.
-   */
-  default long touchIndex(Key key) {
-    return 0;
-  }
-
-  /** Does for the key's entry what {@link #touchIndex} does for its index slot. */
-  default long touchEntry(Key key) {
-    return 0;
-  }
-
   /** Gives the space back. Later writes are ignored, and no other partition sees these entries. */
   void close();
 }

@@ -1,6 +1,7 @@
 package io.tailblame.store;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.function.DoubleSupplier;
 
@@ -14,16 +15,26 @@ final class Ranking {
   private static final int MAX_SAMPLE_BUCKETS = 64;
   private static final int RARE_TIER_SAMPLE_ENTRIES = 8;
   private static final int MAX_OWED_ROUNDS = 4;
-  private static final int BUCKETS_BETWEEN_LESSONS = 256;
+  private static final int SWEEP_RUN_BUCKETS = 64;
+  private static final int MIN_LESSON_BUCKETS = 256;
+  private static final int MAX_LESSON_BUCKETS = 2048;
+  private static final long DICE_MULTIPLIER = 0xD1342543DE82EF95L;
+  private static final int INFINITY_BITS = Float.floatToRawIntBits(Float.POSITIVE_INFINITY);
   private static final float REMEMBERED_ROUNDS = 4;
   private static final float MIN_REMEMBERED_BUCKETS = 16384;
 
-  /** By size class: one over what an entry takes, with its part of the index. */
-  private static final float[] PER_BYTE = new float[SizeClass.COUNT];
+  /**
+   * By tier and slab: one over what an entry takes, with its part of the index. It is infinite for
+   * ghosts and the other tier's entries, so that a search for victims needs no branch to skip them.
+   */
+  private static final float[][] PER_BYTE = new float[2][Slot.SLABS];
 
   static {
-    for (int sizeClass = 0; sizeClass < SizeClass.COUNT; sizeClass++) {
-      PER_BYTE[sizeClass] = 1f / (SizeClass.bytes(sizeClass) + 2 * Long.BYTES);
+    for (int tier = 0; tier < 2; tier++) {
+      Arrays.fill(PER_BYTE[tier], Float.POSITIVE_INFINITY);
+      for (int sizeClass = 1; sizeClass < SizeClass.COUNT; sizeClass++) {
+        PER_BYTE[tier][Slot.slab(tier, sizeClass)] = perByte(sizeClass);
+      }
     }
   }
 
@@ -47,7 +58,11 @@ final class Ranking {
   }
 
   float worth(int tier, int sizeClass, int history) {
-    return demands[tier].rate(history) * PER_BYTE[sizeClass];
+    return demands[tier].rate(history) * perByte(sizeClass);
+  }
+
+  private static float perByte(int sizeClass) {
+    return 1f / (SizeClass.bytes(sizeClass) + 2 * Long.BYTES);
   }
 
   float worth(long slot) {
@@ -66,21 +81,33 @@ final class Ranking {
     double round = rounds.getAsDouble();
     owedBuckets += Math.min(round - sweptUntilRound, MAX_OWED_ROUNDS) * index.buckets();
     sweptUntilRound = round;
-    for (; owedBuckets >= 1 && index.buckets() > 0; owedBuckets--) {
-      sweepBucket = sweepBucket + 1 < index.buckets() ? sweepBucket + 1 : 0;
-      long address = index.address(Index.start(sweepBucket));
-      for (long end = address + Index.BUCKET_BYTES; address < end; address += Long.BYTES) {
-        long slot = index.memory.word(address);
-        if (slot != Slot.EMPTY) {
-          int history = Slot.history(slot);
-          demands[Slot.tier(slot)].observe(history);
-          int swept = History.swept(history, random.nextInt());
-          index.memory.setWord(address, Slot.withHistory(slot, swept));
-        }
-      }
-      if (++sweptSinceLesson == BUCKETS_BETWEEN_LESSONS) {
+    int buckets = index.buckets();
+    // A large index is swept in runs, which the processor fetches ahead.
+    if (owedBuckets < Math.min(SWEEP_RUN_BUCKETS, buckets / SWEEP_RUN_BUCKETS)) {
+      return;
+    }
+    int lessonBuckets = Math.max(MIN_LESSON_BUCKETS, Math.min(MAX_LESSON_BUCKETS, buckets / 16));
+    for (; owedBuckets >= 1 && buckets > 0; owedBuckets--) {
+      sweepBucket = sweepBucket + 1 < buckets ? sweepBucket + 1 : 0;
+      sweep(index.address(Index.start(sweepBucket)));
+      if (++sweptSinceLesson >= lessonBuckets) {
         learn();
       }
+    }
+  }
+
+  private void sweep(long bucket) {
+    ByteBuffer chunk = index.memory.chunk(bucket);
+    int start = index.memory.offset(bucket);
+    long dice = random.nextLong() | 1;
+    for (int offset = start; offset < start + Index.BUCKET_BYTES; offset += Long.BYTES) {
+      long slot = chunk.getLong(offset);
+      int history = Slot.history(slot);
+      demands[Slot.tier(slot)].observe(history);
+      dice *= DICE_MULTIPLIER;
+      int occupied = -history >> 31;
+      int swept = History.swept(history, (int) (dice >>> 32)) & occupied;
+      Memory.setWord(chunk, offset, Slot.withHistory(slot, swept));
     }
   }
 
@@ -98,6 +125,7 @@ final class Ranking {
       return Index.NONE;
     }
     Demand demand = demands[tier];
+    float[] perByte = PER_BYTE[tier];
     long victim = Index.NONE;
     float least = Float.POSITIVE_INFINITY;
     int seen = 0;
@@ -107,16 +135,18 @@ final class Ranking {
       long address = index.address(Index.start(sampleBucket));
       ByteBuffer chunk = index.memory.chunk(address);
       int offset = index.memory.offset(address);
-      for (int i = 0; i < Index.BUCKET_BYTES; i += Long.BYTES) {
-        long slot = chunk.getLong(offset + i);
-        if (Slot.isLive(slot) && Slot.tier(slot) == tier) {
-          seen++;
-          float worth = demand.rate(Slot.history(slot)) * PER_BYTE[Slot.sizeClass(slot)];
-          if (worth < least) {
-            least = worth;
-            victim = Index.start(sampleBucket) + i;
-          }
-        }
+      // Positive floats order as their bits do, and the lowest bits can say which slot it was.
+      int best = INFINITY_BITS;
+      for (int i = 0; i < Index.BUCKET_SLOTS; i++) {
+        long slot = chunk.getLong(offset + i * Long.BYTES);
+        int bits =
+            Float.floatToRawIntBits(demand.rate(Slot.history(slot)) * perByte[Slot.slab(slot)]);
+        seen += (bits - INFINITY_BITS) >>> 31;
+        best = Math.min(best, (bits & -Index.BUCKET_SLOTS) | i);
+      }
+      if (Float.intBitsToFloat(best) < least) {
+        least = Float.intBitsToFloat(best);
+        victim = Index.start(sampleBucket) + (long) (best % Index.BUCKET_SLOTS) * Long.BYTES;
       }
     }
     for (; seen < Math.min(RARE_TIER_SAMPLE_ENTRIES, slabs.entries(tier)); seen++) {
@@ -145,7 +175,7 @@ final class Ranking {
     long found = Index.NONE;
     float least = Float.POSITIVE_INFINITY;
     for (int i = 0; i < Index.BUCKET_BYTES; i += Long.BYTES) {
-      long slot = index.memory.word(address + i);
+      long slot = index.memory.peek(address + i);
       if (Slot.isLive(slot) == live) {
         if (slot == Slot.EMPTY) {
           return bucket + i;

@@ -77,19 +77,4 @@ final class Reader {
       memory.tryReplaceWord(address, slot, Slot.withHistory(slot, History.used(history)));
     }
   }
-
-  long touchIndex(long hash) {
-    return index.get(index.firstBucket(hash)) + index.version(hash);
-  }
-
-  long touchEntry(long hash) {
-    long bucket = index.address(index.firstBucket(hash));
-    int hits = Index.withTag(memory.chunk(bucket), memory.offset(bucket), hash);
-    if (hits == 0) {
-      return index.get(index.secondBucket(hash));
-    }
-    long slot = memory.word(Index.lowest(bucket, hits));
-    Slab slab = slabs.find(slot);
-    return slab == null ? 0 : slab.touch(Slot.ordinal(slot));
-  }
 }

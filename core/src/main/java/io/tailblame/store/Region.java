@@ -46,6 +46,11 @@ class Region {
     segmentCount = wanted;
   }
 
+  /** Loads the head of the table that {@link #address} uses. */
+  final int tableLength() {
+    return segments.length;
+  }
+
   final long address(long position) {
     int[] table = segments;
     long segment = table[(int) (position >>> segmentShift) & (table.length - 1)];
@@ -53,7 +58,7 @@ class Region {
   }
 
   /** Returns how many of {@code length} bytes lie in the same segment as {@code position}. */
-  private int run(long position, int length) {
+  final int run(long position, int length) {
     return Math.min(length, (1 << segmentShift) - ((int) position & ((1 << segmentShift) - 1)));
   }
 

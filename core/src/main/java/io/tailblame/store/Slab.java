@@ -31,7 +31,9 @@ final class Slab extends Region {
   /** What each entry counts against capacity. */
   final int entryBytes;
 
-  private final int strideBytes;
+  /** What it really takes, which differs only for a stand-in. */
+  final int strideBytes;
+
   private final boolean standIns;
   private int count;
 
@@ -40,6 +42,10 @@ final class Slab extends Region {
     this.entryBytes = SizeClass.bytes(sizeClass);
     this.strideBytes = standIns ? STAND_IN_STRIDE_BYTES : entryBytes;
     this.standIns = standIns;
+  }
+
+  static int sizeBytes(Value value, boolean standIns) {
+    return standIns ? value.sizeBytes() : value.bytes().length;
   }
 
   int count() {
@@ -51,7 +57,7 @@ final class Slab extends Region {
     long start = start(count);
     setLength(start + strideBytes);
     byte[] bytes = value.bytes();
-    int size = !value.found() ? NOT_FOUND : standIns ? value.sizeBytes() : bytes.length;
+    int size = value.found() ? sizeBytes(value, standIns) : NOT_FOUND;
     memory.setWord(address(start), stamp);
     long lengths = address(start + Long.BYTES);
     memory.chunk(lengths).putInt(memory.offset(lengths), key.length() << SIZE_BITS | size);
@@ -107,12 +113,6 @@ final class Slab extends Region {
     memory.setWord(address(start(ordinal)), stamp);
   }
 
-  /** Loads the first and last cache lines that a short entry lies in. */
-  long touch(int ordinal) {
-    long start = start(ordinal);
-    return lengths(start) ^ lengths(start + Math.min(strideBytes, 256) - 2L * Long.BYTES);
-  }
-
   long keyHash(int ordinal, byte[] scratch) {
     long start = start(ordinal);
     int length = lengths(start) >>> SIZE_BITS;
@@ -127,7 +127,7 @@ final class Slab extends Region {
     return (lengths >>> SIZE_BITS) + (size == NOT_FOUND ? 0 : size);
   }
 
-  private long start(int ordinal) {
+  long start(int ordinal) {
     return (long) ordinal * strideBytes;
   }
 

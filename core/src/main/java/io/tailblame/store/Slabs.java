@@ -63,8 +63,13 @@ final class Slabs {
     }
     int ordinal = slab.append(key, value, stamp);
     entriesByTier[tier]++;
-    liveBytes += slab.liveBytes(ordinal);
+    liveBytes += key.length() + Slab.sizeBytes(value, standIns);
     return Slot.of(key.hash(), id, ordinal, history);
+  }
+
+  /** Loads what {@link #free} will need of an entry and of the one that will take its place. */
+  void warmToFree(long slot) {
+    Warmer.warmKeys(memory, this, new long[] {slot, Slot.withOrdinal(slot, of(slot).count() - 1)});
   }
 
   /** Frees the entry of a slot that {@code index} no longer holds. */

@@ -1,5 +1,6 @@
 package io.tailblame.store;
 
+import io.tailblame.data.Key;
 import io.tailblame.policy.Allocation;
 import java.util.Map;
 
@@ -15,6 +16,12 @@ public interface Store {
 
   /** Replaces the split, which starts as {@link Allocation#SHARED}. It also binds later opens. */
   void allocate(Allocation allocation);
+
+  /**
+   * Hints that the first {@code count} keys are about to be read, each from the partition of this
+   * store at the same index, so that their waits for memory can overlap. It changes no result.
+   */
+  default void warm(Partition[] partitions, Key[] keys, int count) {}
 
   /** Returns what each open partition holds, all at one instant. */
   Map<String, Usage> usage();

@@ -16,7 +16,7 @@ final class Table {
 
   private static final int SMALLEST_INDEX_PARTS = 4096;
   private static final int MAX_SMALLEST_INDEX_BYTES = 2 << 10;
-  private static final int RESIZE_STEPS = 4;
+  private static final int RESIZE_STEPS = 8;
 
   /** The longest chain of slots that are moved to make room in a bucket. */
   private static final int MAX_MOVES = 2;
@@ -143,6 +143,7 @@ final class Table {
   /** Frees a live slot's entry, and leaves a ghost if there is a place for one. */
   void remove(long position) {
     long slot = index.get(position);
+    slabs.warmToFree(slot);
     long hash = slabs.keyHash(slot);
     long ghost = Slot.ghost(hash, Slot.tier(slot), Slot.history(slot));
     index.replace(position, ghost);
@@ -191,6 +192,9 @@ final class Table {
       targetBuckets /= 2;
     }
     int before = index.buckets();
+    if (before < targetBuckets) {
+      index.warmToSplit(RESIZE_STEPS);
+    }
     for (int step = 0; step < RESIZE_STEPS && index.buckets() != targetBuckets; step++) {
       long bytes = Index.start(index.buckets());
       if (index.buckets() > targetBuckets) {

@@ -70,7 +70,7 @@ class ArenaStoreConcurrencyTest {
           long oldest = oldestAllowed.get(id);
           HeapSink sink = new HeapSink();
           Key key = Samples.key(id / BACKENDS);
-          partitions[id % BACKENDS].touchEntry(key);
+          store.warm(partitions, new Key[] {key, key, key}, BACKENDS);
           long stamp = partitions[id % BACKENDS].read(key, sink);
           if (stamp != Partition.ABSENT) {
             hits.increment();

@@ -32,8 +32,6 @@ class ArenaStoreModelTest {
     /** Returns whether the key has an entry. Once it has none, it must not get it back. */
     boolean check(Key key) {
       HeapSink sink = new HeapSink();
-      partition.touchIndex(key);
-      partition.touchEntry(key);
       long stamp = partition.read(key, sink);
       if (stamp == Partition.ABSENT) {
         written.remove(key);
@@ -70,6 +68,8 @@ class ArenaStoreModelTest {
       Key key = Samples.key(random.nextInt(1 + random.nextInt(keys)));
       int action = random.nextInt(100);
       if (action < 45) {
+        store.warm(
+            new Partition[] {backend.partition, backends[0].partition}, new Key[] {key, key}, 2);
         hits += backend.check(key) ? 1 : 0;
       } else if (action < 90) {
         Entry entry = new Entry(Samples.value(random.nextLong(), maxSizeShift), step);

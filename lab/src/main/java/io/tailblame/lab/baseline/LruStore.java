@@ -37,6 +37,9 @@ public final class LruStore implements Store {
   private long heldBytes;
   private long copyBytes;
 
+  @SuppressWarnings("UnusedVariable") // Storing it keeps the loads that it sums.
+  private long touched;
+
   public LruStore(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
@@ -71,6 +74,16 @@ public final class LruStore implements Store {
         });
     for (LruList list : lists) {
       makeRoom(list);
+    }
+  }
+
+  @Override
+  public void warm(Partition[] from, Key[] keys, int count) {
+    for (int i = 0; i < count; i++) {
+      touched += ((LruPartition) from[i]).index.touch(Keyspace.parse(keys[i]));
+    }
+    for (int i = 0; i < count; i++) {
+      touched += ((LruPartition) from[i]).index.find(Keyspace.parse(keys[i]));
     }
   }
 
@@ -176,16 +189,6 @@ public final class LruStore implements Store {
         LruList list = listOf(node);
         count(list, -list.remove(node));
       }
-    }
-
-    @Override
-    public long touchIndex(Key key) {
-      return index.touch(Keyspace.parse(key));
-    }
-
-    @Override
-    public long touchEntry(Key key) {
-      return index.find(Keyspace.parse(key));
     }
 
     @Override

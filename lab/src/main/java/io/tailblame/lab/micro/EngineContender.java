@@ -101,14 +101,11 @@ final class EngineContender implements Contender {
     private final Runnable release = answered::release;
     private int length;
 
-    @SuppressWarnings("UnusedVariable") // Storing it keeps the loads that it sums.
-    private long touched;
-
     @Override
     public int page(long[] ids) {
       int missed = 0;
       try (Page page = engine.openPage()) {
-        touch(ids);
+        warm(ids);
         Round round = page.round();
         for (int i = 0; i < ids.length; i++) {
           misses[i] = round.lookup(from[i], keys[i], this);
@@ -127,19 +124,12 @@ final class EngineContender implements Contender {
       return missed;
     }
 
-    private void touch(long[] ids) {
+    private void warm(long[] ids) {
       for (int i = 0; i < ids.length; i++) {
         keys[i] = Values.key(ids[i]);
         from[i] = backendOf(ids[i]);
       }
-      long sum = 0;
-      for (int i = 0; i < ids.length; i++) {
-        sum += from[i].touchIndex(keys[i]);
-      }
-      for (int i = 0; i < ids.length; i++) {
-        sum += from[i].touchEntry(keys[i]);
-      }
-      touched = sum;
+      engine.warm(from, keys, ids.length);
     }
 
     private void check(long id, @Nullable Miss miss) {

@@ -20,7 +20,6 @@ final class OpenPage extends Task implements ValueSink {
   private final SimServer server;
   private final PageRequest request;
   private Key[] keys = NO_KEYS;
-  private int warmed;
   private long sunk;
 
   OpenPage(SimServer server, PageRequest request) {
@@ -30,36 +29,27 @@ final class OpenPage extends Task implements ValueSink {
   }
 
   /**
-   * Loads into the processor's cache what a few more of the lookups will need: first the index for
-   * each, then the entries. The waits for memory overlap, and no result changes. Returns false if
-   * there is no more to load.
+   * Loads into the processor's cache what the lookups will need. The waits for memory overlap, and
+   * no result changes. Returns false if there was nothing to do.
    */
-  boolean warm(int lookups) {
+  boolean warm() {
     SimServer.Run run = server.run();
     int count = request.lookups();
-    if (run == null || warmed == 2 * count) {
+    if (run == null || keys.length == count) {
       return false;
     }
-    Backend[] backends = run.backends();
     int[] backendOf = request.backends();
-    int from = warmed % count;
-    int to = Math.min(count, from + lookups);
-    long touched = 0;
-    if (warmed < count) {
-      keys = from == 0 ? new Key[count] : keys;
-      for (int i = from; i < to; i++) {
-        keys[i] = Keyspace.key(request.ids()[i]);
-      }
-      for (int i = from; i < to; i++) {
-        touched += backends[backendOf[i]].touchIndex(keys[i]);
-      }
-    } else {
-      for (int i = from; i < to; i++) {
-        touched += backends[backendOf[i]].touchEntry(keys[i]);
-        touched += server.versions[backendOf[i]].touch(request.ids()[i]);
-      }
+    Backend[] from = new Backend[count];
+    keys = new Key[count];
+    for (int i = 0; i < count; i++) {
+      from[i] = run.backends()[backendOf[i]];
+      keys[i] = Keyspace.key(request.ids()[i]);
     }
-    warmed += to - from;
+    run.engine().warm(from, keys, count);
+    long touched = 0;
+    for (int i = 0; i < count; i++) {
+      touched += server.versions[backendOf[i]].touch(request.ids()[i]);
+    }
     sunk = touched;
     return true;
   }
@@ -76,8 +66,7 @@ final class OpenPage extends Task implements ValueSink {
   }
 
   private void start(SimServer.Run run) {
-    warm(request.lookups());
-    warm(request.lookups());
+    warm();
     long[] tokens = new long[keys.length];
     @Nullable Miss[] misses = new Miss[keys.length];
     Page page = run.engine().openPage(request.arrivalNanos());

@@ -10,9 +10,6 @@ import java.util.List;
  * keeps its own thread from preparing while another has taken a phase over.
  */
 final class Shard {
-  /** Few enough that a thread which is preparing notices the next phase promptly. */
-  private static final int LOOKUPS_AT_A_TIME = 5;
-
   final int index;
   final Agenda servers = new Agenda();
   final Agenda services = new Agenda();
@@ -47,7 +44,7 @@ final class Shard {
 
   /** Gets a little readier for the pages to come. Returns false if there is nothing to do. */
   synchronized boolean prepare() {
-    while (!coming.isEmpty() && !coming.getFirst().warm(LOOKUPS_AT_A_TIME)) {
+    while (!coming.isEmpty() && !coming.getFirst().warm()) {
       coming.removeFirst();
     }
     return !coming.isEmpty();

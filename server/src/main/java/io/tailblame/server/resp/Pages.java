@@ -25,9 +25,6 @@ final class Pages {
   private @Nullable Page open;
   private long openedNanos;
 
-  /** Keeps the compiler from dropping the loads that warm the processor's cache. */
-  long touched;
-
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
   Pages(
       Sidecar sidecar,
@@ -155,14 +152,16 @@ final class Pages {
    * overlap.
    */
   private void warm(@Nullable Target[] targets) {
-    long sum = 0;
+    Backend[] from = new Backend[targets.length];
+    Key[] keys = new Key[targets.length];
+    int count = 0;
     for (Target target : targets) {
-      sum += target == null ? 0 : target.backend().touchIndex(target.key());
+      if (target != null) {
+        from[count] = target.backend();
+        keys[count++] = target.key();
+      }
     }
-    for (Target target : targets) {
-      sum += target == null ? 0 : target.backend().touchEntry(target.key());
-    }
-    touched += sum;
+    sidecar.engine().warm(from, keys, count);
   }
 
   private String refusal(int argument) {
