@@ -19,6 +19,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -111,10 +112,19 @@ public final class ControllerNode implements AutoCloseable {
   }
 
   private final class Handler implements LinkHandler {
+    /** Links that another of the same name has replaced. After a restart, these stay silent. */
+    private final Set<Link> displaced = ConcurrentHashMap.newKeySet();
+
     @Override
     public void received(Link link, ByteBuf frame) {
       Report report = ControlCodec.readReport(frame);
-      links.put(link.remoteName(), link);
+      Link before = links.put(link.remoteName(), link);
+      if (before != null
+          && !before.equals(link)
+          && displaced.add(before)
+          && displaced.contains(link)) {
+        LOG.error("Two servers are named {}: give each its own id", link.remoteName());
+      }
       synchronized (controller) {
         controller.receive(report, Clock.SYSTEM.nanos());
       }
@@ -123,6 +133,7 @@ public final class ControllerNode implements AutoCloseable {
     @Override
     public void closed(Link link) {
       links.remove(link.remoteName(), link);
+      displaced.remove(link);
     }
   }
 }

@@ -11,6 +11,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.tailblame.time.Clock;
 import java.io.IOException;
@@ -224,8 +225,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
       LOG.warn("Closing the {} link with {}", protocol.name(), remoteName(), cause);
     }
     broken = true;
-    // The message of a failed TLS record would quote the bytes received, which may be a secret.
-    fail(String.valueOf(cause.getMessage()).replaceAll("(?s): [0-9a-f]{10,}.*", ""));
+    // This exception quotes the bytes received, which may be a password sent to the wrong port.
+    fail(
+        cause instanceof NotSslRecordException
+            ? "only this end uses TLS"
+            : String.valueOf(cause.getMessage()));
   }
 
   @Override

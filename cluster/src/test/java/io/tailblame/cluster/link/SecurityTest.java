@@ -171,6 +171,14 @@ class SecurityTest {
   }
 
   @Test
+  void doesNotRepeatPlainTextThatWasSentToATlsPort() {
+    End listening = new End(PROTOCOL, FLEET.withTls(ours.trusting(ours)), false);
+    listening.channel.writeInbound(Unpooled.copiedBuffer("AUTH " + SECRET, UTF_8));
+
+    assertThat(listening.connection.failure()).isEqualTo("only this end uses TLS");
+  }
+
+  @Test
   void namesAPemFileThatHoldsSomethingElse() {
     assertThatThrownBy(() -> Tls.fromPem(ours.key(), ours.key(), ours.certificate()))
         .isInstanceOf(IllegalArgumentException.class)
