@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 public final class Miss extends Waiter {
   private final Round round;
 
-  // Written once, under the round's lock.
+  // Set once, under the round's lock.
   private volatile @Nullable Value value;
   private volatile @Nullable LookupException failure;
+  private volatile boolean ended;
   long waitNanos;
   boolean onPeer;
 
@@ -27,6 +28,16 @@ public final class Miss extends Waiter {
   /** Returns the value, or null if the lookup failed or has not ended. */
   public @Nullable Value value() {
     return value;
+  }
+
+  /**
+   * Returns what {@link #value} would, and lets go of it, so that a large value need not stay on
+   * the heap until its page closes. The lookup must have ended, and has no value afterwards.
+   */
+  public @Nullable Value takeValue() {
+    Value taken = value;
+    value = null;
+    return taken;
   }
 
   /** Returns why the lookup failed, or null if it has not. */
@@ -48,12 +59,13 @@ public final class Miss extends Waiter {
   }
 
   boolean ended() {
-    return value != null || failure != null;
+    return ended;
   }
 
   void end(@Nullable Value value, @Nullable LookupException failure) {
     this.value = value;
     this.failure = failure;
+    ended = true;
   }
 
   void notifyListener() {

@@ -1,10 +1,13 @@
 package io.tailblame.server;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Units;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +66,16 @@ final class ServerCommand extends Daemon {
   }
 
   long capacityBytes(Fleet fleet) {
-    return capacityBytes == null ? fleet.cacheBytes() : capacityBytes;
+    long bytes = capacityBytes == null ? fleet.cacheBytes() : capacityBytes;
+    // Taking it would succeed page by page, until the kernel killed this process or the app.
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    if (bytes >= memoryBytes) {
+      throw new ConfigException(
+          "a cache of %s does not fit in the %s of memory here; lower cache, or give --capacity"
+              .formatted(Units.formatSize(bytes), Units.formatSize(memoryBytes)));
+    }
+    return bytes;
   }
 
   FleetSettings membership(Node node) {

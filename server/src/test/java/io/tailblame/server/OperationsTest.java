@@ -124,7 +124,7 @@ class OperationsTest {
   }
 
   @Test
-  void aPortThatIsUnsafeOrTakenIsRefusedInOneLine() throws Exception {
+  void anUnsafeOrImpossibleStartIsRefusedInOneLine() throws Exception {
     write(backend("a", ""));
     for (String flag : new String[] {"--http", "--peer-listen"}) {
       assertThatThrownBy(() -> start(new ServerCommand(), flag + " 0.0.0.0:0"))
@@ -132,6 +132,7 @@ class OperationsTest {
           .hasMessageContaining("without a secret");
     }
     assertThat(run("server", file(), "--listen", "0.0.0.0:0")).startsWith("2 tailblame: refusing");
+    assertThat(run("server", file(), "--capacity", "900000GB")).contains("does not fit");
     try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThat(run("server", file(), "--listen", "" + taken.getLocalPort()))
           .startsWith("2 tailblame: cannot listen on")

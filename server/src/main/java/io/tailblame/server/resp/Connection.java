@@ -11,6 +11,8 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,6 +44,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final Pages pages;
   private final Session session;
   private final Commands commands;
+  private final AtomicLong heldBytes = new AtomicLong();
+  private final LongConsumer charge = this::charge;
 
   /** A batch is with Netty, or another turn is already queued. */
   private boolean suspended;
@@ -51,7 +55,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean refusing;
   private boolean closed;
-  private volatile long heldBytes;
+  private long accountedBytes;
 
   Connection(Sidecar sidecar, Channel channel) {
     this.sidecar = sidecar;
@@ -76,7 +80,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   long heldBytes() {
-    return heldBytes;
+    return heldBytes.get();
   }
 
   void evict() {
@@ -207,7 +211,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             session.authenticated() ? Limits.REQUEST_BYTES : Limits.SMALL_REQUEST_BYTES)) {
           return true;
         }
-        Reply reply = new Reply(out.protocol());
+        Reply reply = new Reply(out.protocol(), charge);
         try {
           commands.run(reply);
         } finally {
@@ -241,7 +245,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private void refuse(String error) {
-    Reply reply = new Reply(out.protocol());
+    Reply reply = new Reply(out.protocol(), charge);
     out.error(error);
     outbox.add(reply);
     request.clear();
@@ -277,10 +281,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void account() {
     long held = request.heldBytes() + outbox.heldBytes();
-    long delta = held - heldBytes;
-    if (delta != 0) {
-      heldBytes = held;
-      sidecar.clients().charge(delta);
+    charge(held - accountedBytes);
+    accountedBytes = held;
+  }
+
+  private void charge(long deltaBytes) {
+    if (deltaBytes != 0) {
+      heldBytes.addAndGet(deltaBytes);
+      sidecar.clients().charge(deltaBytes);
     }
   }
 }

@@ -89,7 +89,7 @@ final class Encoder implements ValueSink {
     if (!offeredFound) {
       nil();
     } else if (offeredBytes > roomBytes) {
-      error("TOOLARGE this value would take the reply over its limit; ask for fewer keys at once");
+      tooLarge();
     } else {
       roomBytes -= offeredBytes;
       position = putLineEnd(offeredEnd);
@@ -104,6 +104,10 @@ final class Encoder implements ValueSink {
       notFound();
     }
     acceptValue();
+  }
+
+  void tooLarge() {
+    error("TOOLARGE this value would take the reply over its limit; ask for fewer keys at once");
   }
 
   void ok() {

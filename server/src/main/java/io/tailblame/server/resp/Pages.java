@@ -83,6 +83,7 @@ final class Pages {
       }
     }
     if (reply.waiting()) {
+      reply.setRoom(out.room());
       round.send(() -> answered.accept(reply));
     } else {
       round.send(() -> {});

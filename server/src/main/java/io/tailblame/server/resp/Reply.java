@@ -2,23 +2,22 @@ package io.tailblame.server.resp;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.ReferenceCountUtil;
-import io.tailblame.data.Value;
-import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** One command's reply, from when the command starts until its turn comes. For one event loop. */
 final class Reply {
-  /** Encoded bytes, and between them each {@link Miss} that has yet to be encoded. */
+  /** Encoded bytes, and between them the gap of each miss. */
   private List<Object> parts = new ArrayList<>();
 
   private final int protocol;
-  private int roomBytes;
-  private boolean waiting;
+  private final LongConsumer charge;
+  private @Nullable Gaps gaps;
   private long heldBytes;
 
   /** The lookups that this answers, if it answers any. */
@@ -27,26 +26,34 @@ final class Reply {
   /** Whether an earlier reply was still waiting when this one joined the queue. */
   boolean inLine;
 
-  Reply(int protocol) {
+  /** Takes what charges the connection for the values of misses, from any thread. */
+  Reply(int protocol, LongConsumer charge) {
+    this.charge = charge;
     this.protocol = protocol;
   }
 
   /** Takes what has been written to {@code out} as the next part. */
   void take(Encoder out) {
     out.cut(parts::add);
-    roomBytes = out.room();
     heldBytes += out.takeAllocatedBytes();
   }
 
   /** Leaves a gap for a miss, after what has been written to {@code out}. */
   void await(Miss miss, Encoder out) {
+    if (gaps == null) {
+      gaps = new Gaps(charge);
+    }
     take(out);
-    parts.add(miss);
-    waiting = true;
+    parts.add(gaps.add(miss));
+  }
+
+  /** Sets how many bytes its misses may bring. Call it before the round is sent. */
+  void setRoom(int bytes) {
+    Objects.requireNonNull(gaps).setRoom(bytes);
   }
 
   boolean waiting() {
-    return waiting;
+    return gaps != null;
   }
 
   long heldBytes() {
@@ -55,38 +62,24 @@ final class Reply {
 
   /** Fills the gaps, once every miss has ended. A later command may have changed the protocol. */
   void fill(Encoder out, long nowNanos) {
+    Gaps ended = Objects.requireNonNull(gaps);
     int current = out.protocol();
     out.setProtocol(protocol);
-    out.setRoom(roomBytes);
+    out.setRoom(Integer.MAX_VALUE);
     List<Object> gapped = parts;
     parts = new ArrayList<>(gapped.size());
     for (Object part : gapped) {
-      if (part instanceof Miss miss) {
-        Value value = miss.value();
-        if (value == null) {
-          out.error(error(Objects.requireNonNull(miss.failure())));
-        } else {
-          out.value(value);
-        }
+      if (part instanceof Gaps.Gap gap) {
+        ended.write(gap, out);
         take(out);
       } else {
         parts.add(part);
       }
     }
     out.setProtocol(current);
-    waiting = false;
+    ended.release();
+    gaps = null;
     Objects.requireNonNull(lookups).answered(nowNanos);
-  }
-
-  private static String error(LookupException failure) {
-    String code =
-        switch (failure.kind()) {
-          case DEADLINE -> "TIMEOUT ";
-          case BACKEND -> "BACKEND ";
-          case OVERLOADED -> "OVERLOADED ";
-          case REFUSED -> "NOBACKEND ";
-        };
-    return code + failure.getMessage();
   }
 
   /** Ends the page of a reply that will never be sent. */
@@ -106,6 +99,9 @@ final class Reply {
 
   /** Drops what has been encoded so far. */
   void discard() {
+    if (gaps != null) {
+      gaps.release();
+    }
     parts.forEach(ReferenceCountUtil::release);
     parts.clear();
   }

@@ -9,6 +9,7 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.server.RawClient;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -76,15 +77,15 @@ class LimitsTest {
   void valuesPastTheLimitOfAReplyAreErrorsWhetherTheyHitOrMiss() throws IOException {
     try (Rig rig = rig(10, 5 << 19, 256 << 20, LONG)) {
       RawClient client = rig.connect();
-      for (int i = 0; i < 2; i++) {
-        assertThat(client.call("MGET", "reviews:big", "reviews:big", "reviews:big", "reviews:1"))
-            .asInstanceOf(LIST)
-            .satisfiesExactly(
-                item -> assertThat(item).isEqualTo(MEGABYTE),
-                item -> assertThat(item).isEqualTo(MEGABYTE),
-                item -> assertThat(item).asString().startsWith("-TOOLARGE"),
-                item -> assertThat(item).isEqualTo("one"));
-      }
+      String[] page = {"MGET", "reviews:big", "reviews:big", "reviews:big", "reviews:1"};
+      String error =
+          "-TOOLARGE this value would take the reply over its limit; ask for fewer keys at once";
+      // Misses take the room in the order in which they end.
+      assertThat(client.call(page))
+          .asInstanceOf(LIST)
+          .containsExactlyInAnyOrder(MEGABYTE, MEGABYTE, error, "one")
+          .endsWith("one");
+      assertThat(client.call(page)).isEqualTo(List.of(MEGABYTE, MEGABYTE, error, "one"));
     }
   }
 
@@ -155,6 +156,21 @@ class LimitsTest {
       await().until(() -> rig.server.clients().dropped() == 1);
       rig.slow.release();
       assertThat(modest.read()).asInstanceOf(LIST).containsExactly("late", MEGABYTE, MEGABYTE);
+    }
+  }
+
+  @Test
+  void fetchedValuesThatWaitForASlowSiblingCountAsHeld() throws IOException {
+    try (Rig rig = rig(10, 64 << 20, 20 << 20, LONG)) {
+      rig.slow.hold();
+      String[] page = mget("reviews:big", 16);
+      page[1] = "slow:1";
+      page[0] = "TB.FRESH";
+      rig.connect().send(frame(page));
+      await().until(() -> rig.server.clients().heldBytes() >= 15 << 20);
+      rig.connect().send(frame(page));
+      await().until(() -> rig.server.clients().dropped() == 1);
+      await().until(() -> rig.server.clients().heldBytes() < 16 << 20);
     }
   }
 

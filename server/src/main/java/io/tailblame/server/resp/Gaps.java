@@ -1,0 +1,88 @@
+package io.tailblame.server.resp;
+
+import io.tailblame.data.Value;
+import io.tailblame.engine.LookupException;
+import io.tailblame.engine.Miss;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The misses of one reply. Its event loop adds and writes them, and they end on any thread.
+ *
+ * <p>A fetched value waits on the heap for the slowest lookup of its page. So each is taken from
+ * the engine as it arrives, and is either charged to its connection or, past the reply's limit,
+ * dropped. Otherwise one page of large values could fill the heap and end the server.
+ */
+final class Gaps {
+  /** The place of one miss in the reply. */
+  static final class Gap {
+    private final Miss miss;
+    private @Nullable Value value;
+
+    private Gap(Miss miss) {
+      this.miss = miss;
+    }
+  }
+
+  private final LongConsumer charge;
+  private final List<Gap> gaps = new ArrayList<>();
+  private long roomBytes;
+  private long heldBytes;
+
+  Gaps(LongConsumer charge) {
+    this.charge = charge;
+  }
+
+  Gap add(Miss miss) {
+    Gap gap = new Gap(miss);
+    gaps.add(gap);
+    miss.whenEnded(() -> settle(gap));
+    return gap;
+  }
+
+  /** Sets how many bytes of values may arrive. Call it before the round is sent. */
+  synchronized void setRoom(long bytes) {
+    roomBytes = bytes;
+  }
+
+  /** Writes a miss that has ended, although the thread that ended it may not have got here yet. */
+  synchronized void write(Gap gap, Encoder out) {
+    settle(gap);
+    LookupException failure = gap.miss.failure();
+    if (failure != null) {
+      out.error(code(failure) + " " + failure.getMessage());
+    } else if (gap.value == null) {
+      out.tooLarge();
+    } else {
+      out.value(gap.value);
+    }
+  }
+
+  /** Drops the values that have arrived, and any that will. */
+  synchronized void release() {
+    gaps.forEach(gap -> gap.value = null);
+    charge.accept(-heldBytes);
+    heldBytes = 0;
+    roomBytes = -1;
+  }
+
+  private synchronized void settle(Gap gap) {
+    Value value = gap.miss.takeValue();
+    if (value != null && heldBytes + value.bytes().length <= roomBytes) {
+      gap.value = value;
+      heldBytes += value.bytes().length;
+      charge.accept(value.bytes().length);
+    }
+  }
+
+  private static String code(LookupException failure) {
+    return switch (failure.kind()) {
+      case DEADLINE -> "TIMEOUT";
+      case BACKEND -> "BACKEND";
+      case OVERLOADED -> "OVERLOADED";
+      case REFUSED -> "NOBACKEND";
+    };
+  }
+}
