@@ -15,12 +15,14 @@ KEYS_PER_REPLY = 8192
 
 lock = threading.Lock()
 db = sqlite3.connect(sys.argv[2], check_same_thread=False)
-db.executescript("""
+db.executescript(
+    """
     PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS reviews (key TEXT PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS changes (n INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT);
     CREATE TABLE IF NOT EXISTS epoch AS SELECT abs(random() % 1000000000000000) AS id;
-""")
+"""
+)
 (EPOCH,) = db.execute("SELECT id FROM epoch").fetchone()
 
 

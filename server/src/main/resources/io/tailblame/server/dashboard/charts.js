@@ -1,7 +1,5 @@
-"use strict";
-
 /** One chart over time. A series is {name, colour, points}, and a point is [seconds, value]. */
-class Chart {
+export class Chart {
   static LEFT = 52;
   static TOP = 8;
   static BOTTOM = 18;
@@ -18,7 +16,13 @@ class Chart {
       this.rule(value, "grid");
       this.text(Chart.LEFT - 6, this.y(value) + 4, "end", axes.formatValue(value));
     }
-    for (const [part, anchor] of [[0, "start"], [0.25, "middle"], [0.5, "middle"], [0.75, "middle"], [1, "end"]]) {
+    for (const [part, anchor] of [
+      [0, "start"],
+      [0.25, "middle"],
+      [0.5, "middle"],
+      [0.75, "middle"],
+      [1, "end"],
+    ]) {
       const seconds = axes.from + part * (axes.to - axes.from);
       this.text(this.x(seconds), svg.clientHeight - 4, anchor, axes.formatTime(seconds));
     }
@@ -51,7 +55,9 @@ class Chart {
   }
 
   shape(tag, series, points, attributes) {
-    const path = points.map(([seconds, value]) => `${this.x(seconds).toFixed(1)},${this.y(value).toFixed(1)}`);
+    const path = points.map(
+      ([seconds, value]) => `${this.x(seconds).toFixed(1)},${this.y(value).toFixed(1)}`,
+    );
     const shape = this.add(tag, { points: path.join(" "), ...attributes });
     if (series.isBackend) shape.dataset.backend = series.name;
     this.add("title", {}, shape).textContent = series.name;
@@ -74,7 +80,8 @@ class Chart {
       labels.push(this.roomForLabel(series.name, floor, roof));
       floor = roof;
     }
-    for (const label of labels.filter(Boolean)) this.text(label.x, label.y, "middle", label.name, "label");
+    for (const label of labels.filter(Boolean))
+      this.text(label.x, label.y, "middle", label.name, "label");
     return this;
   }
 
@@ -86,7 +93,8 @@ class Chart {
       const near = (points) => points.slice(i - reach, i + reach + 1).map(([, value]) => value);
       const top = this.y(Math.min(...near(roof)));
       const room = this.y(Math.max(...near(floor))) - top;
-      if (room > (best?.room ?? 12)) best = { name, room, x: this.x(floor[i][0]), y: top + room / 2 + 4 };
+      if (room > (best?.room ?? 12))
+        best = { name, room, x: this.x(floor[i][0]), y: top + room / 2 + 4 };
     }
     return best;
   }

@@ -1,9 +1,14 @@
+// Runs in one module with charts.js.
 
-const SHARE = 0, BLAME = 1, HITS = 2, FEED_AGE = 3;
+const SHARE = 0,
+  BLAME = 1,
+  HITS = 2,
+  FEED_AGE = 3;
 const byId = (id) => document.getElementById(id);
 const percent = (part) => `${(100 * part).toFixed(1)}%`;
 const count = (value) => Math.round(value).toLocaleString("en");
-const millis = (ms) => (ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms > 0 && ms < 10 ? 1 : 0)} ms`);
+const millis = (ms) =>
+  ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms > 0 && ms < 10 ? 1 : 0)} ms`;
 
 function size(bytes) {
   const step = Math.min(3, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
@@ -18,16 +23,24 @@ function formatTime(data, seconds) {
 /** Gives neighbours in the stack hues that are far apart. */
 function coloursOf(frames) {
   const names = [...new Set(frames.flatMap((frame) => Object.keys(frame.backends)))].sort();
-  return new Map(names.map((name, i) => [name, `hsl(${(210 + i * 137.5) % 360} 55% ${[46, 56, 38][i % 3]}%)`]));
+  return new Map(
+    names.map((name, i) => [name, `hsl(${(210 + i * 137.5) % 360} 55% ${[46, 56, 38][i % 3]}%)`]),
+  );
 }
 
 function drawCharts(data, colours) {
   const { frames, measured } = data;
   const times = [...frames, ...measured].map((point) => point.seconds);
-  const span = { from: Math.min(...times), to: Math.max(...times), formatTime: (seconds) => formatTime(data, seconds) };
+  const span = {
+    from: Math.min(...times),
+    to: Math.max(...times),
+    formatTime: (seconds) => formatTime(data, seconds),
+  };
   const chart = (id, top, formatValue) => new Chart(byId(id), { ...span, top, formatValue });
   const thousandths = (value) => `${value / 10}%`;
-  const fleet = (name, points, read) => [{ name, colour: "var(--ink)", points: points.map((p) => [p.seconds, read(p)]) }];
+  const fleet = (name, points, read) => [
+    { name, colour: "var(--ink)", points: points.map((p) => [p.seconds, read(p)]) },
+  ];
   const backends = (field) =>
     [...colours].map(([name, colour]) => ({
       name,
@@ -75,28 +88,38 @@ function pick(name) {
 }
 
 function drawTables(data, colours) {
-  const backends = Object.entries(data.status.backends).sort(([, a], [, b]) => b.blame - a.blame || b.share - a.share);
-  fillTable("backends", colours, backends.map(([name, b]) => [
-    name,
-    percent(b.share),
-    b.pinned ? "pinned" : percent(b.ideal_share),
-    size(b.held_bytes),
-    percent(b.blame),
-    count(b.lookups_per_second),
-    percent(b.hit_ratio),
-    count(b.fetches_per_second),
-    millis(b.fetch_p99_seconds * 1000),
-    b.feed_age_seconds < 0 ? "no feed" : millis(b.feed_age_seconds * 1000),
-    data.status.moves.find((move) => move.backend === name)?.reason ?? "",
-  ]));
-  fillTable("moves", colours, data.moves.map((move) => [
-    move.backend,
-    formatTime(data, move.start_seconds),
-    `${Math.round(move.end_seconds - move.start_seconds) + 1} s`,
-    percent(move.from),
-    percent(move.to),
-    move.reason,
-  ]));
+  const backends = Object.entries(data.status.backends).sort(
+    ([, a], [, b]) => b.blame - a.blame || b.share - a.share,
+  );
+  fillTable(
+    "backends",
+    colours,
+    backends.map(([name, b]) => [
+      name,
+      percent(b.share),
+      b.pinned ? "pinned" : percent(b.ideal_share),
+      size(b.held_bytes),
+      percent(b.blame),
+      count(b.lookups_per_second),
+      percent(b.hit_ratio),
+      count(b.fetches_per_second),
+      millis(b.fetch_p99_seconds * 1000),
+      b.feed_age_seconds < 0 ? "no feed" : millis(b.feed_age_seconds * 1000),
+      data.status.moves.find((move) => move.backend === name)?.reason ?? "",
+    ]),
+  );
+  fillTable(
+    "moves",
+    colours,
+    data.moves.map((move) => [
+      move.backend,
+      formatTime(data, move.start_seconds),
+      `${Math.round(move.end_seconds - move.start_seconds) + 1} s`,
+      percent(move.from),
+      percent(move.to),
+      move.reason,
+    ]),
+  );
 }
 
 function summarise({ status, live }) {
@@ -109,7 +132,9 @@ function summarise({ status, live }) {
     `${count(status.pages_per_second)} pages/s, ${count(status.failed_pages_per_second)} failing`,
     `${status.servers_heard} of ${status.servers_known} servers heard`,
     `${status.allocator}, policy ${status.policy.counter}`,
-    status.role === "LEADING" ? "leading" : `${status.role.toLowerCase()}: its moves are advice only`,
+    status.role === "LEADING"
+      ? "leading"
+      : `${status.role.toLowerCase()}: its moves are advice only`,
   ];
   byId("summary").replaceChildren(live ? "" : "At the end: ", verdict, ` · ${facts.join(" · ")}`);
 }
@@ -149,3 +174,5 @@ function start(data) {
   addEventListener("resize", () => draw(data));
   if (data.live) setTimeout(update, 1000, data);
 }
+
+start(JSON.parse(byId("data").textContent));

@@ -117,7 +117,7 @@ class DashboardTest {
         new ProcessBuilder(command).redirectError(folder.resolve("chromium.err").toFile()).start();
     try {
       String dom = new String(chromium.getInputStream().readAllBytes(), UTF_8);
-      return dom.replaceAll("(?s)<script>.*?</script>", "");
+      return dom.replaceAll("(?s)<script .*?</script>", "");
     } finally {
       chromium.destroy();
     }
