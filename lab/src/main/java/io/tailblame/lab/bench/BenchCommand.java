@@ -51,7 +51,7 @@ public final class BenchCommand implements Callable<Integer> {
     String policy = flags.policy(RunFlags.POLICIES);
     long slackNanos = slack == null ? Bench.USUAL_SLACK_NANOS : RunFlags.nanos("--slack", slack);
     if (chaos) {
-      fleet.preferPairs(scenario);
+      fleet.suitChaos(scenario);
     }
     Setup setup = fleet.setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
     return new Bench(setup, disturbance(setup.layout()), slackNanos).run(flags);

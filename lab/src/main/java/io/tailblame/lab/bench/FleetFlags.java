@@ -78,8 +78,14 @@ final class FleetFlags {
       description = "The machines for backends, controllers and relays.")
   private List<String> backendHosts = new ArrayList<>();
 
-  /** Asks for two processes of every role, where no flag says otherwise. */
-  void preferPairs(Scenario scenario) {
+  /**
+   * Where no flag says otherwise, asks for two processes of every role, and gives servers the
+   * collector that {@code tailblame server} has. The serial one is cheaper, but pauses for up to
+   * 160 ms while pages pile up behind a hung backend.
+   */
+  void suitChaos(Scenario scenario) {
+    javaOptions.addAll(
+        0, List.of("-XX:-UseSerialGC", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-Xms256m"));
     relays = requireNonNullElse(relays, 2);
     backendProcesses =
         requireNonNullElse(backendProcesses, Math.min(2, scenario.backends().size()));
