@@ -5,7 +5,6 @@ import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.store.Table.Outcome;
 import java.util.function.LongUnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Reader}). Writers
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class ArenaPartition implements Partition {
   private static final int WRITES_PER_UPKEEP = 32;
 
-  /** How often a write makes space again when others take it first. */
+  /** A write gives up after this many evictions, as when other writers keep taking the space. */
   private static final int MAX_ATTEMPTS = 100_000;
 
   final String backend;
@@ -109,8 +108,8 @@ final class ArenaPartition implements Partition {
 
   /** Evicts one entry for the sake of {@code writer} and returns its size, or 0 if none may go. */
   private int evictFor(Account writer) {
-    @Nullable Account donor = ledger.donor(writer);
-    int bytes = donor == null ? 0 : donor.partition.evict(donor.tier);
+    Account donor = ledger.donor(writer);
+    int bytes = donor.partition.evict(donor.tier);
     if (bytes == 0 && !ledger.isHard()) {
       for (Account any : ledger.accounts()) {
         bytes = bytes > 0 ? bytes : any.partition.evict(any.tier);
@@ -204,7 +203,7 @@ final class ArenaPartition implements Partition {
     return accounts[0].targetBytes + accounts[1].targetBytes;
   }
 
-  /** The caller must hold this partition's lock and the ledger's. */
+  /** The caller must hold the ledger's lock. */
   Usage usage() {
     return new Usage(
         targetBytes(),

@@ -33,7 +33,8 @@ public final class ArenaStore implements Store {
   /**
    * Takes {@code capacityBytes} of direct memory.
    *
-   * @throws IllegalStateException if {@code -XX:MaxDirectMemorySize} does not allow that much
+   * @throws IllegalStateException if the machine has less, or {@code -XX:MaxDirectMemorySize}
+   *     allows less
    */
   public ArenaStore(long capacityBytes) {
     this(capacityBytes, false);

@@ -140,8 +140,8 @@ final class Ledger {
     return worth == Float.POSITIVE_INFINITY ? 0 : worth;
   }
 
-  /** Returns the account that should give up an entry for {@code writer}, if any can. */
-  @Nullable Account donor(Account writer) {
+  /** Returns the account that should give up an entry for {@code writer}. */
+  Account donor(Account writer) {
     Account donor =
         switch (allocation.mode()) {
           case HARD -> writer;

@@ -1,7 +1,9 @@
 package io.tailblame.store;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
@@ -40,6 +42,14 @@ final class Memory {
 
   /** Takes all of {@code bytes} now. The caller must never hold more segments than fit in it. */
   static Memory fixed(long bytes, int segmentShift) {
+    // Asking for more than there is would get the process killed, with no word of why.
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    if (bytes > machineBytes) {
+      throw new IllegalStateException(
+          "a cache of %d MB does not fit in this machine's %d MB of memory: lower the capacity"
+              .formatted(bytes >> 20, machineBytes >> 20));
+    }
     try {
       return new Memory(segmentShift, FIXED_CHUNK_SHIFT, bytes);
     } catch (OutOfMemoryError e) {

@@ -188,7 +188,7 @@ final class Table {
     double needed = Math.min(neededBytes() / Index.BUCKET_BYTES, Index.MAX_BUCKETS);
     if (needed > targetBuckets) {
       targetBuckets = Math.max(1, 2 * targetBuckets);
-    } else if (needed < SHRINK_BELOW * targetBuckets) {
+    } else if (needed < SHRINK_BELOW * targetBuckets && halvingWouldLast(needed)) {
       targetBuckets /= 2;
     }
     int before = index.buckets();
@@ -205,6 +205,13 @@ final class Table {
       }
     }
     return index.buckets() != before;
+  }
+
+  /** Tiny entries could fill the space that halving frees, and make the index double again. */
+  private boolean halvingWouldLast(double neededBuckets) {
+    double heldBytes = (double) accounts[0].heldBytes + accounts[1].heldBytes;
+    double freedBytes = Index.start(Math.min(targetBuckets, index.buckets())) / 2.0;
+    return neededBuckets * heldBytes <= SHRINK_BELOW * targetBuckets * (heldBytes - freedBytes);
   }
 
   private double neededBytes() {

@@ -202,6 +202,26 @@ class ArenaStoreTest {
   }
 
   @Test
+  void anIndexOfTinyEntriesSettlesAtEveryCapacity() {
+    for (long capacityBytes = 256 << 10; capacityBytes < 512 << 10; capacityBytes += 16 << 10) {
+      ArenaPartition partition = (ArenaPartition) ArenaStore.sizesOnly(capacityBytes).open("a");
+      long settled = 0;
+      for (int i = 0; i < 60_000; i++) {
+        use(partition, i % 2 == 0 ? random.nextInt(20_000) : i, 16, Tier.HOME);
+        settled = i == 40_000 ? partition.index.layout() : settled;
+      }
+      assertThat(partition.index.layout()).as("at %d bytes", capacityBytes).isEqualTo(settled);
+    }
+  }
+
+  @Test
+  void aCapacityThatCannotBeHadIsRefusedAtOnce() {
+    assertThatThrownBy(() -> new ArenaStore(1000)).hasMessageContaining("from 16 KB to 4 TB");
+    assertThatThrownBy(() -> new ArenaStore(ArenaStore.MAX_CAPACITY_BYTES))
+        .hasMessageContaining("lower the capacity");
+  }
+
+  @Test
   void aSizesOnlyStoreDecidesAsARealOneDoes() {
     Store real = new ArenaStore(8 * MB);
     Partition[] reals = {real.open("a"), real.open("b")};
