@@ -67,12 +67,14 @@ final class EmbeddedCommand implements Runnable {
     draws = Threads.run(threads, thread -> draw(zipf, thread)).toArray(int[][]::new);
     PrintWriter out = command.commandLine().getOut();
     out.printf("%d entries of %d B, %d threads; median (range):%n", entries, valueBytes, threads);
-    try (Contender engine = new EngineContender(capacityBytes, BACKENDS, values);
+    try (EngineContender engine = new EngineContender(capacityBytes, BACKENDS, values);
         Contender caffeine = new CaffeineContender(capacityBytes, BACKENDS, values)) {
       preload(engine);
       preload(caffeine);
       System.gc();
       compare(out, "hits", 0, "tailblame", engine::session, "caffeine", caffeine::session);
+      compare(
+          out, "typed hits", 0, "tailblame", engine::typedSession, "caffeine", caffeine::session);
       Recorder recorder = new Recorder(1);
       BackendRecorder[] backends = new BackendRecorder[BACKENDS];
       Arrays.setAll(backends, i -> recorder.open("backend" + i));

@@ -1,10 +1,12 @@
 package io.tailblame.lab.micro;
 
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.Backend;
-import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
@@ -15,14 +17,16 @@ import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
-import io.tailblame.store.ArenaStore;
 import io.tailblame.store.Usage;
-import io.tailblame.time.SystemScheduler;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -30,21 +34,21 @@ import org.jspecify.annotations.Nullable;
 final class EngineContender implements Contender {
   private static final int MAX_PAGE_KEYS = 256;
 
-  private final SystemScheduler scheduler = new SystemScheduler();
+  private final Tailblame cache;
+  private final List<BackendCache<byte[]>> typed = new ArrayList<>();
   private final Values values;
   private final Engine engine;
   private final Backend[] backends;
 
   EngineContender(long capacityBytes, int backendCount, Values values) {
     this.values = values;
-    engine = new Engine(new ArenaStore(capacityBytes), scheduler, 1);
-    backends = new Backend[backendCount];
-    Arrays.setAll(
-        backends,
-        i ->
-            engine.addBackend(
-                BackendSettings.of("backend" + i, this::fetch)
-                    .withFeed(ChangeLog.origin(1, 1 << 20))));
+    cache = Tailblame.builder().capacityBytes(capacityBytes).build();
+    engine = cache.engine();
+    for (int i = 0; i < backendCount; i++) {
+      ChangeLog feed = ChangeLog.origin(1, 1 << 20);
+      typed.add(cache.backend("backend" + i, Codec.bytes()).feed(feed).buildOn(this::fetch));
+    }
+    backends = engine.backends().toArray(Backend[]::new);
     double[] equal = new double[backendCount];
     Arrays.fill(equal, 1.0 / backendCount);
     share(equal);
@@ -63,6 +67,29 @@ final class EngineContender implements Contender {
   @Override
   public Session session() {
     return new EngineSession();
+  }
+
+  /**
+   * Returns a session that uses the typed API key by key: text in, a future and a new array out.
+   */
+  Session typedSession() {
+    return ids -> {
+      int missed = 0;
+      try (var page = cache.openPage()) {
+        List<CompletableFuture<Optional<byte[]>>> answers = new ArrayList<>(ids.length);
+        for (long id : ids) {
+          var answer =
+              page.get(typed.get(Contender.backendOf(id, backends.length)), Values.text(id));
+          missed += answer.isDone() ? 0 : 1;
+          answers.add(answer);
+        }
+        for (int i = 0; i < ids.length; i++) {
+          byte[] value = answers.get(i).join().orElseThrow();
+          values.check(ids[i], value, value.length);
+        }
+      }
+      return missed;
+    };
   }
 
   @Override
@@ -87,8 +114,7 @@ final class EngineContender implements Contender {
 
   @Override
   public void close() {
-    engine.close();
-    scheduler.close();
+    cache.close();
   }
 
   /** Each hit is copied into one buffer, and read from there. */

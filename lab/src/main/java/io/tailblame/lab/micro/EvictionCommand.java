@@ -65,12 +65,6 @@ final class EvictionCommand implements Runnable {
       rules.put("arena", () -> Rule.of(ArenaStore.sizesOnly(bytes), requests));
       rules.put("lru", () -> Rule.of(new LruStore(bytes), requests));
       rules.put("caffeine", () -> Rule.of(new CaffeineStore(bytes), requests));
-      rules.put("s3-fifo", () -> new S3Fifo(bytes, requests));
-      rules.put("count/4", () -> Ranked.countPerByte(bytes, requests, 4));
-      rules.put("count/64", () -> Ranked.countPerByte(bytes, requests, 64));
-      if (scenario != null) {
-        rules.put("informed", () -> Ranked.informed(bytes, requests, scenario));
-      }
       rules.put("hindsight", () -> Rule.hindsight(bytes, requests));
       out.printf("%8s", Units.formatSize(bytes));
       rules.forEach(
@@ -80,7 +74,7 @@ final class EvictionCommand implements Runnable {
     }
   }
 
-  static double missRatio(Rule rule, Requests requests) {
+  private static double missRatio(Rule rule, Requests requests) {
     int misses = 0;
     for (int i = 0; i < requests.keys.length; i++) {
       misses += !rule.hits(requests.keys[i]) && i >= requests.firstScored ? 1 : 0;

@@ -36,7 +36,7 @@ final class Requests {
   /** By key. */
   final int[] sizesBytes;
 
-  final long[] names;
+  private final long[] names;
 
   private Requests(long[] lookups, int firstScored, LongToIntFunction sizeOfName) {
     this.firstScored = firstScored;

@@ -1,5 +1,7 @@
 package io.tailblame.lab.micro;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.tailblame.data.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -19,14 +21,32 @@ record Values(int meanBytes) {
   private static final long KEY_PREFIX = 0x3A746375646F7270L; // "product:"
 
   static Key key(long id) {
+    return Key.wrap(keyBytes(id));
+  }
+
+  static String text(long id) {
+    return new String(keyBytes(id), ISO_8859_1);
+  }
+
+  private static byte[] keyBytes(long id) {
     byte[] bytes = new byte[KEY_BYTES];
     LONGS.set(bytes, 0, KEY_PREFIX);
-    LONGS.set(bytes, Long.BYTES, id);
-    return Key.wrap(bytes);
+    // Seven bits to a byte, so that the key is also text.
+    long halves = (id & 0xFFFFFFFL) | ((id >>> 28) << 32);
+    long quarters = (halves & 0x3FFF00003FFFL) | ((halves & 0xFFFC0000FFFC000L) << 2);
+    LONGS.set(
+        bytes,
+        Long.BYTES,
+        (quarters & 0x7F007F007F007FL) | ((quarters & 0x3F803F803F803F80L) << 1));
+    return bytes;
   }
 
   static long idOf(Key key) {
-    return (long) LONGS.get(key.array(), key.offset() + Long.BYTES);
+    long id = 0;
+    for (int i = KEY_BYTES - 1; i >= Long.BYTES; i--) {
+      id = (id << 7) | key.array()[key.offset() + i];
+    }
+    return id;
   }
 
   int sizeBytes(long id) {
