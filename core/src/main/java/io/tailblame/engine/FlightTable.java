@@ -157,15 +157,15 @@ final class FlightTable {
     drainQueue(dispatch);
   }
 
-  /** Expires the batches that have had their time, and the queued keys that nobody waits for. */
+  /** Ends the batches and waiters that have had their time, and queued keys that nobody wants. */
   synchronized void sweep(Dispatch dispatch) {
     long nowNanos = clock.nanos();
     while (!sent.isEmpty() && (sent.getFirst().ended() || sent.getFirst().overdue(nowNanos))) {
       dispatch.later(sent.removeFirst()::expire);
     }
+    flights.values().forEach(flight -> flight.dropExpired(nowNanos));
     for (Flight flight = queued.oldest(); flight != null; ) {
       Flight newer = flight.newer;
-      flight.dropExpired(nowNanos);
       if (!wanted(flight)) {
         abandon(flight);
       }
