@@ -16,6 +16,8 @@ final class Claim {
   /** A share runs ahead of what is held by what would arrive in this time. */
   private static final double LEAD_SECONDS = Tune.of("lead", 4);
 
+  private static final double SLACK = Tune.of("slack", 2);
+
   final BackendModel model;
   final BackendRule rule;
   final boolean pooled;
@@ -83,7 +85,7 @@ final class Claim {
     double held = model.homeBytes / capacityBytes;
     double fill = model.fillPerSecond.get() / capacityBytes;
     double lowest = shrunk(Math.min(home, held + fill * ageSeconds), seconds);
-    double reach = held + least + fill * (LEAD_SECONDS + seconds + ageSeconds);
+    double reach = held * SLACK + least + fill * (LEAD_SECONDS + seconds + ageSeconds);
     double highest =
         Math.max(lowest, Math.min(reach, home + (least + fill * LEAD_SECONDS) * seconds));
     Bid.Lot ideal = idealLot(copies);

@@ -35,7 +35,8 @@ final class TailBlame implements Allocator {
   private static final double LAG = Tune.of("lag", 1);
   private static final int DEBUG = (int) Tune.of("debug", 0);
   private int steps;
-  private static final double CALIB = Tune.of("calib", 1);
+  private static final double CALIB = Tune.of("calib", 0.2);
+  private static final double SEEN = Tune.of("seen", 5);
   private double seen;
   private double foreseen;
 
@@ -178,7 +179,7 @@ final class TailBlame implements Allocator {
             pagesPerSecond.get(),
             lagSeconds,
             fleetOffences,
-            Math.min(1, (seen + CALIB) / (foreseen + CALIB)),
+            Math.min(1, (SEEN * seen + CALIB) / (foreseen + CALIB)),
             (once + 0.5) / (spells + 1));
     double capacity = observation.capacityBytes();
     List<Claim> claims = new ArrayList<>();
