@@ -139,10 +139,7 @@ class CellSimulationTest {
 
   private List<Read> sendPage() {
     return anyServer()
-        .send(
-            IntStream.range(0, random.nextInt(1, 6))
-                .mapToObj(unused -> new Read(any(origins), anyKey()))
-                .toList());
+        .send(IntStream.range(0, random.nextInt(1, 6)).mapToObj(unused -> anyRead()).toList());
   }
 
   private void write() {
@@ -153,6 +150,15 @@ class CellSimulationTest {
     } else {
       origin.write(key);
     }
+    if (random.nextInt(4) == 0) {
+      anyServer().drop(origin, key);
+    }
+  }
+
+  private Read anyRead() {
+    Read read = new Read(any(origins), anyKey());
+    read.skipsCache = random.nextInt(20) == 0;
+    return read;
   }
 
   /** Writes 100,000 keys a second, for long enough that a feed may be paged or overrun. */

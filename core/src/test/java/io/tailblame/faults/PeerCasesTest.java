@@ -129,6 +129,19 @@ class PeerCasesTest {
     assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
   }
 
+  @Test
+  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
+  void aPeersSlowClockDoesNotUndoADrop() {
+    Server asker = cell.start("a", settings -> settings.withFeed(null));
+    Server home = cell.start("b", 0.996, settings -> settings.withFeed(null).withRefresh(false));
+    cell.join();
+    home.read(origin, KEY);
+    origin.write(KEY);
+    asker.drop(origin, KEY);
+    time.pass(1493 * MS);
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
   /**
    * Homes are ranked alike everywhere, so opposite views take a server that answers to two names.
    */

@@ -37,8 +37,12 @@ final class Server {
     final Origin origin;
     final String key;
     String content = WAITING;
+    boolean skipsCache;
     boolean hit;
     long tookNanos;
+
+    /** It must reflect every write up to this instant, beyond the usual 2 s. */
+    private long notBeforeNanos;
 
     Read(Origin origin, String key) {
       this.origin = origin;
@@ -72,6 +76,7 @@ final class Server {
 
   private final Cell cell;
   private final Map<String, Fetch> outstanding = new HashMap<>();
+  private final Map<String, Long> droppedNanos = new HashMap<>();
   private final Map<String, String> aliases = new HashMap<>();
   private final Map<String, String> trueNames = new HashMap<>();
 
@@ -133,6 +138,19 @@ final class Server {
     pool.setMembers(List.of(alias));
   }
 
+  void drop(Origin origin, String key) {
+    long askedNanos = cell.time.now();
+    host.run(
+        () -> {
+          backend(origin).drop(Key.of(key));
+          droppedNanos.merge(slot(origin, key), askedNanos, Math::max);
+        });
+  }
+
+  private static String slot(Origin origin, String key) {
+    return origin.name + ":" + key;
+  }
+
   Backend backend(Origin origin) {
     return engine.backend(origin.name);
   }
@@ -143,7 +161,12 @@ final class Server {
     List<Runnable> replies = new ArrayList<>();
     for (Read read : reads) {
       HeapSink sink = new HeapSink();
-      Miss miss = round.lookup(backend(read.origin), Key.of(read.key), sink);
+      Backend backend = backend(read.origin);
+      Key key = Key.of(read.key);
+      Miss miss =
+          read.skipsCache ? round.lookupFresh(backend, key) : round.lookup(backend, key, sink);
+      read.notBeforeNanos =
+          read.skipsCache ? sentNanos : droppedNanos.getOrDefault(slot(read.origin, read.key), 0L);
       read.hit = miss == null;
       replies.add(
           () -> reply(read, read.hit ? sink.value() : miss.value(), sentNanos, deadlineNanos));
@@ -167,6 +190,10 @@ final class Server {
           read.origin.heldAfter(read.key, read.content, servedNanos - 2 * Time.SECOND),
           "fresh within 2 s",
           name + " " + read);
+      cell.require(
+          read.origin.heldAfter(read.key, read.content, read.notBeforeNanos),
+          "a drop or a fresh lookup sees earlier writes",
+          name + " " + read);
     }
   }
 
@@ -175,7 +202,7 @@ final class Server {
     for (int i = 0; i < batch.keys().size(); i++) {
       int index = i;
       String key = batch.keys().get(index).toString();
-      String slot = origin.name + ":" + key;
+      String slot = slot(origin, key);
       Fetch fetch = new Fetch(cell.time.now() + lifetimeNanos);
       Fetch other = outstanding.put(slot, fetch);
       cell.require(
