@@ -31,6 +31,7 @@
     <module>examples/shop</module>
     <module>examples/three-backends</module>
     <module>lab</module>
+    <module>audit</module>
   </modules>
 
   <properties>

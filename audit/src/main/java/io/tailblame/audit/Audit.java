@@ -1,0 +1,136 @@
+package io.tailblame.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Info;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** One run: start a fleet, load it, hit it, let it settle, and judge the record. */
+@Command(
+    name = "scripts/audit",
+    description =
+        "Exits 0 if every promise was kept, 1 if not, 2 for bad input, 3 if it could not run.",
+    showDefaultValues = true)
+public final class Audit implements Callable<Integer> {
+  private static final int MAX_SECONDS = 300;
+  private static final int CALM_MS = 6000;
+
+  enum Pool {
+    ON,
+    OFF
+  }
+
+  @Option(names = "--seed", description = "Picks the keys and the faults.")
+  long seed = 1;
+
+  @Option(names = "--seconds", description = "How long faults go on, up to " + MAX_SECONDS + ".")
+  int seconds = 120;
+
+  @Option(
+      names = "--pool",
+      paramLabel = "on|off",
+      description = "Whether servers read from each other.")
+  Pool pool = Pool.ON;
+
+  @Option(names = "--help", usageHelp = true, description = "Shows this.")
+  boolean help;
+
+  public static void main(String[] args) {
+    Runnable killChildren =
+        () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
+    Runtime.getRuntime().addShutdownHook(new Thread(killChildren));
+    System.exit(
+        new CommandLine(new Audit())
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .setExitCodeExceptionMapper(e -> e instanceof CommandLine.ParameterException ? 2 : 3)
+            .execute(args));
+  }
+
+  @SuppressWarnings("SystemExitOutsideMain")
+  static void abort(Exception cause) {
+    cause.printStackTrace(System.err);
+    System.exit(3);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (seconds < 1 || seconds > MAX_SECONDS) {
+      System.err.println("--seconds must be from 1 to " + MAX_SECONDS);
+      return 2;
+    }
+    Path root = Files.createTempDirectory("tailblame-audit-");
+    Instant zero = Instant.now().minusMillis((long) History.now());
+    System.out.printf(
+        "seed %d, pool %s; logs in %s; times are ms after %s%n", seed, pool, root, zero);
+    var history = new History();
+    var verdict = new Verdict();
+    var seeds = new SplittableRandom(seed);
+
+    var fleet = new Fleet(root, pool == Pool.ON, history, verdict);
+    fleet.redis.awaitAnswer();
+    fleet.start();
+    var load = new Load(fleet, history);
+    load.start(seeds.split());
+    Faults.run(fleet, history, seeds.split(), seconds);
+    Threads.sleep(CALM_MS);
+    load.stop();
+    load.readBack();
+    for (Child child : fleet.product()) {
+      child.end("TERM");
+      for (Path file : tree(child.directory)) {
+        if (Files.isRegularFile(file)) {
+          fleet.leaks.inFile(file.toString(), Files.readString(file, ISO_8859_1));
+        }
+      }
+    }
+    fleet.redis.end("KILL");
+
+    PageJudge.judge(history, verdict);
+    ServerJudge.judge(history, verdict);
+    summarise(history, fleet.leaks);
+    verdict.print(System.out);
+    if (!verdict.broken().isEmpty()) {
+      Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());
+      return 1;
+    }
+    for (Path path : tree(root)) {
+      Files.delete(path);
+    }
+    return 0;
+  }
+
+  private static void summarise(History history, Leaks leaks) {
+    long failed =
+        history.pages.stream()
+            .flatMap(page -> page.answers().stream())
+            .filter(answer -> answer.version() == Answer.ERROR)
+            .count();
+    System.out.printf(
+        "%,d faults, %,d writes, %,d pages, %,d failed lookups, %,d policies, %,d values seen on peer links%n",
+        history.faults.size(),
+        history.writes.size(),
+        history.pages.size(),
+        failed,
+        history.infos.stream().map(Info::policy).distinct().count(),
+        leaks.pooledValues.sum());
+  }
+
+  /** Lists a directory's contents before the directory. */
+  private static List<Path> tree(Path directory) throws IOException {
+    try (Stream<Path> paths = Files.walk(directory)) {
+      return paths.sorted(Comparator.reverseOrder()).toList();
+    }
+  }
+}

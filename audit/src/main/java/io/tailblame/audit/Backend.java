@@ -1,0 +1,35 @@
+package io.tailblame.audit;
+
+import java.util.Locale;
+
+/** The audited fleet's backends: one for each way of being kept fresh. */
+enum Backend {
+  /** HTTP with a batch endpoint, and a feed through the relays. */
+  CATALOG(20_000, 4096),
+  /** HTTP with a direct feed, and {@code pool: false}. */
+  ACCOUNTS(5_000, 1024),
+  /** HTTP with no feed and no batches. */
+  RATES(200, 64),
+  /** Redis, with a feed through the relays. */
+  STOCK(10_000, 2048),
+  /** The same Redis under another prefix, with a direct feed. */
+  PRICES(10_000, 256);
+
+  final int keys;
+  final int meanBytes;
+  final String label = name().toLowerCase(Locale.ROOT);
+
+  Backend(int keys, int meanBytes) {
+    this.keys = keys;
+    this.meanBytes = meanBytes;
+  }
+
+  boolean isRedis() {
+    return this == STOCK || this == PRICES;
+  }
+
+  /** The target of the faults that hit it. */
+  String host() {
+    return isRedis() ? "redis" : label;
+  }
+}

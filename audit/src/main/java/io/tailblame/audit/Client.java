@@ -1,0 +1,138 @@
+package io.tailblame.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Page;
+import io.tailblame.audit.History.Read;
+import io.tailblame.audit.History.Use;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.exceptions.JedisConnectionException;
+import redis.clients.jedis.exceptions.JedisDataException;
+
+/** One Jedis connection, which is dialled again after it breaks. For one thread. */
+final class Client implements AutoCloseable {
+  /** Longer than any pause, so that a write is never both given up and applied later. */
+  private static final int TIMEOUT_MS = 20_000;
+
+  private static final Pattern USE = Pattern.compile("backend_(\\w+):(.*)");
+
+  private final String name;
+  private final int port;
+  private final String password;
+  private @Nullable Connection connection;
+
+  Client(String name, int port, String password) {
+    this.name = name;
+    this.port = port;
+    this.password = password;
+  }
+
+  /** Empty if the connection broke, or the reply was an error. */
+  Optional<Object> call(String command, byte[]... arguments) {
+    try {
+      Connection open = open();
+      open.sendCommand(() -> command.getBytes(UTF_8), arguments);
+      return Optional.ofNullable(open.getOne());
+    } catch (JedisConnectionException | JedisDataException e) {
+      close();
+      return Optional.empty();
+    }
+  }
+
+  /** Sends all the pages, and only then reads their replies. */
+  List<Page> read(Read read, List<List<Key>> pages) {
+    List<Page> replies = new ArrayList<>();
+    byte[] command = (read == Read.SKIPPING ? "TB.FRESH" : "MGET").getBytes(UTF_8);
+    double sent = History.now();
+    try {
+      Connection open = open();
+      sent = History.now();
+      for (List<Key> keys : pages) {
+        open.sendCommand(() -> command, keys.stream().map(Key::toString).toArray(String[]::new));
+      }
+      for (List<Key> keys : pages) {
+        Object reply = open.getMany(1).get(0);
+        replies.add(page(read, sent, keys, reply));
+      }
+    } catch (JedisConnectionException e) {
+      close();
+      List<Answer> lost = List.of(new Answer(pages.get(0).get(0), Answer.LOST));
+      replies.add(new Page(name, read, sent, History.now(), lost, e.toString()));
+    }
+    return replies;
+  }
+
+  private Page page(Read read, double sent, List<Key> keys, Object reply) {
+    double arrived = History.now();
+    List<Answer> answers = new ArrayList<>(keys.size());
+    String error = "";
+    for (int i = 0; i < keys.size(); i++) {
+      Key key = keys.get(i);
+      Object element =
+          reply instanceof List<?> all && all.size() == keys.size() ? all.get(i) : reply;
+      int version = element == null ? Answer.NIL : Answer.WRONG;
+      if (element instanceof byte[] value) {
+        version = key.versionOf(value);
+      } else if (element instanceof JedisDataException e) {
+        version = Answer.ERROR;
+        error = error.isEmpty() ? key + " " + e.getMessage() : error;
+      }
+      answers.add(new Answer(key, version));
+    }
+    return new Page(name, read, sent, arrived, answers, error);
+  }
+
+  Optional<Info> info() {
+    return call("INFO").map(reply -> parse(new String((byte[]) reply, UTF_8)));
+  }
+
+  private Info parse(String info) {
+    Map<String, Use> uses = new TreeMap<>();
+    for (Matcher line = USE.matcher(info); line.find(); ) {
+      Function<String, Long> count = field -> Long.valueOf(field(line.group(2), field));
+      uses.put(
+          line.group(1),
+          new Use(count.apply("target_bytes"), count.apply("held_bytes"), count.apply("fetches")));
+    }
+    long capacityBytes = Long.parseLong(field(info, "capacity_bytes"));
+    return new Info(name, History.now(), field(info, "policy_version"), capacityBytes, uses);
+  }
+
+  private static String field(String text, String name) {
+    Matcher matcher = Pattern.compile("\\b" + name + "[:=]([^,\\s]*)").matcher(text);
+    if (!matcher.find()) {
+      throw new IllegalStateException("INFO has no " + name + ": " + text);
+    }
+    return matcher.group(1);
+  }
+
+  private Connection open() {
+    if (connection == null) {
+      var config = DefaultJedisClientConfig.builder().password(password).timeoutMillis(TIMEOUT_MS);
+      connection = new Connection(new HostAndPort("127.0.0.1", port), config.build());
+    }
+    return connection;
+  }
+
+  @Override
+  public void close() {
+    try (Connection old = connection) {
+      connection = null;
+    } catch (JedisConnectionException expected) {
+      // Closing flushes, which fails on a broken socket. It is closed all the same.
+    }
+  }
+}

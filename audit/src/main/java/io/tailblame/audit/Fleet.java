@@ -1,0 +1,205 @@
+package io.tailblame.audit;
+
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.BindException;
+import java.net.HttpURLConnection;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/**
+ * Four servers, two controllers, two relays and a Redis, started as an operator would start them.
+ * Each reads its own copy of the fleet file, whose addresses lead through links that can be cut.
+ */
+final class Fleet {
+  private static final int SERVERS = 4;
+
+  record Server(Child child, int port, Link peers, List<Link> controllers, List<Link> relays) {}
+
+  record Controller(Child child, int port, int httpPort) {}
+
+  record Relay(Child child, int port, Link toRedis) {}
+
+  final List<Server> servers = new ArrayList<>();
+  final List<Controller> controllers = new ArrayList<>();
+  final List<Relay> relays = new ArrayList<>();
+  final Child redis;
+  final Leaks leaks;
+
+  private final String secret = UUID.randomUUID().toString();
+  private final String redisPassword = UUID.randomUUID().toString();
+  private final Map<Backend, HttpService> services = new EnumMap<>(Backend.class);
+  private final Path root;
+  private final boolean pool;
+  private final Verdict verdict;
+  private final int redisPort;
+
+  /** Below the ephemeral range, so that no connection takes a dead process's port. */
+  private int nextPort = 20_000 + (int) (ProcessHandle.current().pid() % 200) * 40;
+
+  Fleet(Path root, boolean pool, History history, Verdict verdict) throws IOException {
+    this.root = root;
+    this.pool = pool;
+    this.verdict = verdict;
+    leaks = new Leaks(List.of(secret, redisPassword), pool, verdict);
+    for (Backend backend : Backend.values()) {
+      if (!backend.isRedis()) {
+        services.put(backend, new HttpService(backend, history));
+      }
+    }
+    redisPort = freePort();
+    Path data = root.resolve("redis");
+    // It hands each write to the kernel before it replies, so a kill loses none.
+    String flags = "--bind 127.0.0.1 --appendonly yes --appendfsync no --port " + redisPort;
+    List<String> command = new ArrayList<>(List.of(("redis-server " + flags).split(" ")));
+    command.addAll(List.of("--save", "", "--dir", data.toString(), "--requirepass", redisPassword));
+    redis = new Child(data, command, Map.of(), () -> answers(redisClient(), "DBSIZE"), verdict);
+  }
+
+  void start() throws IOException {
+    for (int i = 0; i < 2; i++) {
+      int port = freePort();
+      int http = freePort();
+      String flags = "--listen " + port + " --http " + http;
+      String file = file(List.of(), List.of(), "127.0.0.1:" + redisPort);
+      Child child = launch("controller", i, file, flags, () -> !status(http).isEmpty());
+      controllers.add(new Controller(child, port, http));
+    }
+    for (int i = 0; i < 2; i++) {
+      int port = freePort();
+      int http = freePort();
+      var toRedis = new Link(redisPort, bytes -> {});
+      String flags = "--listen " + port + " --http " + http;
+      String file = file(List.of(), List.of(new Link(port, leaks::onLink)), toRedis.address());
+      relays.add(
+          new Relay(launch("relay", i, file, flags, () -> !status(http).isEmpty()), port, toRedis));
+    }
+    for (int i = 0; i < SERVERS; i++) {
+      servers.add(startServer(i));
+    }
+    for (Child child : product()) {
+      child.awaitAnswer();
+    }
+  }
+
+  private Server startServer(int index) throws IOException {
+    int port = freePort();
+    int peerPort = freePort();
+    var peers = new Link(peerPort, leaks::onPeerLink);
+    List<Link> toControllers = new ArrayList<>();
+    for (Controller controller : controllers) {
+      toControllers.add(new Link(controller.port(), leaks::onLink));
+    }
+    List<Link> toRelays = new ArrayList<>();
+    for (Relay relay : relays) {
+      toRelays.add(new Link(relay.port(), leaks::onLink));
+    }
+    String flags =
+        "--listen %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
+            .formatted(port, peerPort, peers.address(), 8 + 2 * index);
+    String file = file(toControllers, toRelays, "127.0.0.1:" + redisPort);
+    Child child =
+        launch("server", index, file, flags, () -> answers(new Client("", port, secret), "INFO"));
+    return new Server(child, port, peers, toControllers, toRelays);
+  }
+
+  List<Child> product() {
+    return Stream.of(
+            servers.stream().map(Server::child),
+            relays.stream().map(Relay::child),
+            controllers.stream().map(Controller::child))
+        .flatMap(children -> children)
+        .toList();
+  }
+
+  HttpService service(Backend backend) {
+    return Objects.requireNonNull(services.get(backend));
+  }
+
+  Client client(Server server) {
+    return new Client(server.child().name, server.port(), secret);
+  }
+
+  Client redisClient() {
+    return new Client("redis", redisPort, redisPassword);
+  }
+
+  boolean leads(Controller controller) {
+    return status(controller.httpPort()).contains("\"LEADING\"");
+  }
+
+  private Child launch(String role, int index, String file, String flags, BooleanSupplier answers)
+      throws IOException {
+    String id = role + "-" + index;
+    Path directory = Files.createDirectories(root.resolve(id));
+    Files.writeString(directory.resolve("fleet.yaml"), file);
+    List<String> command = new ArrayList<>(List.of(System.getProperty("tailblame.launcher")));
+    command.addAll(List.of((role + " fleet.yaml --id " + id + " " + flags).split(" ")));
+    var environment = Map.of("AUDIT_SECRET", secret, "AUDIT_PASSWORD", redisPassword);
+    return new Child(directory, command, environment, answers, verdict);
+  }
+
+  private String file(List<Link> toControllers, List<Link> toRelays, String redisAddress)
+      throws IOException {
+    try (var template = Objects.requireNonNull(Fleet.class.getResourceAsStream("fleet.yaml"))) {
+      String file =
+          new String(template.readAllBytes(), StandardCharsets.UTF_8)
+              .replace("@pool", Boolean.toString(pool))
+              .replace("@deadline", (int) PageJudge.DEADLINE_MS + "ms")
+              .replace("@max_fetches", Integer.toString(ServerJudge.MAX_FETCHES))
+              .replace("@controllers", addresses(toControllers))
+              .replace("@relays", addresses(toRelays))
+              .replace("@redis", redisAddress);
+      for (var service : services.entrySet()) {
+        file = file.replace("@" + service.getKey().label, service.getValue().url());
+      }
+      return file;
+    }
+  }
+
+  private static String addresses(List<Link> links) {
+    return links.stream().map(Link::address).collect(joining(", "));
+  }
+
+  private static boolean answers(Client client, String command) {
+    try (client) {
+      return client.call(command).isPresent();
+    }
+  }
+
+  /** Empty if it does not answer. */
+  private String status(int httpPort) {
+    try {
+      var url = URI.create("http://127.0.0.1:" + httpPort + "/status").toURL();
+      var request = (HttpURLConnection) url.openConnection();
+      request.setRequestProperty("Authorization", "Bearer " + secret);
+      request.setReadTimeout(5000);
+      try (var body = request.getInputStream()) {
+        return new String(body.readAllBytes(), StandardCharsets.UTF_8);
+      }
+    } catch (IOException e) {
+      return "";
+    }
+  }
+
+  private int freePort() throws IOException {
+    try (var socket = new ServerSocket(nextPort++, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    } catch (BindException taken) {
+      return freePort();
+    }
+  }
+}

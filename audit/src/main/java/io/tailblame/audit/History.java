@@ -1,0 +1,91 @@
+package io.tailblame.audit;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentLinkedQueue;
+
+/**
+ * What happened, in milliseconds on this process's one clock. Any thread may add to it. It is
+ * judged once they have all stopped, and grows with the run, whose length is limited.
+ */
+final class History {
+  private static final long START_NANOS = System.nanoTime();
+
+  final Collection<Write> writes = new ConcurrentLinkedQueue<>();
+  final Collection<Page> pages = new ConcurrentLinkedQueue<>();
+  final Collection<Fetch> fetches = new ConcurrentLinkedQueue<>();
+  final Collection<Info> infos = new ConcurrentLinkedQueue<>();
+  final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
+  final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
+
+  static double now() {
+    return (System.nanoTime() - START_NANOS) / 1e6;
+  }
+
+  /** The writes of one key never overlap, and their versions count up from 1. */
+  record Write(Key key, int version, double sent, double acknowledged) {}
+
+  enum Read {
+    PLAIN,
+    PIPELINED,
+    SKIPPING,
+    AFTER_DROP,
+    FINAL
+  }
+
+  /** One MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
+  record Page(
+      String server, Read read, double sent, double arrived, List<Answer> answers, String error) {}
+
+  /** A version, or one of the constants. */
+  record Answer(Key key, int version) {
+    static final int NIL = -1;
+    static final int ERROR = -2;
+    static final int WRONG = -3;
+
+    /** The connection broke, or nothing came back. */
+    static final int LOST = -4;
+  }
+
+  /** A key that an HTTP backend was asked for by one process, until it answered or gave up. */
+  record Fetch(String process, Key key, double arrived, double ended) {}
+
+  record Info(
+      String server, double arrived, String policy, long capacityBytes, Map<String, Use> uses) {
+    long counter() {
+      return Long.parseLong("0" + policy.replaceFirst("\\D.*", ""));
+    }
+  }
+
+  record Use(long targetBytes, long heldBytes, long fetches) {}
+
+  /** How many cached keys a server had to fetch when they were read again after over 2 s. */
+  record Reread(String server, Backend backend, int keys, long fetched) {}
+
+  /** What a fault excuses, or what it calls for. */
+  enum Effect {
+    /** The target server cannot answer. */
+    SERVER_DOWN,
+    /** The target server's state directory is gone, and it cannot answer. */
+    DISK_LOST,
+    /** The target server cannot reach its controllers. */
+    UNHEARD,
+    /** The target backend cannot answer in time. */
+    BACKEND_DOWN,
+    /** The target was the leading controller, and the other is well. */
+    LEADER_DOWN,
+    NONE
+  }
+
+  record Fault(String target, String what, Effect effect, double from, double to) {
+    boolean overlaps(double start, double end) {
+      return from <= end && to >= start;
+    }
+
+    @Override
+    public String toString() {
+      return "%s %s %.0f..%.0f".formatted(target, what, from, to);
+    }
+  }
+}

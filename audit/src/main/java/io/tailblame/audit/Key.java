@@ -1,0 +1,49 @@
+package io.tailblame.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
+
+/** A key, and what each of its versions holds. Version 0 is there before the first write. */
+record Key(Backend backend, int rank) {
+  /** Starts every value, so that one can be spotted on a wire or in a log. */
+  static final String MARK = "val!";
+
+  /** Draws a rank with a chance of about 1/rank. */
+  static Key skewed(Backend backend, RandomGenerator random) {
+    return new Key(backend, (int) Math.pow(backend.keys + 1, random.nextDouble()));
+  }
+
+  /** Only a tenth of the keys are ever deleted, so a nil for any other is always wrong. */
+  boolean isAbsent(int version) {
+    return rank % 10 == 3 && (rank / 10 + version) % 2 == 0;
+  }
+
+  byte[] value(int version) {
+    byte[] head = (MARK + this + ":" + version + ":").getBytes(ISO_8859_1);
+    var random = new SplittableRandom(Arrays.hashCode(head));
+    int meanBytes = rank % 500 == 499 ? 100_000 : backend.meanBytes;
+    byte[] value = new byte[head.length + random.nextInt(2 * meanBytes)];
+    random.nextBytes(value);
+    System.arraycopy(head, 0, value, 0, head.length);
+    return value;
+  }
+
+  /** Returns the version that these bytes are, or {@link History.Answer#WRONG}. */
+  int versionOf(byte[] value) {
+    int at = (MARK + this + ":").length();
+    int version = 0;
+    for (int end = Math.min(value.length, at + 9); at < end && value[at] != ':'; at++) {
+      version = 10 * version + value[at] - '0';
+    }
+    boolean exact = version >= 0 && !isAbsent(version) && Arrays.equals(value, value(version));
+    return exact ? version : History.Answer.WRONG;
+  }
+
+  @Override
+  public String toString() {
+    return backend.label + ":" + rank;
+  }
+}

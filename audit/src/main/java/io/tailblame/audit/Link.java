@@ -1,0 +1,67 @@
+package io.tailblame.audit;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+
+/**
+ * A proxy on loopback that shows its bytes to a tap. A cut is silent: bytes are held, as a network
+ * that drops packets would hold them, and arrive late if the connection outlives it.
+ */
+final class Link {
+  record Cut(boolean requests, boolean replies) {}
+
+  /** Those in force. Any thread may add or remove one. */
+  final List<Cut> cuts = new CopyOnWriteArrayList<>();
+
+  private final ServerSocket listener;
+
+  Link(int targetPort, Consumer<String> tap) throws IOException {
+    listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
+    Threads.start(
+        () -> {
+          while (true) {
+            Socket near = listener.accept();
+            try {
+              Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort);
+              Threads.start(() -> pump(near, far, Cut::requests, tap));
+              Threads.start(() -> pump(far, near, Cut::replies, tap));
+            } catch (IOException targetIsDead) {
+              near.close();
+            }
+          }
+        });
+  }
+
+  String address() {
+    return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  private void pump(Socket from, Socket to, Predicate<Cut> stops, Consumer<String> tap) {
+    byte[] buffer = new byte[64 * 1024];
+    try (from;
+        to) {
+      to.setTcpNoDelay(true);
+      while (true) {
+        int length = from.getInputStream().read(buffer);
+        while (cuts.stream().anyMatch(stops)) {
+          Threads.sleep(5);
+        }
+        if (length < 0) {
+          return;
+        }
+        to.getOutputStream().write(buffer, 0, length);
+        tap.accept(new String(buffer, 0, length, ISO_8859_1));
+      }
+    } catch (IOException expected) {
+      // One end was killed or gave up, and closing both tells the other.
+    }
+  }
+}

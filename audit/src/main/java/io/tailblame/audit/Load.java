@@ -1,0 +1,163 @@
+package io.tailblame.audit;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.audit.Fleet.Server;
+import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Page;
+import io.tailblame.audit.History.Read;
+import io.tailblame.audit.History.Reread;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Reads, writes and INFO, from many threads, each of which adds what it saw to the history. */
+final class Load {
+  static final int INFO_PERIOD_MS = 50;
+  private static final int PAGE_KEYS = 50;
+  private static final int READERS_PER_SERVER = 10;
+  private static final List<Backend> BACKENDS = List.of(Backend.values());
+
+  /** Most writes go to this many of the hottest keys. */
+  private static final int WRITTEN_KEYS = 600;
+
+  private final Fleet fleet;
+  private final History history;
+  private final List<Thread> threads = new ArrayList<>();
+  private volatile boolean running = true;
+
+  Load(Fleet fleet, History history) {
+    this.fleet = fleet;
+    this.history = history;
+  }
+
+  void start(SplittableRandom seeds) {
+    List<Runnable> tasks = new ArrayList<>();
+    for (Backend backend : BACKENDS) {
+      var writer = new Writer(backend, fleet, history);
+      SplittableRandom random = seeds.split();
+      tasks.add(() -> write(backend, writer, random));
+      SplittableRandom other = seeds.split();
+      tasks.add(() -> readOwnWrites(backend, writer, other));
+    }
+    for (Server server : fleet.servers) {
+      tasks.add(() -> watch(fleet.client(server)));
+      for (int i = 0; i < READERS_PER_SERVER; i++) {
+        SplittableRandom random = seeds.split();
+        tasks.add(() -> read(fleet.client(server), random));
+      }
+    }
+    tasks.forEach(task -> threads.add(Threads.start(task::run)));
+  }
+
+  void stop() throws InterruptedException {
+    running = false;
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  private void read(Client client, SplittableRandom random) {
+    while (running) {
+      int draw = random.nextInt(20);
+      Read read = draw == 0 ? Read.PIPELINED : draw == 1 ? Read.SKIPPING : Read.PLAIN;
+      int pages = read == Read.PIPELINED ? 8 : 1;
+      history.pages.addAll(
+          client.read(read, Stream.generate(() -> page(random)).limit(pages).toList()));
+      Threads.sleep(random.nextDouble(20));
+    }
+  }
+
+  /** A page uses one or two backends, so that most pages go on while one is down. */
+  private static List<Key> page(SplittableRandom random) {
+    List<Key> keys = new ArrayList<>();
+    for (int backends = random.nextInt(1, 3); backends > 0; backends--) {
+      Backend backend = BACKENDS.get(random.nextInt(BACKENDS.size()));
+      random.ints(random.nextInt(1, 20)).forEach(unused -> keys.add(Key.skewed(backend, random)));
+    }
+    return keys;
+  }
+
+  /** A key changes about every 5 s. Much more often, and each change would hide a missed one. */
+  private void write(Backend backend, Writer writer, SplittableRandom random) {
+    int written = Math.min(backend.keys, WRITTEN_KEYS);
+    while (running) {
+      int ranks = random.nextInt(5) == 0 ? backend.keys : written;
+      writer.write(new Key(backend, random.nextInt(1, ranks + 1)));
+      Threads.sleep(4000.0 / written);
+    }
+  }
+
+  /** Has a key cached, changes it, and at once reads it back in one of the two promised ways. */
+  private void readOwnWrites(Backend backend, Writer writer, SplittableRandom random) {
+    List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
+    while (running) {
+      Client client = clients.get(random.nextInt(clients.size()));
+      var key = new Key(backend, random.nextInt(1, 200));
+      List<List<Key>> page = List.of(List.of(key));
+      history.pages.addAll(client.read(Read.PLAIN, page));
+      int version = writer.write(key);
+      if (random.nextBoolean()) {
+        history.pages.addAll(client.read(Read.SKIPPING, page));
+      } else if (client.call("TB.DROP", key.toString().getBytes(UTF_8)).isPresent()) {
+        List<Page> replies = client.read(Read.AFTER_DROP, page);
+        // The drop does not cover a later write.
+        if (writer.version(key) == version) {
+          history.pages.addAll(replies);
+        }
+      }
+      Threads.sleep(50);
+    }
+  }
+
+  private void watch(Client client) {
+    while (running) {
+      client.info().ifPresent(history.infos::add);
+      Threads.sleep(INFO_PERIOD_MS);
+    }
+  }
+
+  /** With the load stopped and the faults over, reads the written keys back from every server. */
+  void readBack() {
+    List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
+    Threads.sleep(2000);
+    for (Backend backend : BACKENDS) {
+      for (int from = 1; from < Math.min(backend.keys, WRITTEN_KEYS); from += PAGE_KEYS) {
+        readEverywhere(clients, backend, from, 1);
+      }
+    }
+    List<Backend> fed = BACKENDS.stream().filter(backend -> backend != Backend.RATES).toList();
+    fed.forEach(backend -> readEverywhere(clients, backend, 1, 5));
+    Threads.sleep(2500);
+    for (Backend backend : fed) {
+      List<Long> before = clients.stream().map(client -> fetches(client, backend)).toList();
+      readEverywhere(clients, backend, 1, 1);
+      for (int i = 0; i < clients.size(); i++) {
+        long fetched = fetches(clients.get(i), backend) - before.get(i);
+        String server = fleet.servers.get(i).child().name;
+        history.rereads.add(new Reread(server, backend, PAGE_KEYS, fetched));
+      }
+    }
+  }
+
+  private void readEverywhere(List<Client> clients, Backend backend, int fromRank, int times) {
+    List<Key> keys =
+        IntStream.range(fromRank, fromRank + PAGE_KEYS)
+            .mapToObj(rank -> new Key(backend, rank))
+            .toList();
+    clients.forEach(
+        client -> history.pages.addAll(client.read(Read.FINAL, Collections.nCopies(times, keys))));
+  }
+
+  private static long fetches(Client client, Backend backend) {
+    return client
+        .info()
+        .map(Info::uses)
+        .map(uses -> uses.get(backend.label))
+        .orElseThrow()
+        .fetches();
+  }
+}

@@ -1,0 +1,145 @@
+package io.tailblame.audit;
+
+import static java.util.Comparator.comparingInt;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.History.Page;
+import io.tailblame.audit.History.Read;
+import io.tailblame.audit.History.Write;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.IntStream;
+
+/** Judges what clients got against what was written, and against the faults in force. */
+final class PageJudge {
+  static final double DEADLINE_MS = 500;
+  private static final double STALE_MS = 2000;
+
+  /** A server counts from when it reads the request, and shares its cores with this process. */
+  private static final double SLACK_MS = 100;
+
+  /**
+   * A fetch that a fault swallowed holds its key for its 2 s lifetime; then links are redialled.
+   */
+  private static final double RECOVERY_MS = 3500;
+
+  private final Verdict verdict;
+  private final List<Fault> faults;
+  private final Map<Key, List<Write>> writes;
+
+  private PageJudge(History history, Verdict verdict) {
+    this.verdict = verdict;
+    this.faults = List.copyOf(history.faults);
+    this.writes =
+        history.writes.stream()
+            .sorted(comparingInt(Write::version))
+            .collect(groupingBy(Write::key));
+  }
+
+  static void judge(History history, Verdict verdict) {
+    history.pages.forEach(new PageJudge(history, verdict)::judge);
+  }
+
+  private void judge(Page page) {
+    boolean lost = page.answers().get(0).version() == Answer.LOST;
+    boolean serverHit = hit(page.server(), page.sent(), page.arrived());
+    if (!serverHit && page.read() != Read.PIPELINED) {
+      boolean inTime = page.arrived() - page.sent() <= DEADLINE_MS + SLACK_MS;
+      verdict.check(Promise.DEADLINE, inTime && !lost, () -> describe(page));
+    }
+    for (Answer answer : page.answers()) {
+      boolean failed = lost || answer.version() == Answer.ERROR;
+      Supplier<String> evidence = () -> describe(answer, page);
+      if (page.read() == Read.FINAL && failed) {
+        verdict.check(Promise.NO_DATA_LOST, false, evidence);
+      }
+      double since = page.sent() - RECOVERY_MS;
+      if (!hit(page.server(), since, page.arrived())
+          && !hit(answer.key().backend().host(), since, page.arrived())) {
+        verdict.check(Promise.CONTAINED, !failed, evidence);
+      }
+      if (!failed) {
+        judge(answer, page, evidence);
+      }
+    }
+  }
+
+  private void judge(Answer answer, Page page, Supplier<String> evidence) {
+    Key key = answer.key();
+    int newest = count(key, Write::sent, page.arrived());
+    boolean right = couldBe(answer, 0, newest);
+    verdict.check(
+        answer.version() == Answer.NIL ? Promise.NEVER_NIL : Promise.RIGHT, right, evidence);
+    if (page.read() == Read.PIPELINED) {
+      verdict.check(Promise.IN_ORDER, right, evidence);
+    }
+    if (!right) {
+      return;
+    }
+    double readAt = page.arrived() - page.sent() <= DEADLINE_MS ? page.arrived() : page.sent();
+    int oldest = count(key, Write::acknowledged, readAt - STALE_MS);
+    verdict.check(Promise.FRESH, couldBe(answer, oldest, newest), evidence);
+
+    boolean current = couldBe(answer, count(key, Write::acknowledged, page.sent()), newest);
+    switch (page.read()) {
+      case SKIPPING -> verdict.check(Promise.SKIP_CACHE, current, evidence);
+      case AFTER_DROP -> verdict.check(Promise.DROP, current, evidence);
+      case FINAL -> verdict.check(Promise.NO_DATA_LOST, current, evidence);
+      default -> {}
+    }
+  }
+
+  private static boolean couldBe(Answer answer, int oldest, int newest) {
+    return answer.version() == Answer.NIL
+        ? IntStream.rangeClosed(oldest, newest).anyMatch(answer.key()::isAbsent)
+        : answer.version() >= oldest && answer.version() <= newest;
+  }
+
+  /**
+   * How many of the key's writes had got that far by then, which is also the last one's version.
+   */
+  private int count(Key key, ToDoubleFunction<Write> stage, double time) {
+    List<Write> ofKey = writes.getOrDefault(key, List.of());
+    int count = 0;
+    while (count < ofKey.size() && stage.applyAsDouble(ofKey.get(count)) <= time) {
+      count++;
+    }
+    return count;
+  }
+
+  /** Whether a fault kept that server or backend from answering at some time in the span. */
+  private boolean hit(String target, double from, double to) {
+    for (Fault fault : faults) {
+      if (fault.overlaps(from, to)
+          && fault.effect() != Effect.NONE
+          && fault.effect() != Effect.UNHEARD
+          && fault.target().equals(target)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private String describe(Answer answer, Page page) {
+    List<String> near =
+        writes.getOrDefault(answer.key(), List.of()).stream()
+            .filter(write -> write.version() > answer.version() && answer.version() >= Answer.NIL)
+            .limit(2)
+            .map(write -> "v%d at %.1f".formatted(write.version(), write.acknowledged()))
+            .toList();
+    return "%s gave %d, written %s; %s"
+        .formatted(answer.key(), answer.version(), near, describe(page));
+  }
+
+  private String describe(Page page) {
+    List<Fault> near =
+        faults.stream().filter(f -> f.overlaps(page.sent() - RECOVERY_MS, page.arrived())).toList();
+    return "%s %s %.1f..%.1f %s; faults %s"
+        .formatted(page.server(), page.read(), page.sent(), page.arrived(), page.error(), near);
+  }
+}

@@ -1,0 +1,118 @@
+package io.tailblame.audit;
+
+import static java.util.Comparator.comparingDouble;
+import static java.util.stream.Collectors.groupingBy;
+
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.History.Fetch;
+import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Reread;
+import io.tailblame.audit.History.Use;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Judges what each server said in INFO, and what it asked of the HTTP backends. */
+final class ServerJudge {
+  static final int MAX_FETCHES = 64;
+
+  /** The promised 5 s, and one period of reading INFO. */
+  private static final double TAKEOVER_MS = 5000 + Load.INFO_PERIOD_MS;
+
+  private final History history;
+  private final Verdict verdict;
+
+  private ServerJudge(History history, Verdict verdict) {
+    this.history = history;
+    this.verdict = verdict;
+  }
+
+  static void judge(History history, Verdict verdict) {
+    var judge = new ServerJudge(history, verdict);
+    history.infos.forEach(judge::capacity);
+    history.rereads.forEach(judge::feed);
+    for (List<Info> infos : history.infos.stream().collect(groupingBy(Info::server)).values()) {
+      judge.policyOrder(infos);
+      history.faults.stream()
+          .filter(fault -> fault.effect() == Effect.LEADER_DOWN)
+          .forEach(fault -> judge.takeover(fault, infos));
+    }
+    history.fetches.stream()
+        .sorted(comparingDouble(Fetch::arrived))
+        .collect(groupingBy(fetch -> List.of(fetch.process(), fetch.key().backend())))
+        .values()
+        .forEach(judge::fetches);
+  }
+
+  private void capacity(Info info) {
+    long targets = info.uses().values().stream().mapToLong(Use::targetBytes).sum();
+    long held = info.uses().values().stream().mapToLong(Use::heldBytes).sum();
+    verdict.check(
+        Promise.CAPACITY, Math.max(targets, held) <= info.capacityBytes(), info::toString);
+  }
+
+  /** Only a feed can have kept those entries alive. A tenth may have been evicted. */
+  private void feed(Reread reread) {
+    verdict.check(Promise.FEEDS_RETURN, reread.fetched() <= reread.keys() / 10, reread::toString);
+  }
+
+  /** Two policies with one counter may come in either order, but only once. */
+  private void policyOrder(List<Info> infos) {
+    Set<String> left = new HashSet<>();
+    for (int i = 1; i < infos.size(); i++) {
+      Info before = infos.get(i - 1);
+      Info after = infos.get(i);
+      if (suffered(after.server(), before.arrived(), after.arrived(), Set.of(Effect.DISK_LOST))) {
+        left.clear();
+        continue;
+      }
+      verdict.check(
+          Promise.POLICY_ORDER,
+          after.counter() >= before.counter() && !left.contains(after.policy()),
+          () -> before + " then " + after);
+      if (!after.policy().equals(before.policy())) {
+        left.add(before.policy());
+      }
+    }
+  }
+
+  private void takeover(Fault fault, List<Info> infos) {
+    String server = infos.get(0).server();
+    double due = fault.from() + TAKEOVER_MS;
+    Set<Effect> excuses = Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.UNHEARD);
+    if (!suffered(server, fault.from(), due, excuses)) {
+      double taken =
+          infos.stream()
+              .filter(info -> info.arrived() >= fault.from() && info.counter() > 0)
+              .filter(info -> !info.policy().contains("/" + fault.target() + "/"))
+              .mapToDouble(Info::arrived)
+              .findFirst()
+              .orElse(Double.POSITIVE_INFINITY);
+      verdict.check(
+          Promise.TAKEOVER,
+          taken <= due,
+          () -> "%s took %.0f ms after %s".formatted(server, taken - fault.from(), fault));
+    }
+  }
+
+  /** Takes one process's fetches from one backend, in order of arrival. */
+  private void fetches(List<Fetch> fetches) {
+    List<Fetch> open = new ArrayList<>();
+    for (Fetch fetch : fetches) {
+      open.removeIf(other -> other.ended() <= fetch.arrived());
+      List<Fetch> twins = open.stream().filter(other -> other.key().equals(fetch.key())).toList();
+      verdict.check(Promise.ONE_FETCH, twins.isEmpty(), () -> fetch + " during " + twins);
+      open.add(fetch);
+      verdict.check(
+          Promise.FETCH_CAP, open.size() <= MAX_FETCHES, () -> open.size() + " with " + fetch);
+    }
+  }
+
+  private boolean suffered(String server, double from, double to, Set<Effect> effects) {
+    return history.faults.stream()
+        .anyMatch(
+            f -> f.target().equals(server) && effects.contains(f.effect()) && f.overlaps(from, to));
+  }
+}

@@ -1,0 +1,49 @@
+package io.tailblame.audit;
+
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** Counts the cases and the violations of each promise. Any thread may call it. */
+final class Verdict {
+  private static final int EXAMPLES = 8;
+
+  private static final class Tally {
+    long cases;
+    long violations;
+    final List<String> examples = new ArrayList<>();
+  }
+
+  private final Map<Promise, Tally> tallies = new EnumMap<>(Promise.class);
+
+  synchronized void check(Promise promise, boolean kept, Supplier<String> evidence) {
+    Tally tally = tally(promise);
+    tally.cases++;
+    // The first few, and then ever fewer, so that one burst does not hide the others.
+    if (!kept && (++tally.violations <= EXAMPLES || Long.bitCount(tally.violations) == 1)) {
+      tally.examples.add(evidence.get());
+    }
+  }
+
+  synchronized List<Promise> broken() {
+    return tallies.keySet().stream().filter(promise -> tally(promise).violations > 0).toList();
+  }
+
+  synchronized void print(PrintStream out) {
+    for (Promise promise : Promise.values()) {
+      Tally tally = tally(promise);
+      String state = tally.violations > 0 ? "BROKEN" : tally.cases > 0 ? "kept" : "unseen";
+      out.printf(
+          "%-6s %-12s %,11d cases %,7d violations  %s%n",
+          state, promise, tally.cases, tally.violations, promise.text);
+      tally.examples.forEach(example -> out.println("         " + example));
+    }
+  }
+
+  private Tally tally(Promise promise) {
+    return tallies.computeIfAbsent(promise, unused -> new Tally());
+  }
+}

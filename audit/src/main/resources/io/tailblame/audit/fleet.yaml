@@ -1,0 +1,40 @@
+# The audited fleet. Fleet.java fills in each name that starts with an at sign.
+cache: 8MB
+goal: 20ms # Low, so that there is always blame and the shares keep moving.
+deadline: @deadline
+pool: @pool
+secret: ${AUDIT_SECRET}
+controllers: [@controllers]
+relays: [@relays]
+backends:
+  - name: catalog
+    type: http
+    max_fetches: @max_fetches
+    source:
+      url: @catalog/keys/{key}
+      batch_url: @catalog/batch
+      feed_url: @catalog/changes
+      headers: {Audit-Process: "${AUDIT_PROCESS}"}
+  - name: accounts
+    type: http
+    max_fetches: @max_fetches
+    feed: direct
+    pool: false
+    source:
+      url: @accounts/keys/{key}
+      batch_url: @accounts/batch
+      feed_url: @accounts/changes
+      headers: {Audit-Process: "${AUDIT_PROCESS}"}
+  - name: rates
+    type: http
+    max_fetches: @max_fetches
+    source:
+      url: @rates/keys/{key}
+      headers: {Audit-Process: "${AUDIT_PROCESS}"}
+  - name: stock
+    type: redis
+    source: {url: "redis://@redis", password: "${AUDIT_PASSWORD}", prefix: "stock:"}
+  - name: prices
+    type: redis
+    feed: direct
+    source: {url: "redis://@redis", password: "${AUDIT_PASSWORD}", prefix: "prices:"}

@@ -1,0 +1,243 @@
+package io.tailblame.audit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.History.Fetch;
+import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Page;
+import io.tailblame.audit.History.Read;
+import io.tailblame.audit.History.Use;
+import io.tailblame.audit.History.Write;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each test records something just inside a promise, and then plants something just outside it. */
+class JudgeTest {
+  private static final Key KEY = new Key(Backend.CATALOG, 1);
+
+  /** Absent in its even versions. */
+  private static final Key DELETED = new Key(Backend.CATALOG, 3);
+
+  private final History history = new History();
+  private final Verdict verdict = new Verdict();
+
+  JudgeTest() {
+    history.writes.add(new Write(KEY, 1, 990, 1000));
+    history.writes.add(new Write(DELETED, 1, 990, 1000));
+  }
+
+  @Test
+  void aValueMustBeExactlyAVersionOfItsOwnKey() {
+    byte[] flipped = KEY.value(7);
+    flipped[flipped.length - 1] ^= 1;
+    assertThat(KEY.versionOf(KEY.value(7))).isEqualTo(7);
+    assertThat(
+            List.of(
+                flipped, Arrays.copyOf(flipped, flipped.length - 1), DELETED.value(7), new byte[0]))
+        .allMatch(value -> KEY.versionOf(value) == Answer.WRONG);
+    read(Read.PLAIN, 0, 1, KEY, Answer.WRONG);
+    assertBroken(Promise.RIGHT);
+  }
+
+  @Test
+  void aVersionThatWasNotYetWritten() {
+    read(Read.PLAIN, 989, 991, KEY, 1);
+    assertBroken();
+    read(Read.PLAIN, 988, 989, KEY, 1);
+    assertBroken(Promise.RIGHT);
+  }
+
+  @Test
+  void aTimelyReplyIsStaleByWhenItArrived() {
+    read(Read.PLAIN, 2900, 2999, KEY, 0);
+    assertBroken();
+    read(Read.PLAIN, 2900, 3000, KEY, 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aLateReplyIsStaleByWhenItWasAskedForAndNoFaultExcusesThat() {
+    fault("s", Effect.SERVER_DOWN, 0, 9000);
+    read(Read.PLAIN, 2999, 8000, KEY, 0);
+    assertBroken();
+    read(Read.PLAIN, 3000, 8000, KEY, 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void notFoundOutlivesAnInsert() {
+    read(Read.PLAIN, 2000, 2001, DELETED, Answer.NIL);
+    assertBroken();
+    read(Read.PLAIN, 3000, 3001, DELETED, Answer.NIL);
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void nilInPlaceOfAnError() {
+    fault("catalog", Effect.BACKEND_DOWN, 0, 9000);
+    read(Read.PLAIN, 0, 500, KEY, Answer.ERROR);
+    assertBroken();
+    read(Read.PLAIN, 0, 500, KEY, Answer.NIL);
+    assertBroken(Promise.NEVER_NIL);
+  }
+
+  @Test
+  void anotherPagesReply() {
+    read(Read.PIPELINED, 0, 1, KEY, KEY.versionOf(DELETED.value(1)));
+    assertBroken(Promise.RIGHT, Promise.IN_ORDER);
+  }
+
+  @Test
+  void readsThatMustSeeTheLastWrite() {
+    read(Read.SKIPPING, 999, 1001, KEY, 0);
+    assertBroken();
+    read(Read.SKIPPING, 1000, 1001, KEY, 0);
+    read(Read.AFTER_DROP, 1000, 1001, KEY, 0);
+    read(Read.FINAL, 1000, 1001, KEY, 0);
+    assertBroken(Promise.SKIP_CACHE, Promise.DROP, Promise.NO_DATA_LOST);
+  }
+
+  @Test
+  void onlyAServerThatWasDownIsExcusedItsDeadline() {
+    fault("s", Effect.SERVER_DOWN, 0, 900);
+    fault("s", Effect.UNHEARD, 0, 9000);
+    fault("catalog", Effect.BACKEND_DOWN, 0, 9000);
+    read(Read.PLAIN, 0, 900, KEY, 0);
+    read(Read.PLAIN, 1000, 1600, KEY, 1);
+    assertBroken();
+    read(Read.PLAIN, 1000, 1601, KEY, 1);
+    assertBroken(Promise.DEADLINE);
+  }
+
+  @Test
+  void aFaultElsewhereExcusesNoError() {
+    fault("another server", Effect.SERVER_DOWN, 0, 9000);
+    fault("redis", Effect.BACKEND_DOWN, 0, 9000);
+    read(Read.PLAIN, 0, 1, KEY, Answer.ERROR);
+    assertBroken(Promise.CONTAINED);
+  }
+
+  @Test
+  void targetsOverCapacity() {
+    hold(new Use(50, 50, 0));
+    assertBroken();
+    hold(new Use(51, 50, 0));
+    assertBroken(Promise.CAPACITY);
+  }
+
+  @Test
+  void bytesHeldOverCapacity() {
+    hold(new Use(50, 51, 0));
+    assertBroken(Promise.CAPACITY);
+  }
+
+  @Test
+  void onlyALostDiskExcusesAnOlderPolicy() {
+    fault("s", Effect.DISK_LOST, 1, 2);
+    fault("s", Effect.SERVER_DOWN, 4, 5);
+    policy(0, "10/a/1");
+    policy(3, "9/a/1");
+    assertBroken();
+    policy(6, "8/a/1");
+    assertBroken(Promise.POLICY_ORDER);
+  }
+
+  @Test
+  void flappingBetweenPoliciesWithOneCounter() {
+    policy(0, "5/a/1");
+    policy(1, "5/b/1");
+    assertBroken();
+    policy(2, "5/a/1");
+    assertBroken(Promise.POLICY_ORDER);
+  }
+
+  @Test
+  void aSlowTakeover() {
+    fault("a", Effect.LEADER_DOWN, 0, 6000);
+    policy(1, "5/a/1");
+    policy(5000, "6/b/1");
+    assertBroken();
+    fault("b", Effect.LEADER_DOWN, 10_000, 16_000);
+    policy(15_000, "6/b/1");
+    policy(15_100, "7/a/1");
+    assertBroken(Promise.TAKEOVER);
+  }
+
+  @Test
+  void twoFetchesOfOneKeyFromOneProcess() {
+    history.fetches.add(new Fetch("s.1", KEY, 0, 10));
+    history.fetches.add(new Fetch("s.2", KEY, 5, 9));
+    history.fetches.add(new Fetch("s.1", KEY, 10, 20));
+    assertBroken();
+    history.fetches.add(new Fetch("s.1", KEY, 19, 30));
+    assertBroken(Promise.ONE_FETCH);
+  }
+
+  @Test
+  void tooManyFetches() {
+    for (int rank = 1; rank <= ServerJudge.MAX_FETCHES; rank++) {
+      history.fetches.add(new Fetch("s.1", new Key(Backend.RATES, rank), rank, 1000));
+    }
+    assertBroken();
+    history.fetches.add(new Fetch("s.1", new Key(Backend.RATES, 199), 999, 1000));
+    assertBroken(Promise.FETCH_CAP);
+  }
+
+  @Test
+  void aFeedThatNeverCameBack() {
+    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 5));
+    assertBroken();
+    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 6));
+    assertBroken(Promise.FEEDS_RETURN);
+  }
+
+  @Test
+  void leaks() {
+    var leaks = new Leaks(List.of("hunter2"), true, verdict);
+    leaks.onPeerLink("..val!catalog:1:0:..");
+    leaks.inFile("log", "Opened backend catalog");
+    assertBroken();
+    leaks.onPeerLink("..val!accounts:1:0:..");
+    assertBroken(Promise.UNPOOLED);
+    leaks.inFile("log", "AUTH hunter2");
+    assertBroken(Promise.UNPOOLED, Promise.SECRETS);
+  }
+
+  @Test
+  void aProcessThatDiesByItself(@TempDir Path directory) throws IOException, InterruptedException {
+    var child = new Child(directory, List.of("true"), Map.of(), () -> true, verdict);
+    ProcessHandle.current().children().forEach(process -> process.onExit().join());
+    child.end("TERM");
+    assertBroken(Promise.CLEAN_EXIT);
+  }
+
+  private void read(Read read, double sent, double arrived, Key key, int version) {
+    history.pages.add(new Page("s", read, sent, arrived, List.of(new Answer(key, version)), ""));
+  }
+
+  private void fault(String target, Effect effect, double from, double to) {
+    history.faults.add(new Fault(target, "planted", effect, from, to));
+  }
+
+  private void hold(Use use) {
+    history.infos.add(new Info("s", 0, "1/a/1", 100, Map.of("a", new Use(50, 50, 0), "b", use)));
+  }
+
+  private void policy(double arrived, String version) {
+    history.infos.add(new Info("s", arrived, version, 100, Map.of()));
+  }
+
+  private void assertBroken(Promise... promises) {
+    PageJudge.judge(history, verdict);
+    ServerJudge.judge(history, verdict);
+    assertThat(verdict.broken()).containsExactly(promises);
+  }
+}
