@@ -73,7 +73,7 @@ final class Contender implements AutoCloseable {
     this.startNanos = System.nanoTime() - launchedNanos;
   }
 
-  static Contender tailblame(Data data, int cores, long cacheBytes)
+  static Contender tailblame(String javaOptions, Data data, int cores, long cacheBytes)
       throws IOException, InterruptedException {
     StringBuilder yaml = new StringBuilder("cache: " + cacheBytes + "B\nbackends:\n");
     for (int i = 0; i < Data.BACKENDS; i++) {
@@ -85,11 +85,11 @@ final class Contender implements AutoCloseable {
     file.toFile().deleteOnExit();
     Path launcher = Path.of(System.getProperty("tailblame.home", "."), "tailblame");
     return new Contender(
-        "tailblame",
+        ("tailblame " + javaOptions).strip(),
         Kind.TAILBLAME,
         data,
         cores,
-        Map.of(),
+        javaOptions.isEmpty() ? Map.of() : Map.of("TAILBLAME_JAVA_OPTS", javaOptions),
         port -> "--id versus --listen " + port,
         List.of(launcher.toString(), "server", file.toString()));
   }

@@ -27,6 +27,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 public final class VersusCommand implements Callable<Integer> {
   private static final int ROUNDS = 3;
+  private static final int WARM_UP_ROUNDS = 2;
 
   @Option(names = "--values", split = ",", paramLabel = "SIZE", description = "Value sizes.")
   private List<String> values = List.of("200B", "2KB", "20KB");
@@ -51,6 +52,9 @@ public final class VersusCommand implements Callable<Integer> {
 
   @Option(names = "--memcached", paramLabel = "PROGRAM", description = "A memcached.")
   private @Nullable String memcached;
+
+  @Option(names = "--also", paramLabel = "OPTIONS", description = "A sidecar with JVM options.")
+  private List<String> variants = new ArrayList<>();
 
   private final List<Contender> running = new ArrayList<>();
 
@@ -81,20 +85,21 @@ public final class VersusCommand implements Callable<Integer> {
     long cacheBytes = keys * (data.valueBytes + 100) * 3 / 2 + (64 << 20);
     Load load = new Load(keys, skew, threads);
     print("%n%s values, %,d keys", Units.formatSize(data.valueBytes), keys);
-    Contender sidecar = Contender.tailblame(data, cores, cacheBytes);
-    running.add(sidecar);
-    Result misses = load.fill(sidecar);
+    Contender sidecar = Contender.tailblame("", data, cores, cacheBytes);
+    Result misses = enter(sidecar, load);
     print(
         "tailblame started in %s, and filled at %,.0f misses/s",
         Units.formatDuration(sidecar.startNanos), misses.pagesPerSecond() * Client.PAGE_KEYS);
+    for (String javaOptions : variants) {
+      enter(Contender.tailblame(javaOptions, data, cores, cacheBytes), load);
+    }
     for (String program : redises) {
       running.add(best(program, data, load));
     }
     if (memcached != null) {
-      running.add(Contender.memcached(memcached, data, cores, cacheBytes));
-      load.fill(running.get(running.size() - 1));
+      enter(Contender.memcached(memcached, data, cores, cacheBytes), load);
     }
-    takeTurns(load, 0, 1);
+    takeTurns(load, 0, WARM_UP_ROUNDS);
     long missesBefore = sidecar.misses();
     Map<Contender, List<Result>> flatOut = takeTurns(load, 0, ROUNDS);
     double slowest =
@@ -109,6 +114,11 @@ public final class VersusCommand implements Callable<Integer> {
       contender.close();
     }
     running.clear();
+  }
+
+  private Result enter(Contender contender, Load load) throws IOException, InterruptedException {
+    running.add(contender);
+    return load.fill(contender);
   }
 
   private Contender best(String program, Data data, Load load)
