@@ -1,5 +1,7 @@
 package io.tailblame.server.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.dataformat.yaml.YAMLFactory;
@@ -70,7 +72,9 @@ public final class Yaml {
         FACTORY.createParser(new UnicodeReader(new ByteArrayInputStream(content)))) {
       return new Yaml(new Field.Origin(name, environment), parser).document();
     } catch (IOException e) {
-      throw new ConfigException(name + explain(e));
+      boolean pasted = new String(content, UTF_8).contains("\u00a0");
+      throw new ConfigException(
+          name + explain(e) + (pasted ? " (it has no-break spaces; use plain ones)" : ""));
     }
   }
 

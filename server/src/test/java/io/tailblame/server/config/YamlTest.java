@@ -90,6 +90,7 @@ class YamlTest {
             FILE.replace("'010'}", "a, offers: none}\n    feed: direct"), "describes no feed"),
         Arguments.of(FILE.replace("    pin", "\tpin"), "f.yaml:7: this is not valid YAML"),
         Arguments.of(FILE + "deadline: &d 1s\npool: *d", "aliases are not supported"),
+        Arguments.of(FILE.replace("goal: ", "goal:\u00a0"), "no-break spaces"),
         Arguments.of(FILE + "---\n" + FILE, "a second document"),
         Arguments.of("a: " + "[".repeat(100_000), "nested over the limit of 16"),
         Arguments.of(FILE + "#".repeat(1 << 20), "over the limit of 1MB"));
