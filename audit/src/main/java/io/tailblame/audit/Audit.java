@@ -100,6 +100,7 @@ public final class Audit implements Callable<Integer> {
     PageJudge.judge(history, verdict);
     ServerJudge.judge(history, verdict);
     summarise(history, fleet.leaks);
+    System.out.printf("this process stalled for %.0f ms at most%n", load.longestStallMs);
     verdict.print(System.out);
     if (!verdict.broken().isEmpty()) {
       Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());

@@ -33,6 +33,7 @@ final class Client implements AutoCloseable {
   private final int port;
   private final String password;
   private @Nullable Connection connection;
+  private int dials;
 
   Client(String name, int port, String password) {
     this.name = name;
@@ -119,8 +120,13 @@ final class Client implements AutoCloseable {
     return matcher.group(1);
   }
 
+  int dials() {
+    return dials;
+  }
+
   private Connection open() {
     if (connection == null) {
+      dials++;
       var config = DefaultJedisClientConfig.builder().password(password).timeoutMillis(TIMEOUT_MS);
       connection = new Connection(new HostAndPort("127.0.0.1", port), config.build());
     }

@@ -62,7 +62,7 @@ final class Faults {
     rest(1, 5);
     Server server = pick(servers);
     Child child = server.child();
-    switch (random.nextInt(9)) {
+    switch (random.nextInt(10)) {
       case 0 -> end(child, "KILL", Effect.SERVER_DOWN, length());
       case 1 -> end(child, "TERM", Effect.SERVER_DOWN, length());
       case 2 -> {
@@ -76,6 +76,8 @@ final class Faults {
       case 3, 4 -> pause(child, Effect.SERVER_DOWN, length());
       case 5, 6 -> cut(child.name, "peers", List.of(server.peers()), Effect.NONE, length());
       case 7 -> cut(child.name, "relays", server.relays(), Effect.NONE, length());
+      case 8 ->
+          hold(child.name, "file edited", Effect.NONE, 1500, () -> Fleet.edit(child), () -> {});
       default -> cut(child.name, "controllers", server.controllers(), Effect.UNHEARD, length());
     }
   }

@@ -11,6 +11,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -139,6 +140,18 @@ final class Fleet {
 
   boolean leads(Controller controller) {
     return status(controller.httpPort()).contains("\"LEADING\"");
+  }
+
+  /** Changes a setting that makes a running server reopen the catalog. */
+  static void edit(Child server) throws IOException {
+    Path file = server.directory.resolve("fleet.yaml");
+    String text = Files.readString(file);
+    String edited =
+        text.replaceFirst("refresh: \\w+", "refresh: " + text.contains("refresh: false"));
+    Files.move(
+        Files.writeString(server.directory.resolve("edited"), edited),
+        file,
+        StandardCopyOption.ATOMIC_MOVE);
   }
 
   private Child launch(String role, int index, String file, String flags, BooleanSupplier answers)

@@ -24,6 +24,11 @@ final class Load {
   /** Most writes go to this many of the hottest keys. */
   private static final int WRITTEN_KEYS = 600;
 
+  /**
+   * Read it after {@link #stop}. It excuses nothing, but shows a machine too busy to judge times.
+   */
+  double longestStallMs;
+
   private final Fleet fleet;
   private final History history;
   private final List<Thread> threads = new ArrayList<>();
@@ -50,6 +55,7 @@ final class Load {
         tasks.add(() -> read(fleet.client(server), random));
       }
     }
+    tasks.add(this::timeStalls);
     tasks.forEach(task -> threads.add(Threads.start(task::run)));
   }
 
@@ -103,13 +109,24 @@ final class Load {
       if (random.nextBoolean()) {
         history.pages.addAll(client.read(Read.SKIPPING, page));
       } else if (client.call("TB.DROP", key.toString().getBytes(UTF_8)).isPresent()) {
-        List<Page> replies = client.read(Read.AFTER_DROP, page);
-        // The drop does not cover a later write.
-        if (writer.version(key) == version) {
+        int dials = client.dials();
+        List<Page> replies = new ArrayList<>(client.read(Read.AFTER_DROP, page));
+        Threads.sleep(random.nextDouble(50));
+        replies.addAll(client.read(Read.AFTER_DROP, page));
+        // The drop covers neither a later write, nor the process that follows a restart.
+        if (writer.version(key) == version && client.dials() == dials) {
           history.pages.addAll(replies);
         }
       }
       Threads.sleep(50);
+    }
+  }
+
+  private void timeStalls() {
+    while (running) {
+      double before = History.now();
+      Threads.sleep(1);
+      longestStallMs = Math.max(longestStallMs, History.now() - before);
     }
   }
 

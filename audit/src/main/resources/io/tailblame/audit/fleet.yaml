@@ -9,6 +9,7 @@ relays: [@relays]
 backends:
   - name: catalog
     type: http
+    refresh: true
     max_fetches: @max_fetches
     source:
       url: @catalog/keys/{key}
