@@ -1,5 +1,6 @@
 package io.tailblame.lab;
 
+import io.tailblame.lab.scenario.Limits;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.lab.score.Summary;
@@ -92,11 +93,7 @@ public final class RunFlags {
     if (changed.durationNanos() == 0) {
       throw new ConfigException("--duration: nothing would be scored; make it longer than 0");
     }
-    if (changed.endNanos() / changed.windowNanos() > ScenarioReader.MAX_WINDOWS) {
-      throw new ConfigException(
-          "--duration: the run has over " + ScenarioReader.MAX_WINDOWS + " windows; shorten it");
-    }
-    return changed;
+    return Limits.check("--warmup and --duration", changed);
   }
 
   /** Prints a window's line of progress, and adds it to the report. */

@@ -1,5 +1,7 @@
 package io.tailblame.lab.baseline;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.lab.Lab;
@@ -71,7 +73,7 @@ public final class CompareCommand implements Callable<Integer> {
   @Option(
       names = "--results",
       paramLabel = "FOLDER",
-      description = "Keeps each run's JSON and log. A run that has JSON there is not repeated.")
+      description = "Keeps each run's JSON and log. A run found there is not repeated.")
   private @Nullable Path results;
 
   @Override
@@ -154,7 +156,13 @@ public final class CompareCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     Path json = Path.of(stem + ".json");
     Path log = Path.of(stem + ".log");
+    Path asked = Path.of(stem + ".asked");
+    String question = "# " + runFlags + "\n" + Files.readString(scenario, ISO_8859_1);
+    if (Files.exists(asked) && !Files.readString(asked).equals(question)) {
+      Files.deleteIfExists(json);
+    }
     if (!Files.exists(json)) {
+      Files.writeString(asked, question);
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());

@@ -51,6 +51,10 @@ public record Event(
     public boolean hitsBackends() {
       return compareTo(DOWN) <= 0;
     }
+
+    boolean hitsServers() {
+      return this == RESTART_SERVERS || this == PAUSE_SERVERS;
+    }
   }
 
   public Event {

@@ -11,29 +11,22 @@ import java.util.Locale;
 
 /** Reads the {@code events} of a scenario. */
 final class EventReader {
-  private static final long MAX_REPETITIONS = 10_000;
+
   private static final String LONGEST = "96h";
 
   private final int servers;
   private final List<String> backends;
-  private final long endNanos;
 
-  EventReader(int servers, List<BackendSpec> backends, long endNanos) {
+  EventReader(int servers, List<BackendSpec> backends) {
     this.servers = servers;
     this.backends = backends.stream().map(BackendSpec::name).toList();
-    this.endNanos = endNanos;
   }
 
   List<Event> read(Field field) {
     List<Event> events = new ArrayList<>();
-    long repetitions = 0;
     for (Field item : field.list()) {
       for (Effect effect : effects(item)) {
         Event event = event(item, effect);
-        repetitions += 1 + Math.max(0, endNanos - event.atNanos()) / event.everyNanos();
-        if (repetitions > MAX_REPETITIONS) {
-          throw item.error("events happen over " + MAX_REPETITIONS + " times; lengthen 'every'");
-        }
         if (event.amount() > 0) {
           events.add(event);
         }
@@ -66,8 +59,8 @@ final class EventReader {
     refuseUnless(effect == Effect.SLOWDOWN, item.get("ramp"), effect);
     refuseUnless(effect.hitsBackends(), item.get("backends"), effect);
     refuseUnless(onReports, item.get("servers"), effect);
-    boolean onServers = effect == Effect.RESTART_SERVERS || effect == Effect.PAUSE_SERVERS;
-    Field length = onServers ? item.get("for").or("0s") : item.get("for");
+
+    Field length = effect.hitsServers() ? item.get("for").or("0s") : item.get("for");
     Field every = item.get("every");
     long forNanos = length.present() ? duration(length, "0s", LONGEST) : Event.FOREVER;
     long rampNanos = duration(item.get("ramp").or("0s"), "0s", LONGEST);

@@ -12,9 +12,6 @@ public final class ScenarioReader {
   /** The longest warm-up, and the longest scored part. */
   public static final long MAX_RUN_NANOS = Units.durationNanos("48h");
 
-  /** The most windows in a run, those of the warm-up included. */
-  public static final long MAX_WINDOWS = 100_000;
-
   /** The most servers in a fleet. */
   public static final int MAX_SERVERS = 1000;
 
@@ -26,12 +23,12 @@ public final class ScenarioReader {
   private ScenarioReader() {}
 
   public static Scenario read(Path file) {
-    return Yaml.read(file, ScenarioReader::scenario);
+    return Limits.check(file.toString(), Yaml.read(file, ScenarioReader::scenario));
   }
 
   /** Reads the content of a file, which errors call {@code name}. */
   public static Scenario read(String name, byte[] content) {
-    return Yaml.read(name, content, ScenarioReader::scenario);
+    return Limits.check(name, Yaml.read(name, content, ScenarioReader::scenario));
   }
 
   private static Scenario scenario(Field top) {
@@ -39,10 +36,6 @@ public final class ScenarioReader {
     long windowNanos = duration(top.get("window").or("5s"), "1ms", "1h");
     long warmupNanos = duration(top.get("warmup").or("0s"), "0s", "48h");
     long durationNanos = duration(top.get("duration"), "1ms", "48h");
-    long endNanos = warmupNanos + durationNanos;
-    if (endNanos / windowNanos > MAX_WINDOWS) {
-      throw top.get("window").error("the run has over " + MAX_WINDOWS + " windows; lengthen them");
-    }
     List<BackendSpec> backends = backends(top.get("backends"));
     return new Scenario(
         top.get("name").or("unnamed").text(),
@@ -56,7 +49,7 @@ public final class ScenarioReader {
         durationNanos,
         pages(top),
         backends,
-        new EventReader(servers, backends, endNanos).read(top.get("events")));
+        new EventReader(servers, backends).read(top.get("events")));
   }
 
   private static Pages pages(Field top) {

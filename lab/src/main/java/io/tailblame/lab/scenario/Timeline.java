@@ -34,7 +34,7 @@ public final class Timeline {
     if (event.effect().hitsBackends()) {
       return new int[] {event.backends().get((int) (repetition % event.backends().size()))};
     }
-    if (event.effect() != Effect.RESTART_SERVERS && event.effect() != Effect.PAUSE_SERVERS) {
+    if (!event.effect().hitsServers()) {
       return new int[] {0};
     }
     long count = (long) event.amount();
@@ -67,6 +67,14 @@ public final class Timeline {
   /** Returns the factor on a backend's write rate. */
   public double writes(int backend, long nanos) {
     return product(Effect.WRITES, backend, nanos);
+  }
+
+  /** Returns the highest factor, and at least 1, that one of those three effects ever reaches. */
+  public double peak(Effect effect, int backend) {
+    return spells(effect, backend).stream()
+        .flatMapToLong(s -> LongStream.of(s.startNanos(), s.endNanos() - 1, s.endNanos()))
+        .mapToDouble(edgeNanos -> product(effect, backend, edgeNanos))
+        .reduce(1, Math::max);
   }
 
   public boolean backendDown(int backend, long nanos) {

@@ -5,7 +5,6 @@ import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import java.util.SplittableRandom;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one backend's writes, in order of time, and none while it is down. For one thread. */
@@ -21,18 +20,13 @@ public final class WriteGenerator {
   public WriteGenerator(Scenario scenario, Timeline timeline, int backend) {
     BackendSpec spec = scenario.backends().get(backend);
     random = Seeds.random(scenario.seed(), "writes", backend);
-    double peakFactor =
-        timeline.spells(Effect.WRITES, backend).stream()
-            .flatMapToLong(spell -> LongStream.of(spell.startNanos(), spell.endNanos()))
-            .mapToDouble(edgeNanos -> timeline.writes(backend, edgeNanos))
-            .reduce(1, Math::max);
     arrivals =
         new Arrivals(
             nanos ->
                 timeline.backendDown(backend, nanos)
                     ? 0
                     : spec.writesPerSecond() * timeline.writes(backend, nanos),
-            spec.writesPerSecond() * peakFactor,
+            spec.writesPerSecond() * timeline.peak(Effect.WRITES, backend),
             scenario.endNanos(),
             random);
     ranks = new Zipf(spec.keys(), spec.writeZipf());

@@ -2,6 +2,8 @@ package io.tailblame.lab.baseline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailblame.data.HeapSink;
 import io.tailblame.lab.scenario.Scenarios;
 import io.tailblame.lab.traffic.Keyspace;
@@ -109,6 +111,24 @@ class BaselineTest {
         .contains(3)
         .anyMatch(servers -> servers > 30);
     assertThat(ScenarioGenerator.generate(5)).isEqualTo(ScenarioGenerator.generate(5));
+  }
+
+  @Test
+  void aComparisonSetsTheFirstAgainstTheBestOfTheRest() {
+    Comparison comparison = new Comparison(List.of("ours", "a", "b"));
+    Map.of("won", List.of(0.02, 0.3, 0.08), "lost", List.of(0.01, 0.3, 0.001))
+        .forEach(
+            (scenario, shares) -> {
+              for (double share : shares) {
+                ObjectNode run = JsonNodeFactory.instance.objectNode();
+                comparison.add(
+                    scenario,
+                    List.of(run.put("windows_over_goal", share).put("slow_pages", share)));
+              }
+            });
+    assertThat(comparison.markdown())
+        .contains("| won | 2% / 2% / 0 | 30% / 30% / 0 | 8% / 8% / 0 | 0.25 |")
+        .contains("or more: 1, with a median ratio of 0.25.", "or more: lost.");
   }
 
   @Test

@@ -71,6 +71,7 @@ class ScenarioReaderTest {
         "at: 1s, controller_down: true, backends: [price] | controller_down does not take",
         "at: 1s, restart_servers: 5 | from 1 to 4",
         "at: 1s, every: 1ms, controller_down: true | lengthen 'every'",
+        "at: 1s, every: 1s, traffic: 3, backends: [price] | over 10000 lookups a page",
       })
   void refusesAWrongEvent(String event, String message) {
     assertThatThrownBy(() -> Scenarios.withEvents(event))

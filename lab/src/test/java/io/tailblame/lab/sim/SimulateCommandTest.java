@@ -63,9 +63,12 @@ class SimulateCommandTest {
   }
 
   @Test
-  void compareRunsEachContenderAndSeed() throws IOException {
+  void compareRunsEachContenderAndReusesNoResultOfOtherFlags() throws IOException {
     assertThat(run("compare", "--policies static,static+lru --seeds 7 --results @runs")).isZero();
     assertThat(folder.resolve("runs/small.static+lru.7.json")).content().contains("\"seed\" : 7");
+    assertThat(run("compare", "--policies static --seeds 7 --results @runs --flags=--pool=off"))
+        .isZero();
+    assertThat(folder.resolve("runs/small.static.7.json")).content().contains("\"off\"");
   }
 
   @ParameterizedTest
