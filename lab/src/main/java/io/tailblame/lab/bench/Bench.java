@@ -15,6 +15,7 @@ import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Router;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.load.PageLoad;
+import io.tailblame.lab.load.PageLoad.Lateness;
 import io.tailblame.lab.load.Run;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.score.Summary;
@@ -113,19 +114,20 @@ final class Bench {
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
       Charts.announce(layout);
       Run run = stage.run();
-      Future<Double> pages = pacer.submit(load);
+      Future<Lateness> pages = pacer.submit(load);
       stage.writes().start();
       disturbance.begin(fleet, run.checker(), stage.watch(), stage.writes()::setExtraPerSecond);
       Progress progress = new Progress(run, fleet, stage.watch());
       progress.follow(charts::add);
       extras.put("cores", progress.cores());
-      double lateShare = pages.get();
+      Lateness lateness = pages.get();
+      extras.put("acknowledged_writes", stage.writes().acknowledged());
       extras.putAll(disturbance.end());
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);
       addSubset("undisturbed", run.undisturbed().summary(verdict), summary);
       addSubset("unfailed", run.unfailed().summary(verdict), summary);
-      addLateness(lateShare);
+      addLateness(lateness, verdict);
       return summary;
     } finally {
       pacer.shutdownNow();
@@ -153,13 +155,18 @@ final class Bench {
     }
   }
 
-  private void addLateness(double lateShare) {
+  private void addLateness(Lateness lateness, Verdict verdict) {
+    double lateShare = lateness.scoredShare();
     extras.put("load_kept_up", lateShare <= MAX_LATE_SHARE);
     if (lateShare > MAX_LATE_SHARE) {
       System.out.printf(
           "%nThe load could not keep up: %s%% of scored pages left over %d ms late, which counts"
               + " against their latency.%n",
           Summary.rounded(100 * lateShare), NANOSECONDS.toMillis(PageLoad.LATE_NANOS));
+    } else if (!verdict.clean() && lateness.warmupPages() > 0) {
+      System.out.printf(
+          "%nThe load could not keep up during the warm-up: %d pages left late.%n",
+          lateness.warmupPages());
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.lab.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Ports;
@@ -12,6 +13,7 @@ import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -24,6 +26,7 @@ final class FleetFlags {
   private static final int MAX_PORT = 65_535;
   private static final int MAX_HELPERS = 100;
   private static final int BACKENDS_A_PROCESS = 10;
+  private static final long LEAST_JVM_BYTES = 100 << 20;
 
   @Option(
       names = "--port",
@@ -112,7 +115,23 @@ final class FleetFlags {
         serverHosts.isEmpty() && backendHosts.isEmpty()
             ? onLoopback(scenario, counts)
             : spread(scenario, counts);
-    return new Setup(layout, host, policy, pooled, List.copyOf(javaOptions));
+    Setup setup = new Setup(layout, host, policy, pooled, List.copyOf(javaOptions));
+    checkMemory(setup);
+    return setup;
+  }
+
+  /** A server takes its whole cache at once, so too many would set off the kernel's killer. */
+  private static void checkMemory(Setup setup) {
+    long cacheBytes = setup.layout().scenario().cacheBytes();
+    long servers = setup.localNodes().stream().filter(node -> node.role() == Role.SERVER).count();
+    long neededBytes = servers * cacheBytes + setup.localNodes().size() * LEAST_JVM_BYTES;
+    long memoryBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    if (neededBytes > memoryBytes) {
+      throw new ConfigException(
+          "the fleet needs at least %d MB and this machine has %d MB; use --shrink or --servers"
+              .formatted(neededBytes >> 20, memoryBytes >> 20));
+    }
   }
 
   private Scenario resize(Scenario given) {

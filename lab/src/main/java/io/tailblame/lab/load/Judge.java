@@ -17,6 +17,7 @@ final class Judge {
   private final Values[] values;
   private final LongAdder scoredPages = new LongAdder();
   private final LongAdder latePages = new LongAdder();
+  private final LongAdder lateWarmupPages = new LongAdder();
 
   Judge(Run run) {
     this.run = run;
@@ -88,13 +89,13 @@ final class Judge {
   }
 
   void noteSending(PageRequest page, boolean late) {
-    if (page.arrivalNanos() >= run.scenario().warmupNanos()) {
-      scoredPages.increment();
-      latePages.add(late ? 1 : 0);
-    }
+    boolean scored = page.arrivalNanos() >= run.scenario().warmupNanos();
+    scoredPages.add(scored ? 1 : 0);
+    (scored ? latePages : lateWarmupPages).add(late ? 1 : 0);
   }
 
-  double lateShare() {
-    return latePages.sum() / Math.max(1.0, scoredPages.doubleValue());
+  PageLoad.Lateness lateness() {
+    return new PageLoad.Lateness(
+        latePages.sum() / Math.max(1.0, scoredPages.doubleValue()), lateWarmupPages.sum());
   }
 }

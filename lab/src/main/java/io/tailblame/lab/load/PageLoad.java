@@ -22,12 +22,15 @@ import org.jspecify.annotations.Nullable;
  * <p>A page's latency runs from that scheduled time. So if this process falls behind, the scores
  * get worse and never better, and it says that it happened.
  */
-public final class PageLoad implements Callable<Double>, AutoCloseable {
+public final class PageLoad implements Callable<PageLoad.Lateness>, AutoCloseable {
   /** A page that is written this long after its time counts as late. */
   public static final long LATE_NANOS = MILLISECONDS.toNanos(20);
 
   /** Each holds a connection. A page beyond this is not sent, and counts as failed and late. */
   private static final int MAX_IN_FLIGHT = 20_000;
+
+  /** The pages that this process was late in sending. */
+  public record Lateness(double scoredShare, long warmupPages) {}
 
   private final Run run;
   private final Network network;
@@ -44,13 +47,9 @@ public final class PageLoad implements Callable<Double>, AutoCloseable {
     }
   }
 
-  /**
-   * Sends the pages, and waits until the last has been answered or given up on.
-   *
-   * @return the share of scored pages that this process was late in sending
-   */
+  /** Sends the pages, and waits until the last has been answered or given up on. */
   @Override
-  public Double call() throws InterruptedException {
+  public Lateness call() throws InterruptedException {
     PageGenerator pages = new PageGenerator(run.scenario(), run.timeline(), 0, 1);
     int turn = 0;
     for (PageRequest page = pages.next(); page != null; page = pages.next()) {
@@ -66,7 +65,7 @@ public final class PageLoad implements Callable<Double>, AutoCloseable {
       }
     }
     room.acquire(MAX_IN_FLIGHT);
-    return judge.lateShare();
+    return judge.lateness();
   }
 
   @Override

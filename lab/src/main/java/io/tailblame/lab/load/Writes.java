@@ -17,6 +17,7 @@ import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Drives the backends: keeps their clocks, sends their writes, and records what they report. It
@@ -36,6 +37,7 @@ public final class Writes implements AutoCloseable {
   private final EventLoop loop;
   private final List<Target> targets = new ArrayList<>();
   private final SplittableRandom random;
+  private final LongAdder acknowledged = new LongAdder();
   private volatile int extraPerSecond;
 
   /** Starts the backends' clocks. It writes nothing until asked. */
@@ -59,6 +61,11 @@ public final class Writes implements AutoCloseable {
   /** Adds this many writes a second, spread over all backends and skewed as their lookups are. */
   public void setExtraPerSecond(int writes) {
     extraPerSecond = writes;
+  }
+
+  /** Returns how many writes the backends have acknowledged. */
+  public long acknowledged() {
+    return acknowledged.sum();
   }
 
   private void tick() {
@@ -113,6 +120,7 @@ public final class Writes implements AutoCloseable {
 
     @Override
     public void acknowledged(long id, long version) {
+      acknowledged.increment();
       run.checker().acknowledged(backend, id, version, Clock.SYSTEM.nanos());
     }
 

@@ -77,6 +77,7 @@ class RealProcessesTest {
     JsonNode scores = new ObjectMapper().readTree(json.toFile());
     assertThat(scores.get("checked_reads").asLong()).isGreaterThan(100);
     assertThat(scores.get("failed_pages").asDouble()).as("b was down").isBetween(0.05, 0.99);
+    assertThat(scores.get("acknowledged_writes").asLong()).isPositive();
     assertThat(scores.get("turnover_s").asDouble()).isPositive();
     assertThat(ProcessHandle.current().children()).isEmpty();
   }
@@ -129,6 +130,8 @@ class RealProcessesTest {
     assertThat(refusal("up", file, "--port=65535")).contains("--port: cannot use 65535");
     assertThat(refusal("bench", file, "--shrink=2")).contains("cache: 4MB is too small");
     assertThat(refusal("bench", file, "--servers-on=127.0.0.1")).contains("go together");
+    assertThat(refusal("bench", "../scenarios/larkspur.yaml", "--servers=1000"))
+        .contains("use --shrink");
     assertThat(refusal("demo", "--policy=caffeine")).contains("write one of tail-blame");
   }
 

@@ -101,7 +101,7 @@ class PageLoadTest {
               threads.submit(() -> answer(client, reply));
             }
           });
-      lateShare = load.call();
+      lateShare = load.call().scoredShare();
     }
     return run.scores().summary(checker.verdict());
   }
