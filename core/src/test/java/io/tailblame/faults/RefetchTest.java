@@ -1,0 +1,101 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.faults.Server.Read;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Changed entries are fetched again before anyone asks, but only with what the backend can spare.
+ */
+class RefetchTest {
+  private static final String[] KEYS =
+      IntStream.range(0, 100).mapToObj(i -> "key" + i).toArray(String[]::new);
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+
+  @Test
+  void aChangedEntryIsAHitLongAfterItsLeaseEnded() {
+    Server server = warm(true);
+    writeAll();
+    origin.write("never cached");
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(200);
+    assertThat(readAll(server)).allMatch(read -> read.hit && read.content.equals("v1"));
+  }
+
+  @Test
+  void nothingIsFetchedWithRefreshOff() {
+    Server server = warm(false);
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(100);
+  }
+
+  @Test
+  void onlyOneIsInFlightAndAChangeThatOvertakesItIsNotLost() {
+    Server server = warm(true);
+    server.fetchReplies.hold();
+    writeAll();
+    time.pass(SECOND);
+    assertThat(server.fetches).isEqualTo(101);
+
+    writeAll();
+    time.pass(300 * MS);
+    server.fetchReplies.heal();
+    time.pass(2 * SECOND);
+    assertThat(readAll(server)).allMatch(read -> read.content.equals("v2"));
+  }
+
+  @Test
+  void aSlowBackendIsSpared() {
+    Server server = warm(true);
+    server.fetchReplies.delay(5 * MS, 0);
+    server.send(origin, Stream.of(KEYS).map(key -> "other" + key).toArray(String[]::new));
+    time.pass(300 * MS);
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isBetween(200, 230);
+  }
+
+  @Test
+  void writesAloneCauseNoFetches() {
+    Server server = warm(true);
+    time.pass(60 * SECOND);
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isLessThanOrEqualTo(105);
+  }
+
+  /** Returns a server that holds every key, and has just measured a thousand lookups. */
+  private Server warm(boolean refresh) {
+    Server server = cell.start("a", settings -> settings.withRefresh(refresh));
+    time.pass(SECOND);
+    for (int i = 0; i < 10; i++) {
+      readAll(server);
+    }
+    server.engine.measure();
+    return server;
+  }
+
+  private List<Read> readAll(Server server) {
+    List<Read> reads = server.send(origin, KEYS);
+    time.pass(50 * MS);
+    return reads;
+  }
+
+  private void writeAll() {
+    Stream.of(KEYS).forEach(origin::write);
+  }
+}
