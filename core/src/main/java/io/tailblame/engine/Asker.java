@@ -138,10 +138,8 @@ final class Asker {
       }
       Backend backend = flight.backend;
       if (results.get(i) instanceof Found found) {
-        // The ask arrived no earlier than it was sent, so counting from the sending errs on the old
-        // side. No true evidence is later than now.
-        long ageNanos = Math.max(found.ageNanos(), ask.sentNanos - nowNanos);
-        Evidenced arrival = new Evidenced(found.value(), ask.sentNanos - ageNanos, found.goodAt());
+        long evidenceNanos = Math.min(nowNanos, ask.sentNanos - onOwnClock(found.ageNanos()));
+        Evidenced arrival = new Evidenced(found.value(), evidenceNanos, found.goodAt());
         if (onPeer) {
           backend.recorder.count(Counter.PEER_HITS);
         }
@@ -152,6 +150,15 @@ final class Asker {
       }
     }
     dispatch.run();
+  }
+
+  /**
+   * Lengthens an age by as much as two clocks may drift. It is then counted back from when the ask
+   * was sent, which also errs on the old side, since the ask arrived no earlier.
+   */
+  private static long onOwnClock(long ageNanos) {
+    long bounded = Math.max(Lease.NO_EVIDENCE, Math.min(ageNanos, -Lease.NO_EVIDENCE));
+    return bounded + Math.abs(bounded) / 100;
   }
 
   /** Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts. */

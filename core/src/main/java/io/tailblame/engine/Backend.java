@@ -6,11 +6,12 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.store.Partition;
 import io.tailblame.store.Tier;
 import io.tailblame.time.Scheduler;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One backend as a server sees it: its entries, its feed and its fetches. Thread-safe. */
 public final class Backend {
-  final BackendSettings settings;
+  volatile BackendSettings settings;
   final Partition partition;
   final BackendRecorder recorder;
   final Freshness freshness;
@@ -18,10 +19,9 @@ public final class Backend {
   final CatchUp catchUp;
   final Scheduler scheduler;
 
-  private final @Nullable FeedFollower follower;
   private final Refetcher refetcher;
   private final long addedNanos;
-  private final long refreshAgeNanos;
+  private volatile @Nullable FeedFollower follower;
   private volatile @Nullable Pool pool;
 
   Backend(
@@ -38,12 +38,30 @@ public final class Backend {
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
     this.catchUp = new CatchUp(this, addedNanos);
-    ChangeFeed feed = settings.feed();
-    this.follower = feed == null ? null : new FeedFollower(name(), feed, freshness, scheduler);
-    // With a feed, an entry that is not renewed has changed, so there is no reason to wait. Without
-    // one, each refresh is an extra fetch, so the entry first serves most of its time.
-    this.refreshAgeNanos =
-        feed == null ? (Lease.NANOS - settings.deadlineNanos()) * 3 / 4 : Engine.TICK_NANOS;
+    this.follower = follow(settings.feed());
+  }
+
+  private @Nullable FeedFollower follow(@Nullable ChangeFeed feed) {
+    return feed == null ? null : new FeedFollower(name(), feed, freshness, scheduler);
+  }
+
+  /** See {@link Engine#changeBackend}. */
+  void change(BackendSettings next) {
+    BackendSettings before = settings;
+    settings = next;
+    flights.change(next);
+    if (!next.source().equals(before.source()) || !Objects.equals(next.feed(), before.feed())) {
+      stopFollowing();
+      freshness.forgetFeed();
+      follower = follow(next.feed());
+    }
+  }
+
+  private void stopFollowing() {
+    FeedFollower current = follower;
+    if (current != null) {
+      current.close();
+    }
   }
 
   public String name() {
@@ -98,7 +116,15 @@ public final class Backend {
   boolean needsRefresh(FeedState feed, long stamp, long nowNanos) {
     return !feed.renews(stamp)
         && settings.refresh()
-        && nowNanos - Lease.evidenceNanos(stamp) > refreshAgeNanos;
+        && nowNanos - Lease.evidenceNanos(stamp) > refreshAgeNanos();
+  }
+
+  /**
+   * With a feed, an entry that is not renewed has changed, so there is no reason to wait. Without
+   * one, each refresh is an extra fetch, so the entry first serves most of its time.
+   */
+  private long refreshAgeNanos() {
+    return follower == null ? (Lease.NANOS - settings.deadlineNanos()) * 3 / 4 : Engine.TICK_NANOS;
   }
 
   /** Returns a changed key to fetch ahead of need, or null. Copies are left to their homes. */
@@ -107,10 +133,11 @@ public final class Backend {
   }
 
   void tick() {
-    if (follower != null) {
+    FeedFollower current = follower;
+    if (current != null) {
       catchUp.tick(scheduler.nanos());
-      follower.noteAge(feedAgeNanos());
-      follower.poll();
+      current.noteAge(feedAgeNanos());
+      current.poll();
     }
     Dispatch dispatch = new Dispatch();
     flights.sweep(dispatch);
@@ -120,9 +147,7 @@ public final class Backend {
   }
 
   void close() {
-    if (follower != null) {
-      follower.close();
-    }
+    stopFollowing();
     Dispatch dispatch = new Dispatch();
     flights.close(dispatch);
     dispatch.run();

@@ -73,6 +73,24 @@ public final class Engine implements AutoCloseable {
     return backend;
   }
 
+  /**
+   * Replaces the settings of the backend of that name. Its waiting lookups and its fetches go on,
+   * so keep the old source open for a fetch's lifetime. With another source or feed, the entries
+   * that it holds last no more than 2 s.
+   */
+  public void changeBackend(BackendSettings settings) {
+    Backend backend;
+    synchronized (this) {
+      backend = backends.get(settings.name());
+      if (backend == null) {
+        throw new IllegalStateException("there is no backend named " + settings.name());
+      }
+      backend.change(settings);
+      publish(backends);
+    }
+    backend.tick();
+  }
+
   /** Removes a backend, if there is one of that name. Its waiting lookups fail. */
   public synchronized void removeBackend(String name) {
     Map<String, Backend> next = new LinkedHashMap<>(backends);

@@ -25,13 +25,13 @@ import java.util.Map;
 final class FlightTable {
   private static final int MAX_QUEUED = 16_384;
 
-  private final BackendSettings settings;
   private final BackendRecorder recorder;
   private final Clock clock;
   private final Map<Key, Flight> flights = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
   private final Deque<SourceBatch> sent = new ArrayDeque<>();
-  private final Reach reach;
+  private BackendSettings settings;
+  private Reach reach;
   private int fetchesInFlight;
   private boolean closed;
 
@@ -40,6 +40,11 @@ final class FlightTable {
     this.recorder = recorder;
     this.clock = clock;
     this.reach = new Reach(settings.deadlineNanos());
+  }
+
+  synchronized void change(BackendSettings next) {
+    settings = next;
+    reach = new Reach(next.deadlineNanos());
   }
 
   synchronized int fetchesInFlight() {

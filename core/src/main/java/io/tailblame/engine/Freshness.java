@@ -107,6 +107,11 @@ final class Freshness {
     return Outcome.APPLIED;
   }
 
+  /** Ends the renewal of every entry, as when the feed is replaced. */
+  synchronized void forgetFeed() {
+    feed = FeedState.NONE;
+  }
+
   /** Removes the key's entry, and bars any value whose evidence is from before now. */
   synchronized void drop(Key key) {
     long nowNanos = clock.nanos();

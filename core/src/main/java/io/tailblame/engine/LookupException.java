@@ -12,7 +12,7 @@ public final class LookupException extends RuntimeException {
     /** The backend gave an error, or could not be reached. */
     BACKEND,
 
-    /** Too many misses were already waiting for the backend. */
+    /** Too many misses were already waiting for the backend, or the server is falling behind. */
     OVERLOADED,
 
     /** The key is too long, or the backend has been removed. */

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Round {
   /** A miss fails this fraction of its deadline early, so that the failure arrives in time. */
-  private static final int DEADLINE_MARGIN_DIVISOR = 25;
+  private static final int DEADLINE_MARGIN_DIVISOR = 10;
 
   private record Refresh(Backend backend, Key key) {}
 
@@ -37,6 +37,7 @@ public final class Round {
   private @Nullable List<Refresh> refreshes;
   private @Nullable MeasuringSink measured;
   private long oldestHitNanos;
+  private long lostNanos;
 
   // Guarded by this once the round is sent.
   private long oldestAnswerNanos;
@@ -55,6 +56,15 @@ public final class Round {
 
   public long beganNanos() {
     return beganNanos;
+  }
+
+  /**
+   * Takes from the deadline of each later lookup the time that the caller loses before and after
+   * the round, as in a queue. A miss with no time left fails at once and is not sought, so a server
+   * that is falling behind sheds work.
+   */
+  public void shortenDeadlines(long lostNanos) {
+    this.lostNanos = lostNanos;
   }
 
   /**
@@ -98,7 +108,8 @@ public final class Round {
   private Miss miss(Backend backend, Key key, Tier tier, long neededNanos) {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
     long deadlineNanos = backend.settings.deadlineNanos();
-    long expiresNanos = beganNanos + deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
+    long expiresNanos =
+        beganNanos - lostNanos + deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
     Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, neededNanos > oldestNanos);
     misses.add(miss);
     unanswered++;
@@ -135,6 +146,9 @@ public final class Round {
       if (miss.key.length() > Key.MAX_BYTES) {
         String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
         dispatch.fail(miss, new LookupException(Kind.REFUSED, miss.backend.name(), reason));
+      } else if (miss.expiresNanos <= beganNanos) {
+        String reason = "this server is too far behind to fetch in time";
+        dispatch.fail(miss, new LookupException(Kind.OVERLOADED, miss.backend.name(), reason));
       } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
         miss.backend.flights.join(miss, dispatch);
       }

@@ -22,6 +22,7 @@ final class SourceBatch implements Batch {
   private final List<Key> keys;
   private final @Nullable Position position;
   private final long beganNanos;
+  private final long lifetimeNanos;
 
   /** A flight's place is cleared when it ends. Guarded by this. */
   private final @Nullable Flight[] flights;
@@ -50,6 +51,7 @@ final class SourceBatch implements Batch {
     this.keys = List.of(keyArray);
     this.unanswered = keyArray.length;
     this.position = backend.freshness.feed().position();
+    this.lifetimeNanos = backend.settings.fetchLifetimeNanos();
     this.beganNanos = clock.nanos();
   }
 
@@ -76,7 +78,7 @@ final class SourceBatch implements Batch {
 
   @Override
   public long lifetimeNanos() {
-    return backend.settings.fetchLifetimeNanos();
+    return lifetimeNanos;
   }
 
   @Override

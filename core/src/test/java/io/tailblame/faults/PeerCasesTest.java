@@ -130,7 +130,6 @@ class PeerCasesTest {
   }
 
   @Test
-  @org.junit.jupiter.api.Disabled("fails: the engine is being mended")
   void aPeersSlowClockDoesNotUndoADrop() {
     Server asker = cell.start("a", settings -> settings.withFeed(null));
     Server home = cell.start("b", 0.996, settings -> settings.withFeed(null).withRefresh(false));
