@@ -1,5 +1,6 @@
 package io.tailblame.cluster;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -10,6 +11,7 @@ import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
+import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
@@ -18,8 +20,9 @@ import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
+import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -27,16 +30,23 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A running controller: a {@link Controller} with a port and a timer. Any thread but an event loop
- * may call it. Reports are decoded on the event loops, and only then take the controller's lock.
+ * A running controller: a {@link Controller} with a port and a thread. Any thread but an event loop
+ * may call it.
+ *
+ * <p>Event loops decode reports and leave each server's latest for the next tick, so they never
+ * wait for a round, which takes long in a large fleet. Reports are cumulative, so a controller that
+ * falls behind skips some and loses nothing.
  */
 public final class ControllerNode implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControllerNode.class);
 
+  private record Arrival(Report report, Link link, long nanos) {}
+
   private final Controller controller;
+  private final Map<ServerId, Arrival> arrivals = new ConcurrentHashMap<>();
   private final Map<String, Link> links = new ConcurrentHashMap<>();
   private final Listener listener;
-  private final ScheduledExecutorService timer =
+  private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(
           new DefaultThreadFactory("tailblame-controller", true));
   private volatile Status status;
@@ -53,7 +63,7 @@ public final class ControllerNode implements AutoCloseable {
     controller = new Controller(id, settings, this::send, Clock.SYSTEM.nanos());
     status = controller.status();
     listener = network.listen(address, ControlCodec.PROTOCOL, name, new Handler());
-    timer.scheduleWithFixedDelay(this::tick, 0, Controller.TICK_NANOS, NANOSECONDS);
+    thread.scheduleWithFixedDelay(this::tick, 0, Controller.TICK_NANOS, NANOSECONDS);
   }
 
   public Address address() {
@@ -76,15 +86,25 @@ public final class ControllerNode implements AutoCloseable {
     try {
       Status before = status;
       synchronized (controller) {
-        if (!controller.tick(Clock.SYSTEM.nanos())) {
-          return;
+        for (Arrival arrival : takeArrivals()) {
+          links.put(arrival.report().server().name(), arrival.link());
+          controller.receive(arrival.report(), arrival.nanos(), Clock.SYSTEM.nanos());
         }
+        controller.tick(Clock.SYSTEM.nanos());
         status = controller.status();
       }
       log(before, status);
     } catch (RuntimeException e) {
       LOG.error("A round failed", e);
     }
+  }
+
+  private List<Arrival> takeArrivals() {
+    return arrivals.keySet().stream()
+        .map(arrivals::remove)
+        .filter(Objects::nonNull)
+        .sorted(comparingLong(Arrival::nanos))
+        .toList();
   }
 
   private static void log(Status before, Status after) {
@@ -100,40 +120,30 @@ public final class ControllerNode implements AutoCloseable {
 
   private void send(String server, Directive directive) {
     Link link = links.get(server);
-    if (link != null) {
-      link.send(1024, out -> ControlCodec.writeDirective(out, directive));
+    if (link != null && !link.send(1024, out -> ControlCodec.writeDirective(out, directive))) {
+      links.remove(server, link);
     }
   }
 
   @Override
   public void close() {
-    timer.shutdownNow();
+    thread.shutdownNow();
     listener.close();
   }
 
   private final class Handler implements LinkHandler {
-    /** Links that another of the same name has replaced. After a restart, these stay silent. */
-    private final Set<Link> displaced = ConcurrentHashMap.newKeySet();
-
     @Override
     public void received(Link link, ByteBuf frame) {
       Report report = ControlCodec.readReport(frame);
-      Link before = links.put(link.remoteName(), link);
-      if (before != null
-          && !before.equals(link)
-          && displaced.add(before)
-          && displaced.contains(link)) {
-        LOG.error("Two servers are named {}: give each its own id", link.remoteName());
-      }
-      synchronized (controller) {
-        controller.receive(report, Clock.SYSTEM.nanos());
-      }
+      arrivals.merge(
+          report.server(),
+          new Arrival(report, link, Clock.SYSTEM.nanos()),
+          (one, other) -> one.report().sequence() > other.report().sequence() ? one : other);
     }
 
     @Override
     public void closed(Link link) {
       links.remove(link.remoteName(), link);
-      displaced.remove(link);
     }
   }
 }

@@ -81,7 +81,15 @@ public final class Controller {
     return status;
   }
 
+  /** Takes a report that has just arrived. */
   public void receive(Report report, long nowNanos) {
+    receive(report, nowNanos, nowNanos);
+  }
+
+  /**
+   * Takes a report that has waited since it arrived. Reports must come in their order of arrival.
+   */
+  public void receive(Report report, long arrivedNanos, long nowNanos) {
     election.checkForPause(nowNanos);
     ServerId server = report.server();
     if (roster.isOld(report) || !roster.hasRoomFor(server)) {
@@ -101,8 +109,9 @@ public final class Controller {
     long ageNanos = 0;
     for (Echo echo : report.echoes()) {
       if (echo.controller().equals(self)) {
-        ageNanos = Math.max(0, nowNanos - echo.tickNanos() - Math.min(echo.heldNanos(), nowNanos));
-        election.echoed(echo.tickNanos(), nowNanos);
+        ageNanos =
+            Math.max(0, arrivedNanos - echo.tickNanos() - Math.min(echo.heldNanos(), arrivedNanos));
+        election.echoed(echo.tickNanos(), arrivedNanos);
       }
     }
     merger.accept(
@@ -111,8 +120,8 @@ public final class Controller {
         report.sequence(),
         report.measurements(),
         ageNanos,
-        nowNanos);
-    if (roster.add(report, ageNanos, nowNanos)) {
+        arrivedNanos);
+    if (roster.add(report, ageNanos, arrivedNanos)) {
       boolean wantsLearned = report.learnedSteps() > learner.steps();
       direct(
           server, report.applied().version(), null, wantsLearned, roster.cells(nowNanos), nowNanos);
@@ -129,6 +138,9 @@ public final class Controller {
     roundNanos = nowNanos;
     rounds++;
     roster.forgetSilent(nowNanos);
+    if (election.role() != Role.LEADING) {
+      rollout.clear();
+    }
     if (election.role() != before || rounds % roundsPerDecision == 0) {
       decide(nowNanos);
     }

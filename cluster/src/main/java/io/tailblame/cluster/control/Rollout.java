@@ -18,11 +18,19 @@ final class Rollout {
     }
   }
 
+  /** Stops timing, when another controller issues the policies. */
+  void clear() {
+    issuedNanos.clear();
+  }
+
   /**
    * Returns how long a server took over the last policy that it applied, or has taken so far over
    * one that it lacks, if that is longer. The report's own journey is counted too, so it errs high.
    */
   long lagNanos(Roster.Entry before, Report report, long madeNanos, long nowNanos) {
+    if (issuedNanos.isEmpty()) {
+      return 0;
+    }
     PolicyVersion applied = report.applied().version();
     Map.Entry<PolicyVersion, Long> awaited = issuedNanos.higherEntry(before.applied());
     Map.Entry<PolicyVersion, Long> lacked = issuedNanos.higherEntry(applied);

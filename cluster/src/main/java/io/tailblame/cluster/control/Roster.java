@@ -10,15 +10,20 @@ import io.tailblame.policy.PolicyVersion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The servers that a controller knows, each as of its latest report. One thread at a time. */
 final class Roster {
   static final int MAX_CELL_LISTED = Pool.MAX_MEMBERS;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
   private static final int MAX_SERVERS = 16_384;
   private static final long HEARD_NANOS = SECONDS.toNanos(5);
   private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
@@ -46,6 +51,8 @@ final class Roster {
   }
 
   private final Map<String, Entry> entries = new TreeMap<>();
+  private final Map<String, ServerId> replaced = new HashMap<>();
+  private final Set<String> shared = new HashSet<>();
   private final Rollout rollout;
   private long newestNanos;
 
@@ -71,6 +78,9 @@ final class Roster {
     long madeNanos = nowNanos - ageNanos;
     Entry before = entries.get(report.server().name());
     boolean sameRun = before != null && before.id().equals(report.server());
+    if (before != null && !sameRun) {
+      noteReplaced(before.id(), report.server());
+    }
     entries.put(
         report.server().name(),
         new Entry(
@@ -87,12 +97,21 @@ final class Roster {
     return before == null || !sameRun || !before.heard(nowNanos);
   }
 
+  /** A run that was replaced by a restart never reports again. One that does has a namesake. */
+  private void noteReplaced(ServerId before, ServerId now) {
+    if (now.equals(replaced.put(now.name(), before)) && shared.add(now.name())) {
+      LOG.warn("Two servers seem to be named {}: give each its own id", now.name());
+    }
+  }
+
   void remove(String server) {
     entries.remove(server);
   }
 
   void forgetSilent(long nowNanos) {
     entries.values().removeIf(entry -> nowNanos - entry.receivedNanos() > FORGOTTEN_NANOS);
+    replaced.keySet().retainAll(entries.keySet());
+    shared.retainAll(entries.keySet());
   }
 
   Collection<Entry> all() {

@@ -81,6 +81,13 @@ final class FleetFlags {
       description = "The machines for backends, controllers and relays.")
   private List<String> backendHosts = new ArrayList<>();
 
+  @Option(
+      names = "--controllers-on",
+      paramLabel = "HOST",
+      split = ",",
+      description = "With --backends-on: other machines for the controllers.")
+  private List<String> controllerHosts = new ArrayList<>();
+
   /**
    * Where no flag says otherwise, asks for two processes of every role, and gives servers the
    * collector that {@code tailblame server} has. The serial one is cheaper, but pauses for up to
@@ -181,6 +188,9 @@ final class FleetFlags {
     counts
         .keySet()
         .forEach(role -> hosts.put(role, role == Role.SERVER ? serverHosts : backendHosts));
+    if (!controllerHosts.isEmpty()) {
+      hosts.put(Role.CONTROLLER, controllerHosts);
+    }
     int clients = scenario.servers();
     int first = firstPort(clients + new Layout(scenario, counts, hosts, 0, 0).otherPorts());
     return new Layout(scenario, counts, hosts, first, first + clients);
