@@ -6,6 +6,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.feed.FeedCodec.Answer;
 import io.tailblame.cluster.feed.FeedCodec.Poll;
+import io.tailblame.cluster.feed.Inquiry.Caller;
+import io.tailblame.cluster.feed.Inquiry.Subject;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
@@ -13,11 +15,9 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
-import io.tailblame.source.Position;
-import java.io.IOException;
+import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -25,7 +25,6 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the feeds of {@link FeedServer}s that all offer the same backends. Any thread may call it;
@@ -33,25 +32,40 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It keeps a link to each server, and polls made together travel in one frame. Each backend
  * sticks to one server, at first a random one, because a move can cost a fresh start. It moves when
- * that server fails, gives old evidence or is slow. A slow poll is repeated on the next server and
- * the first answer wins, which is safe because the caller dates evidence from its own request.
+ * that server fails, gives old evidence or is slow.
+ *
+ * <p>A slow poll is repeated on the next server, and the first answer wins. But the slowness may be
+ * this process's own, and then repeats would feed it. So "slow" is measured against the last answer
+ * that won, repeats back off, and callers share an {@link Inquiry}.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
 public final class FeedClient implements AutoCloseable {
   /** Both leave time to get fresh evidence elsewhere before a lease runs out. */
-  private static final long SLOW_MILLIS = 400;
+  private static final long SLOW_NANOS = MILLISECONDS.toNanos(350);
 
   private static final long OLD_EVIDENCE_NANOS = MILLISECONDS.toNanos(700);
 
   /** Polls are gathered for this long, so that a round of them shares one frame. */
   private static final long GATHER_MILLIS = 1;
 
+  private static final long WATCH_MILLIS = 100;
+  private static final int MAX_DOUBLINGS = 2;
+
+  private record Call(Subject subject, Caller caller) {}
+
+  private record Sent(Inquiry inquiry, long nanos) {}
+
   private final EventLoop loop;
   private final Dialer dialer;
   private final String addresses;
-  private final Queue<Request> unsent = new ArrayBlockingQueue<>(FeedCodec.MAX_POLLS);
-  private final AtomicBoolean sendScheduled = new AtomicBoolean();
+  private final Queue<Call> calls = new ArrayBlockingQueue<>(FeedCodec.MAX_POLLS);
+  private final AtomicBoolean gathering = new AtomicBoolean();
   private final List<Server> servers = new ArrayList<>();
+  private final Map<String, Server> routes = new HashMap<>();
+  private final Map<Subject, Inquiry> open = new HashMap<>();
   private long lastId;
+  private long roundTripNanos;
+  private boolean watching;
 
   /** Starts to dial, and returns at once. Polls fail while no server can be reached. */
   public FeedClient(Network network, List<Address> addresses) {
@@ -62,34 +76,106 @@ public final class FeedClient implements AutoCloseable {
 
   /** Returns the feed that is offered under a backend's name. */
   public ChangeFeed feed(String backend) {
-    Route route = new Route(backend);
     return since -> {
-      Request request = new Request(route, since);
-      enqueue(request);
-      return request.result;
+      Caller caller = new Caller(new CompletableFuture<>(), Clock.SYSTEM.nanos());
+      if (loop.isShuttingDown() || !calls.offer(new Call(new Subject(backend, since), caller))) {
+        caller.fail("the feed client is closed or too far behind");
+      } else if (gathering.compareAndSet(false, true)) {
+        loop.schedule(this::takeCalls, GATHER_MILLIS, MILLISECONDS);
+      }
+      return caller.result();
     };
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored")
-  private void enqueue(Request request) {
-    if (loop.isShuttingDown() || !unsent.offer(request)) {
-      request.fail("the feed client is closed or too far behind");
-    } else if (sendScheduled.compareAndSet(false, true)) {
-      loop.schedule(this::sendAll, GATHER_MILLIS, MILLISECONDS);
+  private void takeCalls() {
+    gathering.set(false);
+    for (Call call = calls.poll(); call != null; call = calls.poll()) {
+      Inquiry inquiry = open.computeIfAbsent(call.subject(), Inquiry::new);
+      inquiry.join(call.caller());
+      if (inquiry.polls == 0) {
+        poll(inquiry);
+      }
+    }
+    flush();
+  }
+
+  /** Adds a poll to the next frame for the backend's server. */
+  private void poll(Inquiry inquiry) {
+    Server server = servers.isEmpty() ? null : route(inquiry);
+    if (server == null || server.waiting.size() >= FeedCodec.MAX_POLLS) {
+      open.remove(inquiry.subject);
+      inquiry.fail(server == null ? "no link to " + addresses : "too many polls are unanswered");
+      return;
+    }
+    inquiry.polls++;
+    inquiry.lastSentNanos = Clock.SYSTEM.nanos();
+    server.waiting.put(++lastId, new Sent(inquiry, inquiry.lastSentNanos));
+    server.unsent.add(new Poll(lastId, inquiry.subject.backend(), inquiry.subject.since()));
+  }
+
+  private void flush() {
+    servers.forEach(Server::flush);
+    if (!watching && !open.isEmpty()) {
+      watching = true;
+      loop.schedule(this::repeatSlowPolls, WATCH_MILLIS, MILLISECONDS);
     }
   }
 
-  private void sendAll() {
-    sendScheduled.set(false);
-    Map<Server, List<Request>> batches = new LinkedHashMap<>();
-    for (Request request = unsent.poll(); request != null; request = unsent.poll()) {
-      if (servers.isEmpty()) {
-        request.fail("no link to " + addresses);
-      } else if (!request.result.isDone()) {
-        batches.computeIfAbsent(request.route.server(), server -> new ArrayList<>()).add(request);
+  private void repeatSlowPolls() {
+    watching = false;
+    long nowNanos = Clock.SYSTEM.nanos();
+    for (Inquiry inquiry : List.copyOf(open.values())) {
+      long backoffNanos = SLOW_NANOS << Math.min(inquiry.polls - 1, MAX_DOUBLINGS);
+      if (nowNanos - inquiry.lastSentNanos <= Math.max(backoffNanos, 2 * roundTripNanos)) {
+        continue;
       }
+      if (!inquiry.isWanted()) {
+        open.remove(inquiry.subject);
+        continue;
+      }
+      if (!servers.isEmpty()) {
+        leave(route(inquiry), inquiry);
+      }
+      poll(inquiry);
     }
-    batches.forEach(Server::send);
+    flush();
+  }
+
+  private Server route(Inquiry inquiry) {
+    return routes.computeIfAbsent(inquiry.subject.backend(), backend -> servers.get(0));
+  }
+
+  private void leave(Server server, Inquiry inquiry) {
+    if (!servers.isEmpty()) {
+      Server next = servers.get((servers.indexOf(server) + 1) % servers.size());
+      routes.replace(inquiry.subject.backend(), server, next);
+    }
+  }
+
+  private void answered(Server by, Sent sent, Changes changes) {
+    Inquiry inquiry = sent.inquiry();
+    if (open.remove(inquiry.subject, inquiry)) {
+      roundTripNanos = Math.min(Clock.SYSTEM.nanos() - sent.nanos(), SLOW_NANOS << MAX_DOUBLINGS);
+      routes.put(inquiry.subject.backend(), by);
+      if (!changes.more() && changes.ageNanos() > OLD_EVIDENCE_NANOS) {
+        leave(by, inquiry);
+      }
+      inquiry.answer(changes, sent.nanos());
+    }
+  }
+
+  /** Tries the next server, unless one is being tried already or all have refused. */
+  private void refused(Server by, Inquiry inquiry, String reason) {
+    if (!inquiry.equals(open.get(inquiry.subject))) {
+      return;
+    }
+    leave(by, inquiry);
+    if (++inquiry.refusals >= servers.size() + (servers.contains(by) ? 0 : 1)) {
+      open.remove(inquiry.subject);
+      inquiry.fail(reason);
+    } else if (inquiry.refusals == inquiry.polls) {
+      poll(inquiry);
+    }
   }
 
   @Override
@@ -97,146 +183,58 @@ public final class FeedClient implements AutoCloseable {
     dialer.close();
   }
 
-  /** Which server one backend's polls go to. */
-  private final class Route {
-    final String backend;
-    @Nullable Server current;
-
-    Route(String backend) {
-      this.backend = backend;
-    }
-
-    Server server() {
-      if (current == null || !servers.contains(current)) {
-        current = servers.get(0);
-      }
-      return current;
-    }
-
-    void leave(Server server) {
-      if (server.equals(current) && !servers.isEmpty()) {
-        current = servers.get((servers.indexOf(server) + 1) % servers.size());
-      }
-    }
-  }
-
-  private final class Request {
-    final Route route;
-    final @Nullable Position since;
-    final CompletableFuture<Changes> result = new CompletableFuture<>();
-    int tries;
-    int unanswered;
-
-    Request(Route route, @Nullable Position since) {
-      this.route = route;
-      this.since = since;
-    }
-
-    /** Gives up on a server, and returns whether another will be asked. */
-    boolean moveOn(Server from) {
-      route.leave(from);
-      boolean another = tries < servers.size() + (servers.contains(from) ? 0 : 1);
-      if (another && !result.isDone()) {
-        enqueue(this);
-      }
-      return another;
-    }
-
-    void refused(Server by, String reason) {
-      unanswered--;
-      if (!result.isDone() && !moveOn(by) && unanswered == 0) {
-        fail(reason);
-      }
-    }
-
-    void answered(Server by, Changes changes) {
-      if (!result.isDone() && !changes.more() && changes.ageNanos() > OLD_EVIDENCE_NANOS) {
-        route.leave(by);
-      }
-      result.complete(changes);
-    }
-
-    void fail(String reason) {
-      result.completeExceptionally(new IOException(reason));
-    }
-  }
-
-  private final class Server {
+  private static final class Server {
     final Link link;
-    final Map<Long, Request> waiting = new HashMap<>();
+    final Map<Long, Sent> waiting = new HashMap<>();
+    final List<Poll> unsent = new ArrayList<>();
 
     Server(Link link) {
       this.link = link;
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    void send(List<Request> requests) {
-      List<Poll> polls = new ArrayList<>(requests.size());
-      for (Request request : requests) {
-        request.tries++;
-        request.unanswered++;
-        if (waiting.size() < FeedCodec.MAX_POLLS) {
-          waiting.put(++lastId, request);
-          polls.add(new Poll(lastId, request.route.backend, request.since));
-        } else {
-          request.refused(this, "too many polls are unanswered");
-        }
-      }
-      link.send(48 * polls.size(), out -> FeedCodec.writePolls(out, polls));
-      if (servers.size() > 1) {
-        loop.schedule(() -> repeatElsewhere(polls), SLOW_MILLIS, MILLISECONDS);
-      }
-    }
-
-    private void repeatElsewhere(List<Poll> polls) {
-      for (Poll poll : polls) {
-        Request request = waiting.get(poll.id());
-        if (request != null) {
-          request.moveOn(this);
-        }
-      }
-    }
-
-    void receive(Answer answer) {
-      Request request = waiting.remove(answer.id());
-      Changes changes = answer.changes();
-      if (request == null) {
-        throw new IllegalArgumentException("an answer came that was not asked for");
-      } else if (changes == null) {
-        request.refused(this, answer.failure());
-      } else {
-        request.answered(this, changes);
+    void flush() {
+      if (!unsent.isEmpty()) {
+        link.send(48 * unsent.size(), out -> FeedCodec.writePolls(out, unsent));
+        unsent.clear();
       }
     }
   }
 
   private final class Handler implements LinkHandler {
-    private final Map<Link, Server> byLink = new HashMap<>();
-
     /** Keeps the servers in a random order, so that readers spread over them. */
     @Override
     public void opened(Link link) {
-      Server server = new Server(link);
-      byLink.put(link, server);
-      servers.add(ThreadLocalRandom.current().nextInt(servers.size() + 1), server);
+      servers.add(ThreadLocalRandom.current().nextInt(servers.size() + 1), new Server(link));
     }
 
     @Override
     public void received(Link link, ByteBuf frame) {
-      Server server = byLink.get(link);
-      if (server != null) {
-        FeedCodec.readAnswers(frame).forEach(server::receive);
+      Server server = server(link);
+      for (Answer answer : FeedCodec.readAnswers(frame)) {
+        Sent sent = server.waiting.remove(answer.id());
+        Changes changes = answer.changes();
+        if (sent == null) {
+          throw new IllegalArgumentException("an answer came that was not asked for");
+        } else if (changes == null) {
+          refused(server, sent.inquiry(), answer.failure());
+        } else {
+          answered(server, sent, changes);
+        }
       }
+      flush();
     }
 
     @Override
     public void closed(Link link) {
-      Server server = byLink.remove(link);
-      if (server != null) {
-        servers.remove(server);
-        server.waiting.values().forEach(each -> each.refused(server, "the feed's link closed"));
-        server.waiting.clear();
-      }
+      Server server = server(link);
+      servers.remove(server);
+      routes.values().removeIf(server::equals);
+      server.waiting.values().forEach(sent -> refused(server, sent.inquiry(), "the link closed"));
+      flush();
+    }
+
+    private Server server(Link link) {
+      return servers.stream().filter(server -> server.link.equals(link)).findFirst().orElseThrow();
     }
   }
 }

@@ -170,6 +170,33 @@ class FeedTest {
   }
 
   @Test
+  void callersThatAskAgainShareASlowPollAndAreToldItsTrueAge() {
+    CompletableFuture<Changes> slow = new CompletableFuture<>();
+    AtomicInteger polls = new AtomicInteger();
+    server.offer("slow", since -> polls.getAndIncrement() == 0 ? slow : new CompletableFuture<>());
+    server.offer("sound", log);
+    FeedClient client = new FeedClient(network, List.of(server.address()));
+    ask(client.feed("sound"), START);
+    CompletableFuture<Changes> first = client.feed("slow").changesSince(START);
+    Await.until("it is asked", () -> polls.get() > 0);
+    long arrivedNanos = System.nanoTime();
+
+    List<CompletableFuture<Changes>> later = new ArrayList<>();
+    for (int i = 0; i < 1000; i++) {
+      later.add(client.feed("slow").changesSince(START));
+    }
+    long lastAskedNanos = System.nanoTime();
+    CompletableFuture<Changes> last = client.feed("slow").changesSince(START);
+    ask(client.feed("sound"), START);
+    slow.complete(log.read(START));
+
+    assertThat(first.join().ageNanos()).isZero();
+    assertThat(last.join().ageNanos()).isGreaterThanOrEqualTo(lastAskedNanos - arrivedNanos);
+    assertThat(later).allMatch(CompletableFuture::isDone);
+    assertThat(polls.get()).isLessThan(10);
+  }
+
+  @Test
   void messagesSurviveTheWireAndFuzzing() {
     List<Poll> polls = List.of(new Poll(1, "réviews", null), new Poll(2, "b", START));
     log.append(3, List.of(Key.of("a"), Key.of(""), Key.of("b".repeat(200))));

@@ -1,0 +1,68 @@
+package io.tailblame.cluster.feed;
+
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Everyone who waits for one backend's changes after one position. One thread at a time.
+ *
+ * <p>A caller that asks again while a poll is on its way joins it. Sending another would fetch the
+ * same keys twice just when the reader is slow, and so make it slower. The answer's evidence is as
+ * of its own poll, so a caller that asked later is told that it is older by the difference.
+ */
+final class Inquiry {
+  /** One call to a feed. */
+  record Caller(CompletableFuture<Changes> result, long askedNanos) {
+    void fail(String reason) {
+      result.completeExceptionally(new IOException(reason));
+    }
+  }
+
+  record Subject(String backend, @Nullable Position since) {}
+
+  private static final int MAX_CALLERS = 8192;
+
+  final Subject subject;
+  private final List<Caller> callers = new ArrayList<>();
+  int polls;
+  int refusals;
+  long lastSentNanos;
+
+  Inquiry(Subject subject) {
+    this.subject = subject;
+  }
+
+  void join(Caller caller) {
+    if (callers.size() < MAX_CALLERS) {
+      callers.add(caller);
+    } else {
+      caller.fail("too many callers wait for this feed");
+    }
+  }
+
+  /** Forgets the callers that have given up, and returns whether any is left. */
+  boolean isWanted() {
+    callers.removeIf(caller -> caller.result().isDone());
+    return !callers.isEmpty();
+  }
+
+  void answer(Changes changes, long sentNanos) {
+    for (Caller caller : callers) {
+      long laterNanos = Math.max(0, caller.askedNanos() - sentNanos);
+      long ageNanos = Math.min(changes.ageNanos(), Changes.NO_EVIDENCE - laterNanos) + laterNanos;
+      caller
+          .result()
+          .complete(
+              new Changes(changes.from(), changes.to(), changes.keys(), ageNanos, changes.more()));
+    }
+  }
+
+  void fail(String reason) {
+    callers.forEach(caller -> caller.fail(reason));
+  }
+}
