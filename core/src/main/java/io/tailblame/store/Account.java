@@ -8,6 +8,9 @@ final class Account {
   final ArenaPartition partition;
   final Tier tier;
 
+  /** Roughly its place among the ledger's accounts. Written under the ledger's lock. */
+  int number;
+
   /** Written under the ledger's lock. */
   volatile long heldBytes;
 

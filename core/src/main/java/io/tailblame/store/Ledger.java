@@ -21,6 +21,11 @@ final class Ledger {
   /** An account within one part in this many of its target counts as full. */
   private static final int NEARLY_PARTS = 128;
 
+  private static final float NEAR_TIE = 1.5f;
+
+  /** A hint, so races on it are harmless: the result of the last search, for homes and copies. */
+  private final float[] lastLeastWorth = new float[2];
+
   private final long capacityBytes;
   private final int segmentShift;
   private final long reserveBytes;
@@ -56,7 +61,9 @@ final class Ledger {
   }
 
   synchronized void allocate(Allocation next) {
+    int number = 0;
     for (Account account : accounts) {
+      account.number = number++;
       Share share = next.shares().get(account.partition.backend);
       if (share == null || next.mode() == Mode.SHARED) {
         account.targetBytes = 0;
@@ -130,9 +137,9 @@ final class Ledger {
       rival = null;
     } else if (allocation.mode() == Mode.SHARED) {
       boolean entitled = writer.tier == Tier.COPY && excessCopyBytes() < -reserveBytes;
-      rival = entitled ? null : cheapest(writer.tier, false);
+      rival = entitled ? null : cheapest(writer, writer.tier);
     } else if (isBorrowing(writer)) {
-      rival = cheapest(null, true);
+      rival = cheapest(writer, null);
     } else {
       rival = nearlyFull ? writer : null;
     }
@@ -145,8 +152,8 @@ final class Ledger {
     Account donor =
         switch (allocation.mode()) {
           case HARD -> writer;
-          case LENDING -> cheapest(null, true);
-          case SHARED -> cheapest(excessCopyBytes() > 0 ? Tier.COPY : Tier.HOME, false);
+          case LENDING -> cheapest(writer, null);
+          case SHARED -> cheapest(writer, excessCopyBytes() > 0 ? Tier.COPY : Tier.HOME);
         };
     return donor != null ? donor : writer;
   }
@@ -161,16 +168,38 @@ final class Ledger {
     return account.heldBytes > targetBytes - 2 * targetBytes / RESERVE_PARTS;
   }
 
-  private @Nullable Account cheapest(@Nullable Tier tier, boolean borrowing) {
+  /** Makes writers compare themselves with the other accounts afresh. */
+  void forgetCheapest() {
+    Arrays.fill(lastLeastWorth, 0);
+  }
+
+  /**
+   * Returns an account with a victim of about the least worth, among a tier's or else among
+   * borrowers. Each writer starts the search at itself and settles for a near tie, or all of them
+   * would queue for one partition's lock.
+   */
+  private @Nullable Account cheapest(Account writer, @Nullable Tier tier) {
+    int group = tier == Tier.COPY ? 1 : 0;
+    float goodEnough = NEAR_TIE * lastLeastWorth[group];
+    Account[] all = accounts;
     Account cheapest = null;
     float least = Float.POSITIVE_INFINITY;
-    for (Account account : accounts) {
+    for (int i = 0; i < all.length; i++) {
+      Account account = all[(writer.number + i) % all.length];
       float worth = account.victimWorth;
-      if (worth < least && (borrowing ? isBorrowing(account) : account.tier == tier)) {
+      if (worth < least && isAmong(account, tier)) {
+        if (worth < goodEnough) {
+          return account;
+        }
         least = worth;
         cheapest = account;
       }
     }
+    lastLeastWorth[group] = cheapest == null ? 0 : least;
     return cheapest;
+  }
+
+  private static boolean isAmong(Account account, @Nullable Tier tier) {
+    return tier == null ? isBorrowing(account) : account.tier == tier;
   }
 }

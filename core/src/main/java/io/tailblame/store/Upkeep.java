@@ -34,6 +34,7 @@ final class Upkeep {
       turn = turn + 2 < accounts.length ? turn + 2 : 0;
       next = turn;
     }
+    ledger.forgetCheapest();
     if (next < accounts.length) {
       accounts[next].partition.tend();
     }

@@ -162,7 +162,8 @@ final class EmbeddedCommand implements Runnable {
 
   private Rate pages(Session session, int[] ranks, int newKeyPercent) {
     long newId = nextNewId.getAndAdd(1L << 32);
-    int next = new SplittableRandom(newId).nextInt(ranks.length);
+    SplittableRandom random = new SplittableRandom(newId);
+    int next = random.nextInt(ranks.length);
     int newKeys = PAGE_KEYS * newKeyPercent / 100;
     long[] ids = new long[PAGE_KEYS];
     long pages = 0;
@@ -171,7 +172,11 @@ final class EmbeddedCommand implements Runnable {
     long tookNanos;
     do {
       for (int i = 0; i < PAGE_KEYS; i++) {
-        ids[i] = i < newKeys ? newId++ : ranks[next++ & (DRAWS_PER_THREAD - 1)];
+        ids[i] = ranks[next++ & (DRAWS_PER_THREAD - 1)];
+      }
+      for (int i = 0; i < newKeys; i++) {
+        newId += 1 + random.nextInt(BACKENDS);
+        ids[i * (PAGE_KEYS / newKeys)] = newId;
       }
       missed += session.page(ids);
       pages++;

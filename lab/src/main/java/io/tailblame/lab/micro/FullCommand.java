@@ -15,6 +15,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -27,9 +28,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
 /**
- * Fills a cache of true size, churns it, and then moves an eighth of it from half of the backends
- * to the others, with a writer for each backend going flat out. Hits are timed throughout the move,
- * from when they were due.
+ * Fills and churns a cache of true size, with a writer for each backend going flat out, and then
+ * moves an eighth of it from half of the backends to the others. Hits are timed throughout the
+ * move, from when they were due.
  */
 @Command(name = "full", description = "Measures a full cache's memory, pauses and hit latency.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -59,6 +60,11 @@ final class FullCommand implements Callable<Integer> {
   @Option(names = "--caffeine", description = "Measures Caffeine, which needs a heap to match.")
   boolean caffeine;
 
+  @Option(
+      names = "--move",
+      description = "The seconds that the move is spread over; 0 is flat out. Default: 30.")
+  double moveSeconds = 30;
+
   private final LongAccumulator longestPauseMillis = new LongAccumulator(Math::max, 0);
   private final long[] written = new long[BACKENDS];
   private PrintWriter out;
@@ -82,8 +88,8 @@ final class FullCommand implements Callable<Integer> {
         (System.nanoTime() - startNanos) / 1e9);
     watchPauses();
     long each = capacityBytes / BACKENDS / (valueBytes + Values.KEY_BYTES + 24);
-    phase("fill", () -> Threads.run(BACKENDS, backend -> write(backend, each, false)));
-    phase("churn", () -> Threads.run(BACKENDS, backend -> write(backend, each / 2, true)));
+    phase("fill", () -> Threads.run(BACKENDS, backend -> write(backend, each, false, 0)));
+    phase("churn", () -> Threads.run(BACKENDS, backend -> write(backend, each / 2, true, 0)));
     long entries = sum(Usage::entries, BACKENDS);
     long liveBytes = sum(Usage::liveBytes, BACKENDS);
     long usedBytes = caffeine ? liveHeapBytes() : capacityBytes;
@@ -93,13 +99,13 @@ final class FullCommand implements Callable<Integer> {
         100.0 * liveBytes / usedBytes,
         usedBytes / MB,
         (double) (usedBytes - liveBytes) / entries);
-    move(each);
+    move(each, moveSeconds);
     print("peak process memory %.0f MB", peakResidentBytes() / MB);
     contender.close();
     return 0;
   }
 
-  private void move(long each) {
+  private void move(long each, double seconds) {
     long beforeBytes = sum(Usage::heldBytes, BACKENDS / 2);
     double[] parts = new double[BACKENDS];
     Arrays.setAll(parts, backend -> (backend < BACKENDS / 2 ? 1.25 : 0.75) / BACKENDS);
@@ -121,7 +127,8 @@ final class FullCommand implements Callable<Integer> {
                   if (backend == BACKENDS - 1) {
                     contender.share(parts);
                   }
-                  return write(backend, backend < BACKENDS / 2 ? each / 3 : each / 16, false);
+                  return write(
+                      backend, backend < BACKENDS / 2 ? each / 3 : each / 16, false, seconds);
                 }));
     moved.complete(null);
     Histogram nanos = merge(hits.join());
@@ -150,13 +157,16 @@ final class FullCommand implements Callable<Integer> {
   }
 
   /** Looks up new keys or, for half the pages of a churn, drops old ones and fetches them again. */
-  private Histogram write(int backend, long keys, boolean churn) {
+  private Histogram write(int backend, long keys, boolean churn, double seconds) {
     Histogram nanos = new Histogram(2);
     Session session = contender.session();
     SplittableRandom random = new SplittableRandom(backend);
     long[] ids = new long[PAGE_KEYS];
     long next = written[backend];
+    long firstNanos = System.nanoTime();
     for (long page = 0; page < keys / PAGE_KEYS; page++) {
+      long dueNanos = firstNanos + (long) (1e9 * seconds * page * PAGE_KEYS / keys);
+      LockSupport.parkNanos(dueNanos - System.nanoTime());
       long startNanos = System.nanoTime();
       for (int i = 0; i < PAGE_KEYS; i++) {
         boolean rewrite = churn && page % 2 == 1;
