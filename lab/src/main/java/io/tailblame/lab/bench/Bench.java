@@ -111,6 +111,8 @@ final class Bench {
     ExecutorService pacer = Executors.newSingleThreadExecutor();
     try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
         PageLoad load = new PageLoad(stage.run(), servers, Stage.secret(layout), threads());
+        Outages outages =
+            new Outages(layout.isSpread() ? servers : List.of(), stage.run().checker().faults());
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
       Charts.announce(layout);
       Run run = stage.run();
@@ -122,6 +124,9 @@ final class Bench {
       extras.put("cores", progress.cores());
       Lateness lateness = pages.get();
       extras.put("acknowledged_writes", stage.writes().acknowledged());
+      if (outages.count() > 0) {
+        extras.put("server_deaths", outages.count());
+      }
       extras.putAll(disturbance.end());
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);
