@@ -46,15 +46,20 @@ final class OpenBackends implements AutoCloseable {
     return plans;
   }
 
-  /** Opens and closes backends to match. One whose settings changed is reopened, empty. */
+  /**
+   * Opens and closes backends to match. An open one keeps its source: reopening it would empty it
+   * on every server at once, and fetch again the keys that are in flight.
+   */
   synchronized void match(Map<String, Plan> plans) {
     for (Open each : List.copyOf(open.values())) {
       BackendConfig was = each.plan().config();
       Plan plan = plans.get(was.name());
-      if (plan == null || plan.route() != each.plan().route() || !plan.config().opensLike(was)) {
+      if (plan == null) {
         open.remove(was.name());
         each.resources().close();
         LOG.info("Closed backend {}", was.name());
+      } else if (plan.route() != each.plan().route() || !plan.config().hasSourceOf(was)) {
+        LOG.warn("The new source or feed of {} takes effect at the next restart", was.name());
       }
     }
     plans.values().stream()

@@ -6,9 +6,12 @@ import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.peer.Cell;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.server.OpenBackends.Plan;
+import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.config.Wiring;
@@ -93,6 +96,11 @@ final class ServerRole implements Role {
       backends.match(plans);
     } finally {
       resp.backendsChanged();
+    }
+    for (Backend backend : engine.backends()) {
+      BackendSettings was = backend.settings();
+      BackendConfig config = Objects.requireNonNull(fleet.backends().get(backend.name()));
+      engine.changeBackend(config.settings(was.source()).withFeed(was.feed()));
     }
   }
 

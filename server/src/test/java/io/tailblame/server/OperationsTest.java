@@ -61,6 +61,24 @@ class OperationsTest {
   }
 
   @Test
+  void anEditOfABackendKeepsItsEntriesAndItsFetches() throws Exception {
+    write(backend("a", ", fetch_lifetime: 10m"));
+    Running server = start(new ServerCommand(), "");
+    RawClient client = running.own(new RawClient(server.address().port()));
+    Shelf shelf = ShelfType.shelf(directory + "a");
+    eventually(() -> "a1".equals(client.call("GET", "a:1")));
+    shelf.hold();
+    assertThat(client.call("GET", "a:2")).asString().endsWith("deadline of 500 ms");
+    int fetches = shelf.fetches.get();
+
+    String edited = "- {name: a, type: shelf, source: {label: other}, fetch_lifetime: 10m";
+    write(edited + ", deadline: 20ms, max_fetches: 7}");
+    eventually(() -> String.valueOf(client.call("GET", "a:2")).endsWith("deadline of 20 ms"));
+    assertThat(shelf.fetches).hasValue(fetches);
+    assertThat(client.call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
+  }
+
+  @Test
   void observeOnlyMovesNothingAndThenAPinReachesTheServer() throws Exception {
     String backends = backend("a", ", pin: 75%") + backend("b", ", feed: none");
     write(backends + "observe_only: true\n");

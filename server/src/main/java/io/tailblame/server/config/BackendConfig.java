@@ -3,13 +3,12 @@ package io.tailblame.server.config;
 import io.tailblame.allocator.BackendRule;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.Source;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,20 +92,10 @@ public final class BackendConfig {
         : settings.withFetchLifetimeNanos(fetchLifetimeNanos);
   }
 
-  /** Returns whether a server can keep this backend open, with its entries, across an edit. */
-  public boolean opensLike(BackendConfig other) {
-    return opening().equals(other.opening());
-  }
-
-  private List<Object> opening() {
-    return Arrays.asList(
-        deadlineNanos,
-        maxFetches,
-        fetchLifetimeNanos,
-        rule.pooled(),
-        refresh,
-        item.get("type").plain(),
-        item.get("source").plain());
+  /** Returns whether both have the same type and source section. */
+  public boolean hasSourceOf(BackendConfig other) {
+    return Stream.of("type", "source")
+        .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
   }
 
   static long deadlineNanos(Field field) {
