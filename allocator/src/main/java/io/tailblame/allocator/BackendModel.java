@@ -7,25 +7,31 @@ import java.util.function.DoubleUnaryOperator;
 
 /** All that {@link TailBlame} has learned about one backend. */
 final class BackendModel implements Memory {
-  private static final double FLOOR = Tune.of("floor", 0.02);
-  private static final double RECENT_SECONDS = 3;
+  static final double RECENT_SECONDS = 3;
   private static final double USUAL_SECONDS = 3600;
+
+  /** Traffic within this factor of the usual is noise. */
+  private static final double CALM_TRAFFIC = 1.15;
 
   /** Blame is remembered for about this many pages of the p99 band, however few a second come. */
   private static final double BLAME_PAGES = 150;
 
-  private static final double CURVE_TURNOVERS = Tune.of("curveTurnovers", 0.5);
+  /** Harm done at a lower fetch ratio counts as done at this one, or a few misses would own all. */
+  private static final double LEAST_FETCH_RATIO = Tune.of("floor", 0.02);
 
-  final MissCurve homes = new MissCurve();
-  final MissCurve copies = new MissCurve();
+  /** Throughput is believed only if this much of the fleet was heard. */
+  private static final double ENOUGH_COVERAGE = 0.75;
+
+  final MissCurve homes = new MissCurve(Series.HOME_USES, Series.HOME_BYTES);
+  final MissCurve copies = new MissCurve(Series.COPY_USES, Series.COPY_BYTES);
   final Speed speed = new Speed();
-  final Offences offences = new Offences();
-  final Offences surges = new Offences();
+  final Spells slowdowns = new Spells();
+  final Spells surges = new Spells();
   final PoolChoice pool = new PoolChoice();
   final Average lookupsPerSecond = new Average();
   final Average usualLookupsPerSecond = new Average();
 
-  /** Its part of the pages near p99, and those that it would have put there anyway. */
+  /** Its part of the pages near p99, with those that it would have put there anyway. */
   final Average blame = new Average();
 
   /** The same, each weighed by how near the p99 was to the goal. */
@@ -34,15 +40,19 @@ final class BackendModel implements Memory {
   /** The bytes a second that arrive on the mean server. */
   final Average fillPerSecond = new Average();
 
-  /** Past harm, over the fetch ratio of its time to a power. */
-  final Average pastHarm = new Average();
-
-  static final double ELASTICITY = Tune.of("elasticity", 3);
-
-  private final Average fetchesPerLookup = new Average();
-  private final Average curveMissesPerLookup = new Average();
+  /** What the mean server holds. */
   double homeBytes;
+
   double copyBytes;
+
+  /** How long it has queued, and how long a guess at its ceiling said that it would. */
+  double queuedSeconds;
+
+  double foreseenSeconds;
+
+  private final Average fetchRatio = new Average();
+  private final Average curveRatio = new Average();
+  private final Average harmPerCubedRatio = new Average();
 
   void learn(
       BackendObservation backend, Observation fleet, double goalNanos, double turnoverSeconds) {
@@ -52,87 +62,80 @@ final class BackendModel implements Memory {
     double recent = Average.kept(heardSeconds, RECENT_SECONDS);
     lookupsPerSecond.add(rate, heardSeconds, recent);
     usualLookupsPerSecond.add(rate, heardSeconds, Average.kept(heardSeconds, USUAL_SECONDS));
-    double filled = backend.perSecond(Counter.FILLED_BYTES) / fleet.serversKnown();
-    fillPerSecond.add(filled, heardSeconds, recent);
+    fillPerSecond.add(fleet.fillPerSecond(backend), heardSeconds, recent);
     homeBytes = Math.max(0, backend.heldBytes() - backend.copyBytes());
     copyBytes = backend.copyBytes();
-    speed.learn(backend, seconds, fleet.coverage() > 0.75);
-    offences.learn(speed.slowdown(), seconds);
-    double surge = lookupsPerSecond.get() / Math.max(1e-9, usualLookupsPerSecond.get());
-    surges.learn(surge < 1.15 ? 1 : surge, seconds);
-    learnBlame(backend, fleet, goalNanos);
+
+    speed.learn(backend, seconds, fleet.coverage() > ENOUGH_COVERAGE);
+    slowdowns.learn(speed.slowdown(), seconds);
+    double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
+    surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
+    double kept = Average.kept(seconds, Spells.MEMORY_SECONDS);
+    queuedSeconds = queuedSeconds * kept + (speed.isQueueing() ? seconds : 0);
+    foreseenSeconds *= kept;
+
     if (rate > 0) {
-      double memorySeconds = Math.max(10, Math.min(600, CURVE_TURNOVERS * turnoverSeconds));
-      learnCurves(backend, heardSeconds, Average.kept(heardSeconds, memorySeconds));
-      double slow =
-          (backend.blocked().perSecondOver(goalNanos)
-                  + backend.alsoBlocked().perSecondOver(goalNanos))
-              / fleet.pages().perSecond();
-      pastHarm.add(
-          Harm.ofSlowPages(Math.min(1, slow))
-              / Math.pow(Math.max(FLOOR, fetchesPerLookup.get()), ELASTICITY),
-          heardSeconds,
-          Average.kept(heardSeconds, USUAL_SECONDS));
+      learnCurves(backend, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
     }
+    learnBlame(backend, fleet, goalNanos);
   }
 
   /**
    * Returns the fetches for each lookup at a size. The curve gives the shape, and the fetches that
-   * are really made give the level, since no store is as good as the curve assumes.
+   * are really made give the level, since no store is exactly what the curve assumes.
    */
-  double fetchesPerLookupAt(double sizeBytes) {
-    double real = fetchesPerLookup.get();
-    double predicted = curveMissesPerLookup.get();
+  double fetchRatioAt(double sizeBytes) {
+    double real = fetchRatio.get();
+    double predicted = curveRatio.get();
     double misses = homes.missesAt(sizeBytes);
-    return misses < predicted && real < predicted
-        ? misses * real / predicted
-        : misses + real - predicted;
+    boolean mightGoNegative = misses < predicted && real < predicted;
+    return mightGoNegative ? misses * real / predicted : misses + real - predicted;
+  }
+
+  /** Returns the harm that it has done lately, had it made this many fetches for each lookup. */
+  double pastHarmAt(double ratio) {
+    return harmPerCubedRatio.get() * ratio * ratio * ratio;
+  }
+
+  private void learnCurves(BackendObservation backend, double seconds, double memorySeconds) {
+    double rate = backend.perSecond(Counter.LOOKUPS);
+    double copyUses = backend.perSecond(Counter.COPY_LOOKUPS);
+    double peerUses = backend.perSecond(Counter.HOME_LOOKUPS);
+    double kept = Average.kept(seconds, memorySeconds);
+    homes.learn(backend, rate - copyUses + peerUses, seconds, kept);
+    copies.learn(backend, copyUses, seconds, kept);
+
+    // Refetches stop when the backend is busy, so they are no part of its load when that matters.
+    double fetches = backend.perSecond(Counter.FETCHES) - backend.perSecond(Counter.REFETCHES);
+    double recent = Average.kept(seconds, RECENT_SECONDS);
+    fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
+    curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
+    pool.learn(backend, seconds, peerUses > 0 ? 1 - homes.incurable() * rate / peerUses : 0, speed);
   }
 
   private void learnBlame(BackendObservation backend, Observation fleet, double goalNanos) {
-    double bandPages = 0.01 * fleet.pages().perSecond() * fleet.seconds() * fleet.coverage();
-    double kept = Math.exp(-bandPages / BLAME_PAGES);
-    double part = Math.min(1, fleet.blame(backend.blocked()) + fleet.blame(backend.alsoBlocked()));
-    double nearness = Math.min(1, fleet.p99Nanos() / goalNanos);
-    blame.add(part, bandPages, kept);
-    urgentBlame.add(part * nearness, bandPages, kept);
-  }
+    double seconds = fleet.seconds() * fleet.coverage();
+    double pagesPerSecond = fleet.pages().perSecond();
+    Latencies blocked = backend.blocked();
+    Latencies alsoBlocked = backend.alsoBlocked();
 
-  private void learnCurves(BackendObservation backend, double seconds, double kept) {
-    double rate = backend.perSecond(Counter.LOOKUPS);
-    double lookups = rate * seconds;
-    double copyUses = backend.perSecond(Counter.COPY_LOOKUPS) / rate;
-    double peerUses = backend.perSecond(Counter.HOME_LOOKUPS) / rate;
-    double homeUses = 1 - copyUses + peerUses;
-    homes.learn(
-        lookups,
-        homeUses,
-        backend.get(Series.HOME_USES),
-        seconds,
-        backend.get(Series.HOME_BYTES),
-        kept);
-    copies.learn(
-        lookups,
-        copyUses,
-        backend.get(Series.COPY_USES),
-        seconds,
-        backend.get(Series.COPY_BYTES),
-        kept);
-    double recent = Average.kept(seconds, RECENT_SECONDS);
-    fetchesPerLookup.add(
-        Math.max(0, backend.perSecond(Counter.FETCHES) - backend.perSecond(Counter.REFETCHES))
-            / rate,
-        lookups,
-        recent);
-    curveMissesPerLookup.add(homes.missesAt(homeBytes), lookups, recent);
-    pool.learn(backend, seconds, peerUses > 0 ? 1 - homes.incurable() / peerUses : 0, speed);
+    double bandPages = 0.01 * pagesPerSecond * seconds;
+    double kept = Math.exp(-bandPages / BLAME_PAGES);
+    double part = Math.min(1, fleet.blame(blocked) + fleet.blame(alsoBlocked));
+    blame.add(part, bandPages, kept);
+    urgentBlame.add(part * Math.min(1, fleet.p99Nanos() / goalNanos), bandPages, kept);
+
+    double slow = blocked.perSecondOver(goalNanos) + alsoBlocked.perSecondOver(goalNanos);
+    double harm = Harm.ofSlowPages(Math.min(1, slow / pagesPerSecond));
+    double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio.get());
+    harmPerCubedRatio.add(harm / Math.pow(ratio, 3), seconds, Average.kept(seconds, USUAL_SECONDS));
   }
 
   @Override
   public void exchange(DoubleUnaryOperator exchange) {
-    for (Memory part :
-        List.of(homes, copies, speed, offences, surges, pool, usualLookupsPerSecond, pastHarm)) {
-      part.exchange(exchange);
-    }
+    List.of(homes, copies, speed, slowdowns, surges, pool, usualLookupsPerSecond, harmPerCubedRatio)
+        .forEach(part -> part.exchange(exchange));
+    queuedSeconds = exchange.applyAsDouble(queuedSeconds);
+    foreseenSeconds = exchange.applyAsDouble(foreseenSeconds);
   }
 }

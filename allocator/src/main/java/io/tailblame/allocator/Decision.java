@@ -10,7 +10,7 @@ import java.util.TreeMap;
  * What an allocator chose in one step.
  *
  * @param allocation what servers should run next, which may be what they run already
- * @param moves the shares that changed, by name
+ * @param moves the shares that changed, by name, and those that stay although they draw blame
  * @param idealMillionths where each share is heading, which is the advice to show when only
  *     observing. It is empty for a policy that does not look ahead.
  */

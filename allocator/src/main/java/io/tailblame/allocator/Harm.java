@@ -1,171 +1,132 @@
 package io.tailblame.allocator;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
- * The harm to expect from one backend, as a function of how many of its lookups become fetches. A
- * harm of 1 is a p99 that is over the goal all the time.
+ * The harm to expect from one backend, as a function of its fetches for each lookup. A harm of 1 is
+ * a p99 that is over the goal all the time.
  *
  * <p>Space fills slowly, so it has to be in place before it is needed. The harm is therefore a mean
  * over the states that the backend may be in while the space lasts: each a slowdown and a rate of
  * lookups. In each state, fetches do harm if they are more than the backend can serve, or if they
  * are just slow. The present state counts for more when the cache turns over quickly, and when the
- * spell has already lasted long. To that is added the backend's present blame, which covers
- * whatever the model does not foresee.
+ * spell has already lasted long.
+ *
+ * <p>Three terms need no model, and cover what it gets wrong: the slow pages that the backend has
+ * caused, its present blame, and the mean wait, which settles what nothing else does.
  */
 final class Harm {
-  /** The chance that traffic is √2 to the power i times the usual. */
-  private static final double[] SURGES = {0.70, 0.12, 0.09, 0.05, 0.025, 0.015};
+  /** The chance of each {@link Spells degree} of traffic over a day with an ordinary peak. */
+  private static final double[] ORDINARY_DAY = {0.70, 0.12, 0.09, 0.05, 0.025, 0.015, 0, 0, 0, 0};
 
-  /** A backend that never queued is taken to be sized for this many times its ordinary load. */
-  private static final double PROVISIONING = Tune.of("provisioning", 5);
-
-  private static final double SHORTEST_SPELL_SECONDS = Tune.of("spell", 30);
+  private static final double ORDINARY_DAY_WEIGHT = Tune.of("surgy", 0.3);
+  private static final double SHORTEST_SPELL_SECONDS = 30;
+  private static final double NEGLIGIBLE_CHANCE = 1e-7;
 
   /** The harm of all pages being slow, on top of the breach itself. */
-  private static final double SLOW_PAGE_WEIGHT = Tune.of("slowWeight", 3);
+  private static final double SLOW_PAGE_WEIGHT = 3;
+
+  private static final double PAST_WEIGHT = Tune.of("past", 0.5);
 
   /** The harm of all the blame, with the p99 at the goal. */
   private static final double BLAME_WEIGHT = Tune.of("blameWeight", 0.02);
 
-  /** The harm of each page's misses adding up to the goal. It settles what nothing else does. */
-  static final double WAIT_WEIGHT = Tune.of("waitWeight", 0.002);
+  /** The harm of each page's waits adding up to the goal. */
+  private static final double WAIT_WEIGHT = Tune.of("waitWeight", 0.002);
 
-  private static final double RISK = Tune.of("risk", 1);
-  private static final double KNOWN = Tune.of("known", 1);
+  /** Its load is lookups a second times slowdown: its fetches if all missed and it were well. */
+  private record State(double chance, double load, double partOverGoal) {}
 
-  private static final int K = (int) Tune.of("k", 4);
-  private static final double SURGY = Tune.of("surgy", 0.3);
-  private final double trust;
-  private final double pastHarm;
-  private static final double PAST = Tune.of("past", 0.5);
-  private final double provenPower;
-
-  private record State(double chance, double slowdown, double lookups, double partOverGoal) {}
+  final Ceiling ceiling;
 
   private final List<State> states = new ArrayList<>();
-  private final Speed speed;
-  private final double goalNanos;
+  private final BackendModel model;
+  private final Outlook outlook;
   private final double lookupsPerPage;
-  private final double lookups;
-  private final double likelyCeiling;
-  private final double harmPerFetchRatio;
+  private final double harmPerRatio;
 
-  /**
-   * Works out the states to allow for.
-   *
-   * @param equalShareBytes the size at which the backend's load is called ordinary
-   */
-  Harm(BackendModel model, Outlook outlook, double equalShareBytes) {
-    speed = model.speed;
-    goalNanos = outlook.goalNanos();
-    lookups = model.lookupsPerSecond.get();
-    lookupsPerPage = lookups / Math.max(1e-9, outlook.pagesPerSecond());
-    double usualLookups = model.usualLookupsPerSecond.get();
-    likelyCeiling = PROVISIONING * usualLookups * model.fetchesPerLookupAt(equalShareBytes);
-    trust = outlook.trust();
-    pastHarm = PAST * model.pastHarm.get();
-    provenPower = power(speed.provenPerSecond() / (likelyCeiling + 1e-9));
+  Harm(BackendModel model, Outlook outlook) {
+    this.model = model;
+    this.outlook = outlook;
+    ceiling = Ceiling.of(model, outlook);
+    lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
+    double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
+    harmPerRatio =
+        BLAME_WEIGHT * model.urgentBlame.get() / presentRatio
+            + ofWaits(model.speed.usualNanos() * model.speed.slowdown());
 
-    double[] forecast = model.offences.forecast(outlook.fleetOffences(), outlook.novelty());
-    double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.offences.spellSeconds());
+    double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), outlook.novelty());
+    double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
     double presence = spellSeconds / (spellSeconds + outlook.lagSeconds());
-    addPresent(presence, forecast);
-    double[] surges = model.surges.history();
-    for (int surge = 0; surge < surges.length; surge++) {
-      double chance =
-          (1 - SURGY) * surges[surge] + SURGY * (surge < SURGES.length ? SURGES[surge] : 0);
-      for (int degree = 0; degree < forecast.length; degree++) {
-        add(
-            RISK * (1 - presence) * forecast[degree] * chance,
-            Offences.slowdown(degree),
-            Math.max(lookups, usualLookups * Offences.slowdown(surge)));
-      }
-    }
-
-    double fetchRatio = Math.max(1e-9, model.fetchesPerLookupAt(model.homeBytes));
-    harmPerFetchRatio =
-        BLAME_WEIGHT * model.urgentBlame.get() / fetchRatio
-            + WAIT_WEIGHT * lookupsPerPage * speed.usualNanos() * speed.slowdown() / goalNanos;
+    addPresent(presence, slowdowns);
+    addFuture(1 - presence, slowdowns);
   }
 
-  static double ofSlowPages(double slowPages) {
-    double budgetUsed = slowPages / 0.01;
-    return budgetUsed * budgetUsed / (1 + budgetUsed * budgetUsed) + SLOW_PAGE_WEIGHT * slowPages;
+  /** Returns the harm of this part of all pages being over the goal, where 1% is a breach. */
+  static double ofSlowPages(double part) {
+    double odds = (part / 0.01) * (part / 0.01);
+    return odds / (1 + odds) + SLOW_PAGE_WEIGHT * part;
   }
 
-  double at(double fetchesPerLookup) {
-    double missingPages = 1 - Math.exp(-fetchesPerLookup * lookupsPerPage);
-    double harm =
-        harmPerFetchRatio * fetchesPerLookup
-            + pastHarm * Math.pow(fetchesPerLookup, BackendModel.ELASTICITY);
+  /** Returns the harm of every lookup waiting this long, the tail aside. */
+  double ofWaits(double nanos) {
+    return WAIT_WEIGHT * lookupsPerPage * nanos / outlook.goalNanos();
+  }
+
+  double at(double fetchRatio) {
+    double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
+    double ifOverloaded = 1 + SLOW_PAGE_WEIGHT * missingPages;
+    double trust = ceiling.measured() ? 1 : outlook.trust();
+    double harm = harmPerRatio * fetchRatio + PAST_WEIGHT * model.pastHarmAt(fetchRatio);
     for (State state : states) {
-      double overload = overloadChance(fetchesPerLookup * state.lookups * state.slowdown);
-
-      harm +=
-          state.chance
-              * (overload * (1 + SLOW_PAGE_WEIGHT * missingPages)
-                  + (1 - overload) * ofSlowPages(missingPages * state.partOverGoal));
+      double overload = trust * ceiling.chanceOfOverload(fetchRatio * state.load);
+      double otherwise = ofSlowPages(missingPages * state.partOverGoal);
+      harm += state.chance * (overload * ifOverloaded + (1 - overload) * otherwise);
     }
     return harm;
   }
 
-  /** Returns the part of its known or likely ceiling that the backend would use right now. */
-  double load(double fetchesPerLookup) {
-    double ceiling = Math.max(speed.provenPerSecond(), speed.hasKnownCeiling() ? 0 : likelyCeiling);
-    return ceiling > 0 ? fetchesPerLookup * lookups * speed.slowdown() / ceiling : 0;
+  /** Returns the part of the time that a guessed ceiling, fully trusted, says it will queue. */
+  double guessedOverload(double fetchRatio) {
+    return ceiling.measured()
+        ? 0
+        : states.stream()
+            .mapToDouble(state -> state.chance * ceiling.chanceOfOverload(fetchRatio * state.load))
+            .sum();
   }
 
   /** Half stays as it is. The other half goes wherever spells at least this bad have gone. */
-  private void addPresent(double presence, double[] forecast) {
-    add(presence / 2, speed.slowdown(), lookups);
-    int least = (int) Math.ceil(Offences.degree(speed.slowdown()));
-    double total = 0;
-    for (int degree = least; degree < forecast.length; degree++) {
-      total += forecast[degree];
+  private void addPresent(double chance, double[] slowdowns) {
+    double slowdown = model.speed.slowdown();
+    double lookups = model.lookupsPerSecond.get();
+    add(chance / 2, slowdown, lookups);
+    int least = (int) Math.ceil(Spells.degree(slowdown));
+    double total = Arrays.stream(slowdowns, least, Spells.DEGREES).sum();
+    for (int degree = least; degree < Spells.DEGREES; degree++) {
+      add(
+          chance / 2 * slowdowns[degree] / total,
+          Math.max(slowdown, Spells.multiple(degree)),
+          lookups);
     }
-    for (int degree = least; degree < forecast.length; degree++) {
-      double slowdown = Math.max(speed.slowdown(), Offences.slowdown(degree));
-      add(RISK * presence / 2 * forecast[degree] / total, slowdown, lookups);
+  }
+
+  private void addFuture(double chance, double[] slowdowns) {
+    double[] surges = model.surges.forecast(ORDINARY_DAY, ORDINARY_DAY_WEIGHT);
+    for (int surge = 0; surge < Spells.DEGREES; surge++) {
+      double surged = model.usualLookupsPerSecond.get() * Spells.multiple(surge);
+      double lookups = Math.max(model.lookupsPerSecond.get(), surged);
+      for (int degree = 0; degree < Spells.DEGREES; degree++) {
+        add(chance * surges[surge] * slowdowns[degree], Spells.multiple(degree), lookups);
+      }
     }
   }
 
   private void add(double chance, double slowdown, double lookupsPerSecond) {
-    if (chance > 1e-7)
-      states.add(
-          new State(chance, slowdown, lookupsPerSecond, speed.partOver(goalNanos / slowdown)));
-  }
-
-  /**
-   * Returns the chance that this load, counted as if the backend were well, is over its ceiling. An
-   * unknown ceiling is log-logistic about the likely one, and no lower than what has been proved.
-   */
-  private double overloadChance(double load) {
-    double proven = speed.provenPerSecond();
-    if (proven == 0) {
-      return 0;
+    if (chance > NEGLIGIBLE_CHANCE) {
+      double partOverGoal = model.speed.partOver(outlook.goalNanos() / slowdown);
+      states.add(new State(chance, lookupsPerSecond * slowdown, partOverGoal));
     }
-    if (speed.hasKnownCeiling() && KNOWN > 0) {
-      double square = load * load / (proven * proven);
-      double sixth = square * square * square;
-      return sixth / (1 + sixth);
-    }
-    double loadPower = power(load / (likelyCeiling + 1e-9));
-    return trust * Math.max(0, loadPower - provenPower) / (loadPower + 1);
-  }
-
-  private static double power(double x) {
-    double y = x * x;
-    return K == 2 ? y : K == 3 ? y * x : K == 4 ? y * y : y * y * y;
-  }
-
-  /** Returns the chance of overload that it would foresee with no discount. */
-  double foreseen(double fetchesPerLookup) {
-    double sum = 0;
-    for (State state : states) {
-      sum += state.chance * overloadChance(fetchesPerLookup * state.lookups * state.slowdown);
-    }
-    return speed.hasKnownCeiling() ? 0 : sum / trust;
   }
 }

@@ -1,6 +1,8 @@
 package io.tailblame.allocator;
 
+import io.tailblame.attribution.Counter;
 import io.tailblame.attribution.HeatScale;
+import io.tailblame.attribution.Series;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 
@@ -14,6 +16,10 @@ import java.util.function.DoubleUnaryOperator;
  */
 final class MissCurve implements Memory {
   private static final int CLASSES = HeatScale.CLASSES;
+  private static final double MARGIN = Tune.of("smear", 0.3);
+
+  private final Series usesSeries;
+  private final Series bytesSeries;
 
   /** Decayed sums: of uses, and of bytes times the lookups that they were exposed to. */
   private final double[] uses = new double[CLASSES];
@@ -24,23 +30,23 @@ final class MissCurve implements Memory {
   private final double[] bytes = new double[CLASSES];
   private final double[] density = new double[CLASSES];
 
+  MissCurve(Series usesSeries, Series bytesSeries) {
+    this.usesSeries = usesSeries;
+    this.bytesSeries = bytesSeries;
+  }
+
   /**
-   * Learns from a stretch of time.
+   * Learns from a stretch of time. Misses are counted against all the backend's lookups.
    *
-   * @param newLookups the backend's lookups in it, which misses are then counted against
-   * @param usesPerLookup how often this tier was asked for each of them
-   * @param sampledUses the uses by class, to be multiplied by {@code seconds}
+   * @param usesPerSecond how often this tier was asked, exactly
    * @param kept the weight left to earlier stretches
    */
-  void learn(
-      double newLookups,
-      double usesPerLookup,
-      double[] sampledUses,
-      double seconds,
-      double[] sampledBytes,
-      double kept) {
+  void learn(BackendObservation backend, double usesPerSecond, double seconds, double kept) {
+    double[] sampledUses = backend.get(usesSeries);
+    double[] sampledBytes = backend.get(bytesSeries);
+    double newLookups = backend.perSecond(Counter.LOOKUPS) * seconds;
     lookups = lookups * kept + newLookups;
-    double uncounted = newLookups * usesPerLookup - Arrays.stream(sampledUses).sum() * seconds;
+    double uncounted = (usesPerSecond - Arrays.stream(sampledUses).sum()) * seconds;
     for (int heat = 0; heat < CLASSES; heat++) {
       double newUses = heat == HeatScale.HOTTEST ? uncounted : sampledUses[heat] * seconds;
       uses[heat] = uses[heat] * kept + newUses;
@@ -56,15 +62,17 @@ final class MissCurve implements Memory {
     return lookups > 0 ? (uses[HeatScale.UNSEEN] + uses[HeatScale.CHANGED]) / lookups : 0;
   }
 
-  /** Returns the misses for each lookup, if every server kept this many bytes. */
+  /**
+   * Returns the misses for each lookup, if every server kept this many bytes. The sample may be
+   * short of the true bytes, so this is a mean over sizes a little smaller. That buys a margin for
+   * a backend whose keys only just fit.
+   */
   double missesAt(double sizeBytes) {
     return (exactly(sizeBytes)
-            + exactly((1 - SMEAR / 2) * sizeBytes)
-            + exactly((1 - SMEAR) * sizeBytes))
+            + exactly((1 - MARGIN / 2) * sizeBytes)
+            + exactly((1 - MARGIN) * sizeBytes))
         / 3;
   }
-
-  private static final double SMEAR = Tune.of("smear", 0.3);
 
   private double exactly(double sizeBytes) {
     double misses = incurable();

@@ -1,5 +1,6 @@
 package io.tailblame.allocator;
 
+import io.tailblame.attribution.Counter;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,6 +30,11 @@ public record Observation(
     Map<String, BackendObservation> backends) {
   public Observation {
     backends = Collections.unmodifiableMap(new TreeMap<>(backends));
+  }
+
+  /** Returns the bytes a second that arrive for a backend on the mean server. */
+  double fillPerSecond(BackendObservation backend) {
+    return backend.perSecond(Counter.FILLED_BYTES) / serversKnown;
   }
 
   public double p99Nanos() {

@@ -32,6 +32,9 @@ final class Speed implements Memory {
 
   private static final double CREEP = 1.1;
 
+  /** The usual latency falls quickly, follows noise slowly, and takes hours to accept a spell. */
+  private static final double FAST_MEMORY_SECONDS = 2;
+
   private static final double CALM_MEMORY_SECONDS = 60;
   private static final double SLOW_MEMORY_SECONDS = 4 * 3600;
   private static final double PROOF_MEMORY_SECONDS = 7 * 24 * 3600;
@@ -51,7 +54,7 @@ final class Speed implements Memory {
 
   private double slowdown = 1;
   private boolean queueing;
-  private double queueingSeconds;
+  private long queuedWindows;
 
   /** The median latency when raw throughput last raised the proof. */
   private double provenAtNanos;
@@ -122,57 +125,62 @@ final class Speed implements Memory {
   }
 
   private void judge(Latencies fetches, boolean wholeFleet) {
+    double count = fetches.perSecond();
     double median = fetches.quantileNanos(0.5);
     double spread = Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
-    double calm = CALM * Math.exp(usualSpread / Math.sqrt(fetches.perSecond()));
+    double calm = CALM * Math.exp(usualSpread / Math.sqrt(count));
     if (usualNanos == 0 || median * calm * calm < usualNanos) {
       usualNanos = median;
       usualSpread = spread;
     }
     double stretch = median / usualNanos;
-    double perSecond = fetches.perSecond() / windowSeconds;
-    boolean failing = windowFailures > 0.01 * fetches.perSecond();
-    double tolerance = usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(fetches.perSecond()));
-    boolean sameShape = !failing && Math.abs(spread - usualSpread) < Math.max(0.25, tolerance);
-    boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;
-    steadyWindows = sameShape ? (sameSpeed ? steadyWindows + 1 : 1) : 0;
-    boolean steady = steadyWindows >= STEADY_WINDOWS;
-    boolean bunched = !sameShape && (failing || spread < usualSpread);
-    boolean stillQueued = queueing && !steady && stretch > CALM * slowdown;
-    queueing = stretch > CALM * calm && (bunched || stillQueued);
+    boolean looksQueued = judgeShape(count, stretch, spread);
+    queueing = looksQueued && stretch > CALM * calm;
     windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
+    queuedWindows = queueing ? queuedWindows + 1 : 0;
+    double perSecond = count / windowSeconds;
     provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
     if (wholeFleet) {
-      double proof = perSecond * Math.min(stretch, lastStretch);
-      if (steadyWindows < SETTLED_WINDOWS) {
-        proof =
-            steady && windowsSinceQueue > SETTLED_WINDOWS
-                ? Math.min(proof, CREEP * provenPerSecond)
-                : 0;
-      }
-      if (Math.max(perSecond, proof) > provenPerSecond) {
-        provenPerSecond = Math.max(perSecond, proof);
-        provenAtNanos = perSecond > proof ? median : 0;
-      }
-      // It may have queued from a cold start, before its usual latency was known.
-      if (provenAtNanos > 4 * usualNanos) {
-        queuedAtPerSecond = provenPerSecond;
-      }
+      prove(perSecond, Math.min(stretch, lastStretch), median);
     }
     lastStretch = stretch;
-    queueingSeconds = queueing ? queueingSeconds + windowSeconds : 0;
     if (queueing) {
       slowdown = Math.max(1, Math.min(stretch, provenPerSecond / perSecond));
-      if (wholeFleet && queueingSeconds > windowSeconds) {
-        queuedAtPerSecond = provenPerSecond;
-      }
       return;
     }
     slowdown = stretch < calm ? 1 : stretch;
     double memory = stretch < calm ? CALM_MEMORY_SECONDS : SLOW_MEMORY_SECONDS;
-    double news = 1 - Average.kept(windowSeconds, stretch * calm < 1 ? 2 : memory);
+    double news =
+        1 - Average.kept(windowSeconds, stretch * calm < 1 ? FAST_MEMORY_SECONDS : memory);
     usualNanos *= Math.pow(stretch, news);
     usualSpread += (spread - usualSpread) * news;
+  }
+
+  /** Counts the windows in a row that look alike, and returns whether this one looks queued. */
+  private boolean judgeShape(double count, double stretch, double spread) {
+    boolean failing = windowFailures > 0.01 * count;
+    double tolerance = Math.max(0.25, usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(count)));
+    boolean sameShape = !failing && Math.abs(spread - usualSpread) < tolerance;
+    boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;
+    steadyWindows = sameShape ? (sameSpeed ? steadyWindows + 1 : 1) : 0;
+    boolean bunched = !sameShape && (failing || spread < usualSpread);
+    return bunched || (queueing && steadyWindows < STEADY_WINDOWS && stretch > CALM * slowdown);
+  }
+
+  private void prove(double perSecond, double stretch, double medianNanos) {
+    double proof = perSecond * stretch;
+    if (steadyWindows < SETTLED_WINDOWS) {
+      boolean mayCreep = steadyWindows >= STEADY_WINDOWS && windowsSinceQueue > SETTLED_WINDOWS;
+      proof = mayCreep ? Math.min(proof, CREEP * provenPerSecond) : 0;
+    }
+    if (Math.max(perSecond, proof) > provenPerSecond) {
+      provenPerSecond = Math.max(perSecond, proof);
+      provenAtNanos = perSecond > proof ? medianNanos : 0;
+    }
+    // The second case is a queue from a cold start, before the usual latency was known.
+    if (queuedWindows > 1 || provenAtNanos > 4 * usualNanos) {
+      queuedAtPerSecond = provenPerSecond;
+    }
   }
 
   @Override

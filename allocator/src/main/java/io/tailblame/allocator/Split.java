@@ -9,11 +9,12 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 
 /** The backends of one step, in a fixed order, and arithmetic on their parts of the cache. */
 final class Split {
-  /** The part of each share that the baselines keep for copies. */
-  private static final int COPY_DIVISOR = 10;
+  /** The part of each share that is for copies, when nothing better is known. */
+  static final double USUAL_COPIES = 0.1;
 
   final List<String> names;
   private final AllocatorSettings settings;
@@ -48,9 +49,7 @@ final class Split {
   }
 
   double[] parts(Allocation allocation) {
-    return names.stream()
-        .mapToDouble(n -> millionths(allocation, n) / (double) Share.WHOLE)
-        .toArray();
+    return names.stream().mapToDouble(n -> part(millionths(allocation, n))).toArray();
   }
 
   /**
@@ -74,14 +73,19 @@ final class Split {
   /** Returns hard limits, as the baselines keep. */
   Allocation hard(double[] parts) {
     double[] fitted = fit(parts, Math.min(1, Arrays.stream(parts).sum()));
+    double[] copies = Arrays.stream(fitted).map(part -> part * USUAL_COPIES).toArray();
+    return allocation(Allocation.Mode.HARD, fitted, copies, settings::mayPool);
+  }
+
+  Allocation allocation(
+      Allocation.Mode mode, double[] parts, double[] copies, Predicate<String> isPooled) {
     Map<String, Share> shares = new TreeMap<>();
     for (int i = 0; i < size(); i++) {
-      int millionths = millionths(fitted[i]);
-      boolean pooled = settings.mayPool(names.get(i));
-      shares.put(
-          names.get(i), new Share(millionths, pooled ? millionths / COPY_DIVISOR : 0, pooled));
+      boolean pooled = isPooled.test(names.get(i));
+      int copy = pooled ? millionths(Math.min(parts[i], copies[i])) : 0;
+      shares.put(names.get(i), new Share(millionths(parts[i]), copy, pooled));
     }
-    return new Allocation(Allocation.Mode.HARD, shares);
+    return new Allocation(mode, shares);
   }
 
   List<Decision.Move> moves(Allocation from, Allocation to, IntFunction<String> reason) {
@@ -104,7 +108,11 @@ final class Split {
     return (int) (part * Share.WHOLE + 1e-4);
   }
 
-  private static int millionths(Allocation allocation, String name) {
+  static double part(int millionths) {
+    return millionths / (double) Share.WHOLE;
+  }
+
+  static int millionths(Allocation allocation, String name) {
     Share share = allocation.shares().get(name);
     return share == null ? 0 : share.millionths();
   }
