@@ -11,9 +11,9 @@ record Ceiling(double proven, boolean measured, double guess) {
   /** A backend is guessed to be sized for this many times the load of an equal share. */
   private static final double PROVISIONING = Tune.of("provisioning", 5);
 
-  static Ceiling of(BackendModel model, Outlook outlook) {
-    double ratio = model.fetchRatioAt(outlook.capacityBytes() / outlook.backends());
-    double guess = PROVISIONING * ratio * model.usualLookupsPerSecond.get();
+  /** Takes the fetches for each lookup that an equal share would give. */
+  static Ceiling of(BackendModel model, double equalRatio) {
+    double guess = PROVISIONING * equalRatio * model.usualLookupsPerSecond.get();
     return new Ceiling(model.speed.provenPerSecond(), model.speed.hasKnownCeiling(), guess + 1e-9);
   }
 

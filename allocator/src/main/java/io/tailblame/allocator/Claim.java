@@ -25,7 +25,7 @@ final class Claim {
   private static final double LEAD = Tune.of("lead", 4);
 
   /** It may be this many times what the mean server holds, since servers fill unevenly. */
-  private static final double SLACK = Tune.of("slack", 2);
+  private static final double SLACK = Tune.of("slack", 1.5);
 
   private static final double SHORTEST_HOP_NANOS = 100_000;
 

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 final class FleetModel {
   private static final double TURNOVER_MEMORY_SECONDS = 30;
   private static final double LONGEST_TURNOVER_SECONDS = 3600;
-  private static final double LEAST_NOVELTY = Tune.of("fwMin", 0.15);
+  private static final double LEAST_NOVELTY = Tune.of("fwMin", 0.05);
   private static final double MOST_NOVELTY = Tune.of("fwMax", 0.75);
 
   /**
