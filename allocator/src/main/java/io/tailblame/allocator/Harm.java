@@ -22,9 +22,10 @@ final class Harm {
   private static final double[] ORDINARY_DAY = {0.70, 0.12, 0.09, 0.05, 0.025, 0.015, 0, 0, 0, 0};
 
   private static final double ORDINARY_DAY_WEIGHT = Tune.of("surgy", 0.3);
+
   /**
-   * A calm record speaks only for ordinary loads: up to this many times that of an equal share. Past
-   * that, the guess at a ceiling counts in full.
+   * A calm record speaks only for ordinary loads: up to this many times that of an equal share.
+   * Past that, the guess at a ceiling counts in full.
    */
   private static final double ORDINARY = Tune.of("ordinary", 1.15);
 
@@ -51,14 +52,14 @@ final class Harm {
   private final BackendModel model;
   private final Outlook outlook;
   private final double lookupsPerPage;
-private final double equalRatio;
+  private final double equalRatio;
   private final double harmPerRatio;
 
   Harm(BackendModel model, Outlook outlook) {
     this.model = model;
     this.outlook = outlook;
     equalRatio = model.fetchRatioAt(outlook.capacityBytes() / outlook.backends());
-ceiling = Ceiling.of(model, equalRatio);
+    ceiling = Ceiling.of(model, equalRatio);
     lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
     double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
     harmPerRatio =
@@ -87,10 +88,14 @@ ceiling = Ceiling.of(model, equalRatio);
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
     double ifOverloaded = 1 + SLOW_PAGE_WEIGHT * missingPages;
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
-double ordinaryRatio = Math.min(fetchRatio, ORDINARY * equalRatio);
-    double harm = harmPerRatio * fetchRatio + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio);
+    double ordinaryRatio = Math.min(fetchRatio, ORDINARY * equalRatio);
+    double harm =
+        harmPerRatio * fetchRatio
+            + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio);
     for (State state : states) {
-      double overload = ceiling.chanceOfOverload(fetchRatio * state.load) - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
+      double overload =
+          ceiling.chanceOfOverload(fetchRatio * state.load)
+              - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
       double otherwise = ofSlowPages(missingPages * state.partOverGoal);
       harm += state.chance * (overload * ifOverloaded + (1 - overload) * otherwise);
     }

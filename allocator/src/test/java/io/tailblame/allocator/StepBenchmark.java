@@ -3,7 +3,9 @@ package io.tailblame.allocator;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 
-/** Times the {@code tail-blame} step for 100 pooled backends, of which a new one slows each minute. */
+/**
+ * Times the {@code tail-blame} step for 100 pooled backends, of which a new one slows each minute.
+ */
 final class StepBenchmark {
   private static final int STEPS = 1200;
 
@@ -23,6 +25,7 @@ final class StepBenchmark {
     double first = millis[0];
     Arrays.sort(millis);
     System.out.printf(
-        "median %.1f ms, p99 %.1f ms, first %.1f ms%n", millis[STEPS / 2], millis[STEPS * 99 / 100], first);
+        "median %.1f ms, p99 %.1f ms, first %.1f ms%n",
+        millis[STEPS / 2], millis[STEPS * 99 / 100], first);
   }
 }
