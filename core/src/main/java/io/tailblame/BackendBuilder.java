@@ -16,6 +16,7 @@ public final class BackendBuilder<V> {
   private final Tailblame cache;
   private final Codec<V> codec;
   private BackendSettings settings;
+  private String version = "";
 
   BackendBuilder(Tailblame cache, String name, Codec<V> codec) {
     this.cache = cache;
@@ -63,9 +64,20 @@ public final class BackendBuilder<V> {
     return this;
   }
 
+  /**
+   * Names the form of the values. Change it whenever the loader or the codec starts to give other
+   * bytes for the same data: servers with different versions do not read from each other.
+   */
+  public BackendBuilder<V> version(String version) {
+    this.version = version;
+    return this;
+  }
+
   /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
   public BackendCache<V> buildOn(Source source) {
-    return new BackendCache<>(cache, cache.engine().addBackend(settings.withSource(source)), codec);
+    Source versioned = version.isEmpty() ? source : source.withDatasetPart(version);
+    return new BackendCache<>(
+        cache, cache.engine().addBackend(settings.withSource(versioned)), codec);
   }
 
   /** Adds the backend, read one key to a call on up to 64 threads of its own. */

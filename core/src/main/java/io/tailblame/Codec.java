@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.function.Function;
 
 /**
- * Turns a backend's values into the bytes that are cached, and back. Any thread may call it. Every
- * server of a fleet must use the same encoding for a backend, since they read from each other.
+ * Turns a backend's values into the bytes that are cached, and back. Any thread may call it.
+ * Servers read from each other, so a new encoding needs a new {@link BackendBuilder#version}.
  *
  * @param <V> the type of the values
  */

@@ -43,6 +43,7 @@ final class Answerer {
       Key key = ask.wanted().get(index).key();
       if (backend == null
           || !backend.settings.pooled()
+          || !sameDataset(backend, index)
           || key.length() > Key.MAX_BYTES
           || replyBytes > MAX_REPLY_BYTES) {
         results.add(new Declined(index));
@@ -69,6 +70,10 @@ final class Answerer {
     dispatch.run();
   }
 
+  private boolean sameDataset(Backend backend, int index) {
+    return backend.dataset == ask.wanted().get(index).dataset();
+  }
+
   private Found found(int index, Evidenced answer) {
     return new Found(index, answer.value(), arrivedNanos - answer.evidenceNanos(), answer.goodAt());
   }
@@ -88,7 +93,7 @@ final class Answerer {
 
     @Override
     void answer(Evidenced answer, boolean onPeer) {
-      reply(found(index, answer));
+      reply(sameDataset(backend, index) ? found(index, answer) : new Declined(index));
     }
 
     @Override

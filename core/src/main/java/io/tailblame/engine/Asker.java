@@ -91,13 +91,13 @@ final class Asker {
   void ask(Peer peer, List<Flight> flights) {
     List<Wanted> wanted = new ArrayList<>(flights.size());
     for (Flight flight : flights) {
-      wanted.add(new Wanted(flight.backend.name(), flight.key));
+      wanted.add(new Wanted(flight.backend.name(), flight.backend.dataset, flight.key));
     }
     long id;
     synchronized (this) {
       id = nextId++;
       long nowNanos = scheduler.nanos();
-      open.put(id, new OpenAsk(peer, flights, nowNanos));
+      open.put(id, new OpenAsk(peer, flights, wanted, nowNanos));
       if (!watching) {
         scheduleWatch(nowNanos);
       }
@@ -137,7 +137,8 @@ final class Asker {
         continue;
       }
       Backend backend = flight.backend;
-      if (results.get(i) instanceof Found found) {
+      if (results.get(i) instanceof Found found
+          && ask.wanted.get(found.index()).dataset() == backend.dataset) {
         long evidenceNanos = Math.min(nowNanos, ask.sentNanos - onOwnClock(found.ageNanos()));
         Evidenced arrival = new Evidenced(found.value(), evidenceNanos, found.goodAt());
         if (onPeer) {

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** One backend as a server sees it: its entries, its feed and its fetches. Thread-safe. */
 public final class Backend {
   volatile BackendSettings settings;
+
+  /** A hash of the source's dataset. */
+  volatile long dataset;
+
   final Partition partition;
   final BackendRecorder recorder;
   final Freshness freshness;
@@ -30,6 +34,7 @@ public final class Backend {
       BackendRecorder recorder,
       Scheduler scheduler) {
     this.settings = settings;
+    this.dataset = datasetOf(settings);
     this.partition = partition;
     this.recorder = recorder;
     this.scheduler = scheduler;
@@ -55,6 +60,11 @@ public final class Backend {
       freshness.forgetFeed();
       follower = follow(next.feed());
     }
+    dataset = datasetOf(next);
+  }
+
+  private static long datasetOf(BackendSettings settings) {
+    return Key.of(settings.source().dataset()).hash();
   }
 
   private void stopFollowing() {

@@ -1,5 +1,6 @@
 package io.tailblame.engine;
 
+import io.tailblame.engine.PeerMessage.Wanted;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ final class OpenAsk {
   private static final long NOT_YET = Long.MIN_VALUE;
 
   final Peer peer;
+  final List<Wanted> wanted;
   final long sentNanos;
 
   /** When to ask again. That leaves over half of the shortest deadline for a second try. */
@@ -18,7 +20,8 @@ final class OpenAsk {
   private int unanswered;
   private long acknowledgedNanos = NOT_YET;
 
-  OpenAsk(Peer peer, List<Flight> flights, long sentNanos) {
+  OpenAsk(Peer peer, List<Flight> flights, List<Wanted> wanted, long sentNanos) {
+    this.wanted = wanted;
     this.peer = peer;
     this.sentNanos = sentNanos;
     this.flights = flights.toArray(new Flight[0]);

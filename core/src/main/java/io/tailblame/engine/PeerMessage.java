@@ -31,8 +31,12 @@ public sealed interface PeerMessage {
   /** Answers the ping that had this token. */
   record Pong(long token) implements PeerMessage {}
 
-  /** One key of an ask. */
-  record Wanted(String backend, Key key) {}
+  /**
+   * One key of an ask.
+   *
+   * @param dataset a hash of what the asker means by that backend
+   */
+  record Wanted(String backend, long dataset, Key key) {}
 
   /** What became of one key of an ask. */
   sealed interface Result {

@@ -139,7 +139,6 @@ public final class Round {
     } else {
       synchronized (this) {
         this.allAnswered = allAnswered;
-        scheduleDeadline();
       }
     }
     for (Miss miss : misses) {
@@ -159,6 +158,7 @@ public final class Round {
       }
     }
     dispatch.run();
+    scheduleDeadline();
   }
 
   /**
@@ -195,8 +195,10 @@ public final class Round {
       if (answer != null) {
         oldestAnswerNanos = Math.min(oldestAnswerNanos, answer.evidenceNanos());
       }
-      if (--unanswered == 0 && timer != null) {
-        timer.cancel();
+      if (--unanswered == 0) {
+        if (timer != null) {
+          timer.cancel();
+        }
         finished = allAnswered;
         allAnswered = null;
       }
@@ -210,7 +212,10 @@ public final class Round {
     }
   }
 
-  private void scheduleDeadline() {
+  private synchronized void scheduleDeadline() {
+    if (unanswered == 0) {
+      return;
+    }
     long firstNanos = Long.MAX_VALUE;
     for (Miss miss : misses) {
       if (!miss.ended()) {
@@ -227,11 +232,7 @@ public final class Round {
         miss.fail(tooLate(miss.backend));
       }
     }
-    synchronized (this) {
-      if (unanswered > 0) {
-        scheduleDeadline();
-      }
-    }
+    scheduleDeadline();
   }
 
   private static LookupException tooLate(Backend backend) {

@@ -10,4 +10,29 @@ package io.tailblame.source;
 public interface Source {
   /** Starts to fetch a batch. Any thread may call this, so it must not block. */
   void fetch(Batch batch);
+
+  /**
+   * Describes what decides its values, such as a URL or a query. Servers read from each other only
+   * where this is the same, so none takes old values from a peer while an edit is rolled out. Only
+   * a hash of it is ever sent.
+   */
+  default String dataset() {
+    return "";
+  }
+
+  /** Returns a source that fetches as this one does, and whose dataset also has {@code part}. */
+  default Source withDatasetPart(String part) {
+    Source inner = this;
+    return new Source() {
+      @Override
+      public void fetch(Batch batch) {
+        inner.fetch(batch);
+      }
+
+      @Override
+      public String dataset() {
+        return inner.dataset() + '\n' + part;
+      }
+    };
+  }
 }

@@ -54,6 +54,20 @@ class ChangeCasesTest {
   }
 
   @Test
+  void anEditedServerTakesNoValueFromAPeerThatIsNot() {
+    String key = PeerCasesTest.keyWithHome("b", "a", "b");
+    Server home = cell.start("b", settings -> settings);
+    cell.join();
+    home.read(origin, key);
+
+    server.engine.changeBackend(settings.withSource(settings.source().withDatasetPart("v2")));
+    time.pass(SECOND);
+
+    assertThat(server.read(origin, key).content).isEqualTo("v0");
+    assertThat(server.fetches).isEqualTo(1);
+  }
+
+  @Test
   void aMissWithNoTimeLeftFailsAtOnceAndFetchesNothing() {
     Round round = server.engine.openPage().round();
     round.shortenDeadlines(settings.deadlineNanos());

@@ -56,7 +56,7 @@ final class PeerCodec {
     long bytes = FIELDS_BYTES;
     if (message instanceof Ask ask) {
       for (Wanted wanted : ask.wanted()) {
-        bytes += 4 + wanted.backend().length() + wanted.key().length();
+        bytes += 12 + wanted.backend().length() + wanted.key().length();
       }
     } else if (message instanceof Reply reply) {
       for (Result result : reply.results()) {
@@ -98,11 +98,12 @@ final class PeerCodec {
 
   private static void writeWanted(ByteBuf out, Wanted wanted) {
     Wire.writeText(out, wanted.backend());
+    out.writeLong(wanted.dataset());
     Wire.writeKey(out, wanted.key());
   }
 
   private static Wanted readWanted(ByteBuf in) {
-    return new Wanted(Wire.readText(in), Wire.readKey(in));
+    return new Wanted(Wire.readText(in), in.readLong(), Wire.readKey(in));
   }
 
   private static void writeResult(ByteBuf out, Result result) {

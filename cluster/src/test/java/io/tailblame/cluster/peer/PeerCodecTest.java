@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 class PeerCodecTest {
   private static final Ask ASK =
-      new Ask(-1, 5, List.of(new Wanted("é", Key.of("k")), new Wanted("b", Key.of(""))));
+      new Ask(-1, 5, List.of(new Wanted("é", -7, Key.of("k")), new Wanted("b", 0, Key.of(""))));
   private static final Reply REPLY =
       new Reply(
           2,

@@ -3,10 +3,12 @@ package io.tailblame.sources.http;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,19 +30,21 @@ public final class HttpBackend {
   private static final Set<String> FRAMING_HEADERS =
       Set.of("content-length", "transfer-encoding", "connection", "upgrade", "expect", "range");
 
+  private final String url;
   private final UrlTemplate template;
   private final Map<String, String> headers = new LinkedHashMap<>();
   private @Nullable URI batchUrl;
   private @Nullable URI feedUrl;
   private int connections = 64;
 
-  private HttpBackend(UrlTemplate template) {
-    this.template = template;
+  private HttpBackend(String url) {
+    this.url = url;
+    this.template = new UrlTemplate(url);
   }
 
   /** Takes a URL with {@code {key}} in its path or query. A 404 means "not found". */
   public static HttpBackend at(String template) {
-    return new HttpBackend(new UrlTemplate(template));
+    return new HttpBackend(template);
   }
 
   /** Sends batches of several keys to this endpoint, in one request each. */
@@ -81,7 +85,16 @@ public final class HttpBackend {
 
   /** Returns a source that connects when it is first used. */
   public OpenSource openSource() {
-    return new HttpSource(new Client(headers, connections), template, batchUrl, feedUrl != null);
+    return new HttpSource(new Client(headers, connections), template, batchUrl, feedUrl != null)
+        .describedAs(dataset());
+  }
+
+  /** Returns every setting that decides the values or their feed, which no credential does. */
+  public String dataset() {
+    Map<String, String> sent = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    sent.putAll(headers);
+    sent.remove("Authorization");
+    return Arrays.asList("http", url, batchUrl, feedUrl, sent).toString();
   }
 
   /** Returns the feed. It has its own connections, so it never waits behind slow fetches. */

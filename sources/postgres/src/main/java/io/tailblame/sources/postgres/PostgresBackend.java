@@ -4,8 +4,10 @@ import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -96,7 +98,13 @@ public final class PostgresBackend {
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
     String sql = requiredQuery();
-    return new FetchThreads("tailblame-postgres", connections, () -> QueryLink.open(database, sql));
+    return new FetchThreads("tailblame-postgres", connections, () -> QueryLink.open(database, sql))
+        .describedAs(dataset());
+  }
+
+  /** Returns every setting that decides the values or their feed, which no credential does. */
+  public String dataset() {
+    return Arrays.asList("postgres", url, query, publication, new TreeMap<>(keyColumns)).toString();
   }
 
   /** Returns a feed that connects in the background, and again whenever it must. */

@@ -77,7 +77,13 @@ public final class RedisBackend {
     JedisClientConfig config = config();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
     return new FetchThreads(
-        "tailblame-redis", connections, () -> new RedisLink(address(), config, keyPrefix));
+            "tailblame-redis", connections, () -> new RedisLink(address(), config, keyPrefix))
+        .describedAs(dataset());
+  }
+
+  /** Returns every setting that decides the values or their feed, which no credential does. */
+  public String dataset() {
+    return url + " " + prefix;
   }
 
   /** Returns a feed that connects in the background, and again whenever it must. */
