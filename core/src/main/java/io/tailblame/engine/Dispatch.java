@@ -68,16 +68,24 @@ final class Dispatch {
       return;
     }
     running = true;
-    while (groupsSent < groups.size()) {
-      Group group = groups.get(groupsSent++);
-      if (group.peer() == null) {
-        SourceBatch.send(group.flights(), this);
-      } else {
-        group.peer().asker.ask(group.peer(), group.flights());
+    do {
+      // A source that answers at once adds groups. Its values are handed over before those are
+      // sent.
+      for (int end = groups.size(); groupsSent < end; ) {
+        send(groups.get(groupsSent++));
       }
-    }
-    for (int i = 0; i < callbacks.size(); i++) {
-      runLogged(callbacks.get(i));
+      for (int i = 0; i < callbacks.size(); i++) {
+        runLogged(callbacks.get(i));
+      }
+      callbacks.clear();
+    } while (groupsSent < groups.size());
+  }
+
+  private void send(Group group) {
+    if (group.peer() == null) {
+      SourceBatch.send(group.flights(), this);
+    } else {
+      group.peer().asker.ask(group.peer(), group.flights());
     }
   }
 
