@@ -4,6 +4,8 @@ import io.tailblame.store.Tier;
 import io.tailblame.store.Usage;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 
 /** Counts what happens to one backend, apart from pages' lookups. Any thread may call it. */
 public final class BackendRecorder {
@@ -23,7 +25,8 @@ public final class BackendRecorder {
 
   private final Recorder recorder;
   private final long opening;
-  private final AtomicLongArray counters = new AtomicLongArray(Counter.values().length);
+  private final LongAdder[] counters =
+      Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
   private final AtomicLongArray blocked = new AtomicLongArray(LatencyScale.BUCKETS);
   private final AtomicLongArray alsoBlocked = new AtomicLongArray(LatencyScale.BUCKETS);
   private final AtomicLongArray fetchLatency = new AtomicLongArray(LatencyScale.BUCKETS);
@@ -93,12 +96,12 @@ public final class BackendRecorder {
   }
 
   void add(Counter counter, long amount) {
-    counters.addAndGet(counter.index(), amount);
+    counters[counter.index()].add(amount);
   }
 
   /** Returns a count. Those of pages' lookups are as of the last measurement. */
   public long total(Counter counter) {
-    return counters.get(counter.index());
+    return counters[counter.index()].sum();
   }
 
   void heldUp(long nanos, boolean longest) {
@@ -125,6 +128,10 @@ public final class BackendRecorder {
             homeKeys.bytesByHeat(),
             copyKeys.bytesByHeat());
     return new BackendMeasurements(
-        opening, Counts.of(Counts.read(counters)), series, usage, feedAgeNanos);
+        opening,
+        Counts.of(Stream.of(counters).mapToLong(LongAdder::sum).toArray()),
+        series,
+        usage,
+        feedAgeNanos);
   }
 }

@@ -27,43 +27,22 @@ final class KeySample {
   /** What an entry is taken to cost beside its value: its key, header and index slot. */
   private static final int OVERHEAD_BYTES = 48;
 
-  private static final class Table {
-    /** Zero marks a free slot. */
-    final int[] tags;
-
-    final float[] uses;
-
-    /** Zero until a value arrives. */
-    final int[] bytes;
-
-    final boolean[] changed;
-    int keys;
-
-    Table(int slots) {
-      tags = new int[slots];
-      uses = new float[slots];
-      bytes = new int[slots];
-      changed = new boolean[slots];
-    }
-
-    /** Returns the tag's slot, or the free one where it belongs. */
-    int slot(int tag) {
-      int mask = tags.length - 1;
-      int slot = tag & mask;
-      while (tags[slot] != tag && tags[slot] != 0) {
-        slot = (slot + 1) & mask;
-      }
-      return slot;
-    }
-  }
+  // Every lookup reads the salt and the shift. The padding keeps them off the cache lines that a
+  // sampled use writes: this object's lock before them, and its counts after.
+  @SuppressWarnings("unused")
+  private long before0, before1, before2, before3, before4, before5, before6;
 
   private final long salt;
-  private final long[] usesByHeat = new long[HeatScale.CLASSES];
-  private final long[] bytesByHeat = new long[HeatScale.CLASSES];
-  private Table table = new Table(16);
 
   /** One key in 2^shift is sampled. */
-  private int shift;
+  private long shift;
+
+  @SuppressWarnings("unused")
+  private long after0, after1, after2, after3, after4, after5, after6;
+  private final long[] usesByHeat = new long[HeatScale.CLASSES];
+  private final long[] bytesByHeat = new long[HeatScale.CLASSES];
+  private SampledKeys table = new SampledKeys(16);
+  private int keys;
 
   private long filledBytes;
 
@@ -75,9 +54,9 @@ final class KeySample {
   void use(long keyHash, int sizeBytes) {
     long mixed = mix(keyHash);
     if (isSampled(mixed)) {
-      Table seen = table;
+      SampledKeys seen = table;
       int slot = seen.slot(tag(mixed));
-      if (seen.uses[slot] < HOT_USES || seen.changed[slot]) {
+      if (seen.uses(slot) < HOT_USES || seen.isChanged(slot)) {
         count(tag(mixed), sizeBytes);
       }
     }
@@ -99,8 +78,10 @@ final class KeySample {
 
   /** Notes that no value fetched so far may be served again. */
   synchronized void expireAll() {
-    for (int slot = 0; slot < table.tags.length; slot++) {
-      table.changed[slot] = table.tags[slot] != 0;
+    for (int slot = 0; slot < table.slots(); slot++) {
+      if (table.tag(slot) != 0) {
+        table.set(slot, table.tag(slot), table.uses(slot), table.bytes(slot), true);
+      }
     }
   }
 
@@ -114,8 +95,8 @@ final class KeySample {
       return;
     }
     filledBytes = 0;
-    rebuild(table.tags.length, AGEING_STEP);
-    if (shift > 0 && table.keys < MAX_KEYS / 8) {
+    rebuild(table.slots(), AGEING_STEP);
+    if (shift > 0 && keys < MAX_KEYS / 8) {
       shift--;
       rebuild(SLOTS, 1);
     }
@@ -145,56 +126,48 @@ final class KeySample {
 
   private synchronized void count(int tag, int sizeBytes) {
     int slot = table.slot(tag);
-    int heat;
-    if (table.tags[slot] == 0) {
-      table.tags[slot] = tag;
-      table.keys++;
-      heat = HeatScale.UNSEEN;
-    } else if (table.changed[slot]) {
-      heat = HeatScale.CHANGED;
-    } else {
-      heat = table.bytes[slot] == 0 ? HeatScale.UNSEEN : heat(slot);
-    }
+    int heat = table.isChanged(slot) ? HeatScale.CHANGED : heat(slot);
     usesByHeat[heat] += 1L << shift;
-    tally(slot, -1);
-    table.uses[slot] = Math.min(HOT_USES, table.uses[slot] + 1);
-    set(slot, sizeBytes, false);
-    makeRoom();
+    boolean isNew = table.tag(slot) == 0;
+    set(slot, tag, Math.min(HOT_USES, table.uses(slot) + 1), sizeBytes, false);
+    if (isNew) {
+      keys++;
+      makeRoom();
+    }
   }
 
   private synchronized void update(int tag, int sizeBytes, boolean changed) {
     filledBytes += (long) Math.max(0, sizeBytes) << shift;
     int slot = table.slot(tag);
-    if (table.tags[slot] != 0) {
-      tally(slot, -1);
-      set(slot, sizeBytes, changed);
+    if (table.tag(slot) != 0) {
+      set(slot, tag, table.uses(slot), sizeBytes, changed);
     }
   }
 
-  private void set(int slot, int sizeBytes, boolean changed) {
-    table.changed[slot] = changed;
-    if (sizeBytes >= 0) {
-      table.bytes[slot] = sizeBytes + OVERHEAD_BYTES;
-    }
+  private void set(int slot, int tag, float uses, int sizeBytes, boolean changed) {
+    tally(slot, -1);
+    int bytes = sizeBytes < 0 ? table.bytes(slot) : sizeBytes + OVERHEAD_BYTES;
+    table.set(slot, tag, uses, bytes, changed);
     tally(slot, 1);
   }
 
   private void tally(int slot, long sign) {
-    if (table.bytes[slot] != 0) {
-      bytesByHeat[heat(slot)] += sign * ((long) table.bytes[slot] << shift);
-    }
+    bytesByHeat[heat(slot)] += sign * ((long) table.bytes(slot) << shift);
   }
 
   /** A key stays hottest through an ageing, so that the class does not empty and fill again. */
   private int heat(int slot) {
-    float uses = table.uses[slot];
-    return uses >= HOT_USES / 2 ? HeatScale.HOTTEST : HeatScale.of(uses, table.bytes[slot]);
+    if (table.bytes(slot) == 0) {
+      return HeatScale.UNSEEN;
+    }
+    float uses = table.uses(slot);
+    return uses >= HOT_USES / 2 ? HeatScale.HOTTEST : HeatScale.of(uses, table.bytes(slot));
   }
 
   private void makeRoom() {
-    while (table.keys > table.tags.length * 3 / 4) {
-      if (table.tags.length < SLOTS) {
-        rebuild(2 * table.tags.length, 1);
+    while (keys > table.slots() * 3 / 4) {
+      if (table.slots() < SLOTS) {
+        rebuild(2 * table.slots(), 1);
       } else if (shift < MAX_SHIFT) {
         shift++;
         rebuild(SLOTS, 1);
@@ -205,17 +178,14 @@ final class KeySample {
   }
 
   private void rebuild(int slots, float factor) {
-    Table old = table;
-    Table next = new Table(slots);
-    for (int from = 0; from < old.tags.length; from++) {
-      int tag = old.tags[from];
-      if (tag >>> 27 > shift && old.uses[from] * factor >= FORGOTTEN_USES) {
-        int to = next.slot(tag);
-        next.tags[to] = tag;
-        next.uses[to] = old.uses[from] * factor;
-        next.bytes[to] = old.bytes[from];
-        next.changed[to] = old.changed[from];
-        next.keys++;
+    var next = new SampledKeys(slots);
+    keys = 0;
+    for (int slot = 0; slot < table.slots(); slot++) {
+      int tag = table.tag(slot);
+      float uses = table.uses(slot) * factor;
+      if (tag >>> 27 > shift && uses >= FORGOTTEN_USES) {
+        next.set(next.slot(tag), tag, uses, table.bytes(slot), table.isChanged(slot));
+        keys++;
       }
     }
     table = next;
