@@ -110,7 +110,9 @@ final class Bench {
     List<InetSocketAddress> servers = clients(fleet, tap);
     ExecutorService pacer = Executors.newSingleThreadExecutor();
     try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
-        PageLoad load = new PageLoad(stage.run(), servers, Stage.secret(layout), threads());
+        PageLoad load =
+            new PageLoad(
+                stage.run(), servers, Stage.secret(layout), threads(), disturbance::connected);
         Outages outages =
             new Outages(layout.isSpread() ? servers : List.of(), stage.run().checker().faults());
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {

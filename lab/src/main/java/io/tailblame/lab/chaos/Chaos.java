@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.Channel;
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.FaultLog;
 import io.tailblame.lab.check.PolicyWatch;
@@ -54,6 +55,11 @@ public final class Chaos implements Disturbance {
   @Override
   public Router router() {
     return network;
+  }
+
+  @Override
+  public void connected(Channel channel, int server) {
+    network.tap(channel, server);
   }
 
   @Override

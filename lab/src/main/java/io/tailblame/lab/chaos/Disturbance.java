@@ -1,5 +1,6 @@
 package io.tailblame.lab.chaos;
 
+import io.netty.channel.Channel;
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.PolicyWatch;
 import io.tailblame.lab.fleet.Fleet;
@@ -15,6 +16,9 @@ public interface Disturbance extends AutoCloseable {
   default Router router() {
     return Router.DIRECT;
   }
+
+  /** Is shown each connection that the load opens to a server, on its event loop. */
+  default void connected(Channel channel, int server) {}
 
   /** Returns further environment variables for a process that is about to start. */
   default Map<String, String> environment(Node node) {

@@ -71,12 +71,12 @@ final class Faults {
   }
 
   Fault impair(String which, List<Link> links, Impairment impairment) {
-    List<LinkProxy> proxies = network.proxies(links);
+    List<LinkState> states = links.stream().map(network::state).toList();
     return new Fault(
         impairment + ": " + which,
         links.stream().filter(link -> link.kind() == Link.Kind.CLIENT).map(Link::to).toList(),
-        () -> proxies.forEach(proxy -> proxy.impair(impairment)),
-        () -> proxies.forEach(proxy -> proxy.heal(impairment)));
+        () -> states.forEach(state -> state.impair(impairment)),
+        () -> states.forEach(state -> state.heal(impairment)));
   }
 
   Fault writeStorm() {

@@ -2,7 +2,10 @@ package io.tailblame.lab.chaos;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
@@ -12,37 +15,23 @@ import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tailblame.lab.chaos.Impairment.Direction;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
-import java.util.SplittableRandom;
 
 /**
- * A TCP proxy on loopback that can make one link go wrong. It runs on one event loop, which any
- * other thread may ask to impair or heal it, and ends with that loop.
+ * A TCP proxy on loopback that makes one link go wrong. It runs on one event loop, and ends with
+ * it.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed connect, write or close ends the channel.
 final class LinkProxy {
-  /** One proxied connection, whose {@code luck} decides if an impairment of some share hits it. */
-  private record Connection(Pipe out, Pipe back, double luck) {
-    void impair(List<Impairment> all) {
-      List<Impairment> own = all.stream().filter(each -> luck < each.share()).toList();
-      out.impair(own);
-      back.impair(own);
-    }
-  }
-
   private final EventLoop loop;
   private final InetSocketAddress target;
-  private final SplittableRandom random;
+  private final LinkState link;
   private final Channel listener;
-  private final Set<Connection> connections = new HashSet<>();
-  private final List<Impairment> impairments = new ArrayList<>();
 
-  LinkProxy(EventLoop loop, InetSocketAddress target, long seed) {
+  LinkProxy(EventLoop loop, InetSocketAddress target, LinkState link) {
     this.loop = loop;
     this.target = target;
-    this.random = new SplittableRandom(seed);
+    this.link = link;
     this.listener =
         new ServerBootstrap()
             .group(loop)
@@ -63,24 +52,6 @@ final class LinkProxy {
     return (InetSocketAddress) listener.localAddress();
   }
 
-  void impair(Impairment impairment) {
-    change(() -> impairments.add(impairment));
-  }
-
-  void heal(Impairment impairment) {
-    change(() -> impairments.remove(impairment));
-  }
-
-  private void change(Runnable change) {
-    loop.submit(
-            () -> {
-              change.run();
-              List.copyOf(connections).forEach(connection -> connection.impair(impairments));
-            })
-        .syncUninterruptibly();
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // A failed connect closes the channel.
   private void accept(Channel caller) {
     new Bootstrap()
         .group(loop)
@@ -96,25 +67,38 @@ final class LinkProxy {
   }
 
   private void join(Channel caller, Channel callee) {
-    Connection connection =
-        new Connection(
-            new Pipe(Direction.OUT, caller, callee),
-            new Pipe(Direction.BACK, callee, caller),
-            random.nextDouble());
-    connections.add(connection);
-    attach(caller, connection.out(), connection.back());
-    attach(callee, connection.back(), connection.out());
+    Pipe out = new Pipe(Direction.OUT, caller, callee, outlet(callee));
+    Pipe back = new Pipe(Direction.BACK, callee, caller, outlet(caller));
+    attach(caller, out, back);
+    attach(callee, back, out);
+    Runnable remove = link.add(loop, out, back);
     for (Channel channel : List.of(caller, callee)) {
       channel
           .closeFuture()
           .addListener(
               closed -> {
                 if (!caller.isOpen() && !callee.isOpen()) {
-                  connections.remove(connection);
+                  remove.run();
                 }
               });
     }
-    connection.impair(impairments);
+  }
+
+  private static Pipe.Outlet outlet(Channel to) {
+    return new Pipe.Outlet() {
+      @Override
+      public void write(ByteBuf bytes) {
+        to.write(bytes, to.voidPromise());
+      }
+
+      @Override
+      public void flush(boolean last) {
+        to.flush();
+        if (last) {
+          to.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+        }
+      }
+    };
   }
 
   private static void attach(Channel channel, Pipe reader, Pipe writer) {
@@ -131,8 +115,22 @@ final class LinkProxy {
               public void channelWritabilityChanged(ChannelHandlerContext context) {
                 context.executor().execute(writer::drain);
               }
-            },
-            reader);
+
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object message) {
+                reader.add((ByteBuf) message);
+              }
+
+              @Override
+              public void channelReadComplete(ChannelHandlerContext context) {
+                reader.drain();
+              }
+
+              @Override
+              public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+              }
+            });
     channel
         .closeFuture()
         .addListener(

@@ -1,27 +1,29 @@
 package io.tailblame.lab.chaos;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.lab.fleet.Link;
+import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Router;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.TimeUnit;
 
-/** Puts a proxy on every link of a fleet. Any thread may call it. */
+/** Gets in the way of every link of a fleet. Any thread may call it. */
 final class Network implements Router, AutoCloseable {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(
           Math.max(1, Runtime.getRuntime().availableProcessors() / 3),
           new DefaultThreadFactory("link-proxy", true),
           NioIoHandler.newFactory());
-  private final Map<Link, List<LinkProxy>> proxies = new LinkedHashMap<>();
+  private final Map<Link, LinkState> states = new LinkedHashMap<>();
   private final SplittableRandom random;
 
   Network(long seed) {
@@ -30,17 +32,23 @@ final class Network implements Router, AutoCloseable {
 
   @Override
   public synchronized InetSocketAddress route(Link link, InetSocketAddress target) {
-    LinkProxy proxy = new LinkProxy(loops.next(), target, random.nextLong());
-    proxies.computeIfAbsent(link, unused -> new ArrayList<>()).add(proxy);
-    return proxy.address();
+    LinkState state = states.computeIfAbsent(link, unused -> new LinkState(random.nextLong()));
+    return link.kind() == Link.Kind.CLIENT
+        ? target
+        : new LinkProxy(loops.next(), target, state).address();
+  }
+
+  /** Takes a connection that the load has opened, on its event loop. */
+  void tap(Channel channel, int server) {
+    ClientTap.attach(channel, state(new Link(Link.Kind.CLIENT, Node.DRIVER, Node.server(server))));
   }
 
   synchronized List<Link> links() {
-    return List.copyOf(proxies.keySet());
+    return List.copyOf(states.keySet());
   }
 
-  synchronized List<LinkProxy> proxies(List<Link> links) {
-    return links.stream().flatMap(link -> proxies.getOrDefault(link, List.of()).stream()).toList();
+  synchronized LinkState state(Link link) {
+    return Objects.requireNonNull(states.get(link));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tailblame.lab.load;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -12,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,7 @@ final class Lane {
   private final @Nullable String secret;
   private final Judge judge;
   private final Runnable pageEnded;
+  private final ObjIntConsumer<Channel> connected;
   private final List<Deque<PageConnection>> idle;
   private byte[] scratch = new byte[USUAL_VALUE_BYTES];
 
@@ -43,7 +46,9 @@ final class Lane {
       List<InetSocketAddress> servers,
       @Nullable String secret,
       Judge judge,
-      Runnable pageEnded) {
+      Runnable pageEnded,
+      ObjIntConsumer<Channel> connected) {
+    this.connected = connected;
     this.loop = loop;
     this.pulse = new Pulse(loop);
     this.bootstrap =
@@ -78,6 +83,7 @@ final class Lane {
     connecting.addListener(
         done -> {
           if (done.isSuccess()) {
+            connected.accept(connecting.channel(), server);
             fresh.send(page);
           } else if (tries < MAX_TRIES && servers.size() > 1) {
             int step = ThreadLocalRandom.current().nextInt(1, servers.size());

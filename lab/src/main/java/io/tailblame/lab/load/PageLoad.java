@@ -2,6 +2,7 @@ package io.tailblame.lab.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.EventExecutor;
 import io.tailblame.cluster.link.Network;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Semaphore;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,12 +40,19 @@ public final class PageLoad implements Callable<PageLoad.Lateness>, AutoCloseabl
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
   private final Judge judge;
 
-  public PageLoad(Run run, List<InetSocketAddress> servers, @Nullable String secret, int threads) {
+  /** Prepares a load that shows {@code connected} each connection, with its server. */
+  public PageLoad(
+      Run run,
+      List<InetSocketAddress> servers,
+      @Nullable String secret,
+      int threads,
+      ObjIntConsumer<Channel> connected) {
     this.run = run;
     this.network = new Network(Security.NONE, threads);
     this.judge = new Judge(run);
     for (EventExecutor loop : network.loops()) {
-      lanes.add(new Lane(network, (EventLoop) loop, servers, secret, judge, room::release));
+      lanes.add(
+          new Lane(network, (EventLoop) loop, servers, secret, judge, room::release, connected));
     }
   }
 

@@ -3,9 +3,16 @@ package io.tailblame.lab.chaos;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tailblame.lab.chaos.Impairment.Direction;
 import io.tailblame.lab.chaos.Impairment.Effect;
 import java.io.IOException;
@@ -15,7 +22,9 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Random;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -26,6 +35,7 @@ import org.junit.jupiter.api.Timeout;
 class LinkProxyTest {
   private final EventLoopGroup loops =
       new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final LinkState link = new LinkState(1);
   private ServerSocket target;
   private LinkProxy proxy;
   private Socket caller;
@@ -34,7 +44,7 @@ class LinkProxyTest {
   @BeforeEach
   void start() throws IOException {
     target = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
-    proxy = new LinkProxy(loops.next(), (InetSocketAddress) target.getLocalSocketAddress(), 1);
+    proxy = new LinkProxy(loops.next(), (InetSocketAddress) target.getLocalSocketAddress(), link);
     connect();
   }
 
@@ -55,7 +65,7 @@ class LinkProxyTest {
     caller.close();
     assertSilent(callee);
 
-    proxy.heal(cut);
+    link.heal(cut);
     assertThat(callee.getInputStream().readAllBytes()).containsExactly(1);
   }
 
@@ -74,7 +84,7 @@ class LinkProxyTest {
     new Thread(writer).start();
     assertSilent(caller);
 
-    proxy.heal(cut);
+    link.heal(cut);
     assertThat(caller.getInputStream().readAllBytes()).isEqualTo(writer.get());
   }
 
@@ -90,7 +100,7 @@ class LinkProxyTest {
 
   @Test
   void aBlackHoleOutlastsTheHealButSparesNewConnections() throws IOException {
-    proxy.heal(impair(Effect.BLACK_HOLE, Direction.BOTH, 0));
+    link.heal(impair(Effect.BLACK_HOLE, Direction.BOTH, 0));
     caller.getOutputStream().write(1);
     caller.close();
     assertSilent(callee);
@@ -116,6 +126,37 @@ class LinkProxyTest {
     }
   }
 
+  @Test
+  void aTappedClientHoldsWhatItWritesAndWhatItReads() throws Exception {
+    BlockingQueue<Byte> read = new LinkedBlockingQueue<>();
+    Channel client =
+        new Bootstrap()
+            .group(loops)
+            .channel(NioSocketChannel.class)
+            .handler(
+                new SimpleChannelInboundHandler<ByteBuf>() {
+                  @Override
+                  protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                    read.add(bytes.readByte());
+                  }
+                })
+            .connect(target.getLocalSocketAddress())
+            .sync()
+            .channel();
+    loops.submit(() -> ClientTap.attach(client, link)).sync();
+    try (Socket server = target.accept()) {
+      Impairment cut = impair(Effect.CUT, Direction.BOTH, 0);
+      client.writeAndFlush(Unpooled.wrappedBuffer(new byte[] {1})).sync();
+      server.getOutputStream().write(2);
+      assertSilent(server);
+      assertThat(read).isEmpty();
+
+      link.heal(cut);
+      assertThat(server.getInputStream().read()).isEqualTo(1);
+      assertThat(read.take()).isEqualTo((byte) 2);
+    }
+  }
+
   private void connect() throws IOException {
     caller = new Socket(proxy.address().getAddress(), proxy.address().getPort());
     callee = target.accept();
@@ -123,7 +164,7 @@ class LinkProxyTest {
 
   private Impairment impair(Effect effect, Direction direction, long delayNanos) {
     Impairment impairment = new Impairment(effect, direction, delayNanos, 1);
-    proxy.impair(impairment);
+    link.impair(impairment);
     return impairment;
   }
 

@@ -99,7 +99,8 @@ class BrokenServerTest {
       long originNanos = Clock.SYSTEM.nanos() + SECONDS.toNanos(1);
       Run run = new Run(SCENARIO, new Timeline(SCENARIO), checker, originNanos);
       try (Writes writes = new Writes(run, Security.NONE, List.of(backend.address()));
-          PageLoad load = new PageLoad(run, List.of(server.address()), null, 1)) {
+          PageLoad load =
+              new PageLoad(run, List.of(server.address()), null, 1, (channel, to) -> {})) {
         writes.start();
         load.call();
       }

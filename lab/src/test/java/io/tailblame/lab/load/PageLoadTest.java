@@ -93,7 +93,11 @@ class PageLoadTest {
     try (ServerSocket server = new ServerSocket(0, 100, InetAddress.getLoopbackAddress());
         PageLoad load =
             new PageLoad(
-                run, List.of((InetSocketAddress) server.getLocalSocketAddress()), null, 1)) {
+                run,
+                List.of((InetSocketAddress) server.getLocalSocketAddress()),
+                null,
+                1,
+                (channel, to) -> {})) {
       threads.submit(
           () -> {
             while (true) {
