@@ -99,7 +99,8 @@ public final class Audit implements Callable<Integer> {
 
     PageJudge.judge(history, verdict);
     ServerJudge.judge(history, verdict);
-    summarise(history, fleet.leaks);
+    fleet.leaks.checkPooled();
+    summarise(history);
     System.out.printf("this process stalled for %.0f ms at most%n", load.longestStallMs);
     verdict.print(System.out);
     if (!verdict.broken().isEmpty()) {
@@ -112,20 +113,19 @@ public final class Audit implements Callable<Integer> {
     return 0;
   }
 
-  private static void summarise(History history, Leaks leaks) {
+  private static void summarise(History history) {
     long failed =
         history.pages.stream()
             .flatMap(page -> page.answers().stream())
             .filter(answer -> answer.version() == Answer.ERROR)
             .count();
     System.out.printf(
-        "%,d faults, %,d writes, %,d pages, %,d failed lookups, %,d policies, %,d values seen on peer links%n",
+        "%,d faults, %,d writes, %,d pages, %,d failed lookups, %,d policies%n",
         history.faults.size(),
         history.writes.size(),
         history.pages.size(),
         failed,
-        history.infos.stream().map(Info::policy).distinct().count(),
-        leaks.pooledValues.sum());
+        history.infos.stream().map(Info::policy).distinct().count());
   }
 
   /** Lists a directory's contents before the directory. */

@@ -1,5 +1,6 @@
 package io.tailblame.audit;
 
+import java.util.List;
 import java.util.Locale;
 
 /** The audited fleet's backends: one for each way of being kept fresh. */
@@ -14,6 +15,8 @@ enum Backend {
   STOCK(10_000, 2048),
   /** The same Redis under another prefix, with a direct feed. */
   PRICES(10_000, 256);
+
+  static final List<Backend> ALL = List.of(values());
 
   final int keys;
   final int meanBytes;

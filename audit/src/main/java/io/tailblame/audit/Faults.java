@@ -8,6 +8,7 @@ import io.tailblame.audit.Threads.Task;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 
 /**
@@ -112,7 +113,17 @@ final class Faults {
     switch (random.nextInt(3)) {
       case 0 -> end(relay.child(), "KILL", Effect.NONE, length());
       case 1 -> pause(relay.child(), Effect.NONE, length());
-      default -> cut(relay.child().name, "redis", List.of(relay.toRedis()), Effect.NONE, length());
+      default -> {
+        String name = relay.child().name;
+        Set<String> unanswered = fleet.service(Backend.CATALOG).unanswered;
+        hold(
+            name,
+            "cut from catalog",
+            Effect.NONE,
+            length(),
+            () -> unanswered.add(name),
+            () -> unanswered.remove(name));
+      }
     }
   }
 

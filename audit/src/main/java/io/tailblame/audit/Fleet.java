@@ -14,9 +14,11 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -32,7 +34,7 @@ final class Fleet {
 
   record Controller(Child child, int port, int httpPort) {}
 
-  record Relay(Child child, int port, Link toRedis) {}
+  record Relay(Child child, int port) {}
 
   final List<Server> servers = new ArrayList<>();
   final List<Controller> controllers = new ArrayList<>();
@@ -55,8 +57,9 @@ final class Fleet {
     this.root = root;
     this.pool = pool;
     this.verdict = verdict;
-    leaks = new Leaks(List.of(secret, redisPassword), pool, verdict);
-    for (Backend backend : Backend.values()) {
+    Set<Backend> pooled = pool ? EnumSet.complementOf(EnumSet.of(Backend.ACCOUNTS)) : Set.of();
+    leaks = new Leaks(List.of(secret, redisPassword), pooled, verdict);
+    for (Backend backend : Backend.ALL) {
       if (!backend.isRedis()) {
         services.put(backend, new HttpService(backend, history));
       }
@@ -75,18 +78,16 @@ final class Fleet {
       int port = freePort();
       int http = freePort();
       String flags = "--listen " + port + " --http " + http;
-      String file = file(List.of(), List.of(), "127.0.0.1:" + redisPort);
+      String file = file(List.of(), List.of());
       Child child = launch("controller", i, file, flags, () -> !status(http).isEmpty());
       controllers.add(new Controller(child, port, http));
     }
     for (int i = 0; i < 2; i++) {
       int port = freePort();
       int http = freePort();
-      var toRedis = new Link(redisPort, bytes -> {});
       String flags = "--listen " + port + " --http " + http;
-      String file = file(List.of(), List.of(new Link(port, leaks::onLink)), toRedis.address());
-      relays.add(
-          new Relay(launch("relay", i, file, flags, () -> !status(http).isEmpty()), port, toRedis));
+      String file = file(List.of(), List.of(new Link(port, leaks::onLink)));
+      relays.add(new Relay(launch("relay", i, file, flags, () -> !status(http).isEmpty()), port));
     }
     for (int i = 0; i < SERVERS; i++) {
       servers.add(startServer(i));
@@ -111,7 +112,7 @@ final class Fleet {
     String flags =
         "--listen %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
             .formatted(port, peerPort, peers.address(), 8 + 2 * index);
-    String file = file(toControllers, toRelays, "127.0.0.1:" + redisPort);
+    String file = file(toControllers, toRelays);
     Child child =
         launch("server", index, file, flags, () -> answers(new Client("", port, secret), "INFO"));
     return new Server(child, port, peers, toControllers, toRelays);
@@ -165,8 +166,7 @@ final class Fleet {
     return new Child(directory, command, environment, answers, verdict);
   }
 
-  private String file(List<Link> toControllers, List<Link> toRelays, String redisAddress)
-      throws IOException {
+  private String file(List<Link> toControllers, List<Link> toRelays) throws IOException {
     try (var template = Objects.requireNonNull(Fleet.class.getResourceAsStream("fleet.yaml"))) {
       String file =
           new String(template.readAllBytes(), StandardCharsets.UTF_8)
@@ -175,7 +175,7 @@ final class Fleet {
               .replace("@max_fetches", Integer.toString(ServerJudge.MAX_FETCHES))
               .replace("@controllers", addresses(toControllers))
               .replace("@relays", addresses(toRelays))
-              .replace("@redis", redisAddress);
+              .replace("@redis", "127.0.0.1:" + redisPort);
       for (var service : services.entrySet()) {
         file = file.replace("@" + service.getKey().label, service.getValue().url());
       }

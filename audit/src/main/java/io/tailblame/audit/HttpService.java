@@ -11,6 +11,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.regex.Matcher;
@@ -27,6 +29,9 @@ final class HttpService {
   volatile double delayMs = 1;
   volatile boolean failing;
   volatile boolean feedSilent;
+
+  /** The names of the processes to which the feed is silent. */
+  final Set<String> unanswered = ConcurrentHashMap.newKeySet();
 
   private final Backend backend;
   private final History history;
@@ -100,7 +105,7 @@ final class HttpService {
   private void answer(HttpExchange exchange, List<Key> keys, int status, byte[] body)
       throws IOException {
     double arrived = History.now();
-    String process = exchange.getRequestHeaders().getFirst("Audit-Process");
+    String process = caller(exchange);
     int lifetimeMs =
         Integer.parseInt(exchange.getRequestHeaders().getFirst("Tailblame-Timeout-Ms"));
     double delay = delayMs;
@@ -116,7 +121,7 @@ final class HttpService {
 
   private void feed(HttpExchange exchange) throws IOException {
     String reply = changesSince(SINCE.matcher(exchange.getRequestURI().toString()));
-    while (feedSilent) {
+    while (feedSilent || unanswered.stream().anyMatch(caller(exchange)::startsWith)) {
       Threads.sleep(5);
     }
     send(exchange, 200, ("tailblame-changes/1 " + reply).getBytes(UTF_8));
@@ -132,6 +137,11 @@ final class HttpService {
     reply.append(epoch).append(':').append(to).append(' ').append(to - from).append('\n');
     changes.subList(from, to).forEach(rank -> reply.append(rank).append('\n'));
     return reply.toString();
+  }
+
+  private static String caller(HttpExchange exchange) {
+    String credential = exchange.getRequestHeaders().getFirst("Authorization");
+    return credential.substring(0, credential.indexOf(' '));
   }
 
   private static void send(HttpExchange exchange, int status, byte[] body) throws IOException {

@@ -1,20 +1,19 @@
 package io.tailblame.audit;
 
 import java.util.List;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Looks for secrets and values where they must not be. Any thread may call it. */
 final class Leaks {
-  /** Reads from peer links that held a value, which shows that the tap can see one. */
-  final LongAdder pooledValues = new LongAdder();
-
   private final List<String> secrets;
-  private final String unpooledMark;
+  private final Set<Backend> pooled;
+  private final Set<Backend> seen = ConcurrentHashMap.newKeySet();
   private final Verdict verdict;
 
-  Leaks(List<String> secrets, boolean pool, Verdict verdict) {
+  Leaks(List<String> secrets, Set<Backend> pooled, Verdict verdict) {
     this.secrets = secrets;
-    this.unpooledMark = Key.MARK + (pool ? Backend.ACCOUNTS.label : "");
+    this.pooled = pooled;
     this.verdict = verdict;
   }
 
@@ -24,14 +23,19 @@ final class Leaks {
 
   void onPeerLink(String bytes) {
     onLink(bytes);
-    verdict.check(Promise.UNPOOLED, !bytes.contains(unpooledMark), () -> "saw " + unpooledMark);
-    if (bytes.contains(Key.MARK)) {
-      pooledValues.increment();
-    }
+    List<Backend> found =
+        Backend.ALL.stream().filter(backend -> bytes.contains(Key.MARK + backend.label)).toList();
+    seen.addAll(found);
+    verdict.check(Promise.UNPOOLED, pooled.containsAll(found), () -> "saw " + found);
   }
 
   void inFile(String name, String bytes) {
     verdict.check(Promise.SECRETS, !holdsSecret(bytes) && !bytes.contains(Key.MARK), () -> name);
+  }
+
+  /** Shows, at the end, that pooling was really on and that the tap can see a value. */
+  void checkPooled() {
+    pooled.forEach(backend -> verdict.check(Promise.POOLED, seen.contains(backend), backend::name));
   }
 
   private boolean holdsSecret(String bytes) {

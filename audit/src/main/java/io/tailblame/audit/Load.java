@@ -19,7 +19,6 @@ final class Load {
   static final int INFO_PERIOD_MS = 50;
   private static final int PAGE_KEYS = 50;
   private static final int READERS_PER_SERVER = 10;
-  private static final List<Backend> BACKENDS = List.of(Backend.values());
 
   /** Most writes go to this many of the hottest keys. */
   private static final int WRITTEN_KEYS = 600;
@@ -41,7 +40,7 @@ final class Load {
 
   void start(SplittableRandom seeds) {
     List<Runnable> tasks = new ArrayList<>();
-    for (Backend backend : BACKENDS) {
+    for (Backend backend : Backend.ALL) {
       var writer = new Writer(backend, fleet, history);
       SplittableRandom random = seeds.split();
       tasks.add(() -> write(backend, writer, random));
@@ -81,7 +80,7 @@ final class Load {
   private static List<Key> page(SplittableRandom random) {
     List<Key> keys = new ArrayList<>();
     for (int backends = random.nextInt(1, 3); backends > 0; backends--) {
-      Backend backend = BACKENDS.get(random.nextInt(BACKENDS.size()));
+      Backend backend = Backend.ALL.get(random.nextInt(Backend.ALL.size()));
       random.ints(random.nextInt(1, 20)).forEach(unused -> keys.add(Key.skewed(backend, random)));
     }
     return keys;
@@ -141,12 +140,12 @@ final class Load {
   void readBack() {
     List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
     Threads.sleep(2000);
-    for (Backend backend : BACKENDS) {
+    for (Backend backend : Backend.ALL) {
       for (int from = 1; from < Math.min(backend.keys, WRITTEN_KEYS); from += PAGE_KEYS) {
         readEverywhere(clients, backend, from, 1);
       }
     }
-    List<Backend> fed = BACKENDS.stream().filter(backend -> backend != Backend.RATES).toList();
+    List<Backend> fed = Backend.ALL.stream().filter(backend -> backend != Backend.RATES).toList();
     fed.forEach(backend -> readEverywhere(clients, backend, 1, 5));
     Threads.sleep(2500);
     for (Backend backend : fed) {

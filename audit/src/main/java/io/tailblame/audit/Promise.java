@@ -17,6 +17,7 @@ enum Promise {
   FETCH_CAP("a server keeps within max_fetches"),
   DEADLINE("a page is answered by its deadline"),
   CONTAINED("a lookup fails only if its backend or its server was hit"),
+  POOLED("values of each pooled backend do cross peer links"),
   UNPOOLED("no value of an unpooled backend crosses a peer link"),
   SECRETS("no secret on a link; no secret or value in a log or state file"),
   CLEAN_EXIT("no process dies by itself, and each stops on SIGTERM");

@@ -1,4 +1,5 @@
 # The audited fleet. Fleet.java fills in each name that starts with an at sign.
+# Processes share nothing unless their sources agree, so they name themselves in a credential.
 cache: 8MB
 goal: 20ms # Low, so that there is always blame and the shares keep moving.
 deadline: @deadline
@@ -15,7 +16,7 @@ backends:
       url: @catalog/keys/{key}
       batch_url: @catalog/batch
       feed_url: @catalog/changes
-      headers: {Audit-Process: "${AUDIT_PROCESS}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
   - name: accounts
     type: http
     max_fetches: @max_fetches
@@ -25,13 +26,13 @@ backends:
       url: @accounts/keys/{key}
       batch_url: @accounts/batch
       feed_url: @accounts/changes
-      headers: {Audit-Process: "${AUDIT_PROCESS}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
   - name: rates
     type: http
     max_fetches: @max_fetches
     source:
       url: @rates/keys/{key}
-      headers: {Audit-Process: "${AUDIT_PROCESS}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
   - name: stock
     type: redis
     source: {url: "redis://@redis", password: "${AUDIT_PASSWORD}", prefix: "stock:"}

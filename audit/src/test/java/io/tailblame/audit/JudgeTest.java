@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -201,14 +202,21 @@ class JudgeTest {
 
   @Test
   void leaks() {
-    var leaks = new Leaks(List.of("hunter2"), true, verdict);
+    var leaks = new Leaks(List.of("hunter2"), Set.of(Backend.CATALOG), verdict);
     leaks.onPeerLink("..val!catalog:1:0:..");
+    leaks.checkPooled();
     leaks.inFile("log", "Opened backend catalog");
     assertBroken();
     leaks.onPeerLink("..val!accounts:1:0:..");
     assertBroken(Promise.UNPOOLED);
     leaks.inFile("log", "AUTH hunter2");
     assertBroken(Promise.UNPOOLED, Promise.SECRETS);
+  }
+
+  @Test
+  void poolingThatIsSilentlyOff() {
+    new Leaks(List.of(), Set.of(Backend.CATALOG), verdict).checkPooled();
+    assertBroken(Promise.POOLED);
   }
 
   @Test
