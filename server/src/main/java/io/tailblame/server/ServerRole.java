@@ -72,7 +72,7 @@ final class ServerRole implements Role {
     ChangeFeed feed =
         switch (plan.route()) {
           case NONE -> null;
-          case RELAY -> Objects.requireNonNull(relays).feed(name);
+          case RELAY -> Objects.requireNonNull(relays).feed(plan.feedName());
           case DIRECT -> plan.connector().openFeed(wiring);
         };
     engine.addBackend(plan.config().settings(source).withFeed(feed));

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,6 +31,7 @@ class OperationsTest {
 
   @TempDir Path directory;
   private final Resources running = new Resources();
+  private int started;
 
   @AfterEach
   void stop() {
@@ -119,6 +121,34 @@ class OperationsTest {
   }
 
   @Test
+  void aServerWithAnotherSourceTakesNoValueFromItsPeerAndNoFeedFromTheRelay() throws Exception {
+    for (int i = 0; i < 100; i++) {
+      ShelfType.shelf(directory + "a").put("k" + i, "old");
+      ShelfType.shelf(directory + "new").put("k" + i, "new");
+    }
+    write(backend("a", "") + "relays: [1]\n");
+    Running relay = start(new RelayCommand(), "");
+    Running controller = start(new ControllerCommand(), "");
+    String links =
+        "relays: [%s]\ncontrollers: [%s]\npolicy: shared-lru\n"
+            .formatted(relay.address().port(), controller.address().port());
+    write(backend("a", "") + links);
+    start(new ServerCommand(), "--peer-listen 0");
+    write(backend("a", "").replace(directory + "a", directory + "new") + links);
+    Running edited = start(new ServerCommand(), "--peer-listen 0 --http 0");
+
+    RawClient client = running.own(new RawClient(edited.address().port()));
+    AtomicInteger next = new AtomicInteger();
+    eventually(
+        () -> {
+          assertThat(client.call("GET", "a:k" + next.getAndIncrement() % 100)).isNotEqualTo("old");
+          return status(edited).contains("SILENT")
+              && get(edited, "/status", null).body().matches("(?s).*\"peer_asks\":\\d\\d.*");
+        });
+    eventually(() -> "new".equals(client.call("GET", "a:k0")));
+  }
+
+  @Test
   void onlyProbesAreAnsweredWithoutTheSecret() throws Exception {
     write(backend("a", "") + "secret: " + SECRET);
     Running server = start(new ServerCommand(), "--http 0");
@@ -173,8 +203,9 @@ class OperationsTest {
   }
 
   private Running start(Daemon command, String flags) {
+    String common = " --id node" + ++started + " --listen 0 --threads 1 ";
     Main.configure(new CommandLine(command))
-        .parseArgs((file() + " --id node --listen 0 --threads 1 " + flags).strip().split(" "));
+        .parseArgs((file() + common + flags).strip().split(" "));
     return running.own(command.open());
   }
 

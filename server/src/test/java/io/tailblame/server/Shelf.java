@@ -23,6 +23,12 @@ public final class Shelf implements Source {
   private boolean holding;
   private volatile String failure;
 
+  /** Each shelf holds other data. */
+  @Override
+  public String dataset() {
+    return toString();
+  }
+
   public void put(String key, String value) {
     put(Key.of(key), value.getBytes(UTF_8));
   }

@@ -34,6 +34,11 @@ public final class ShelfType implements SourceType {
       }
 
       @Override
+      public String dataset() {
+        return shelf.dataset();
+      }
+
+      @Override
       public Source openSource(Wiring wiring) {
         return shelf;
       }

@@ -11,6 +11,11 @@ public interface Connector {
    */
   FeedRoute feed();
 
+  /** Returns what {@link Source#dataset} would. Relays serve only servers that have the same. */
+  default String dataset() {
+    return "";
+  }
+
   /** Opens the path for fetches. Servers call this. */
   Source openSource(Wiring wiring);
 

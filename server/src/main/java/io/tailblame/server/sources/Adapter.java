@@ -12,7 +12,8 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A configured backend, whose source and feed the process closes. */
-record Adapter(FeedRoute feed, Supplier<OpenSource> sources, Supplier<OpenFeed> feeds)
+record Adapter(
+    FeedRoute feed, String dataset, Supplier<OpenSource> sources, Supplier<OpenFeed> feeds)
     implements Connector {
   @Override
   public Source openSource(Wiring wiring) {

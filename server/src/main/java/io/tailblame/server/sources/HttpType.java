@@ -27,6 +27,13 @@ public final class HttpType implements SourceType {
         .forEach((name, value) -> parseSecret(value, text -> backend.header(name, text)));
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
     FeedRoute route = feedUrl.present() ? FeedRoute.DIRECT : FeedRoute.NONE;
-    return new Adapter(route, backend::openSource, backend::openFeed);
+    return new Adapter(
+        route,
+        backend.dataset(),
+        () -> {
+          HttpRehearsal.runOnce();
+          return backend.openSource();
+        },
+        backend::openFeed);
   }
 }

@@ -1,0 +1,51 @@
+package io.tailblame.server.sources;
+
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.data.Key;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Round;
+import io.tailblame.server.net.HttpPort;
+import io.tailblame.sources.http.HttpBackend;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.time.SystemScheduler;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Makes a few fetches from a throwaway port on loopback. The HTTP client's first request loads so
+ * many classes that it could otherwise miss the deadline of a real page.
+ */
+final class HttpRehearsal {
+  private static final AtomicBoolean DONE = new AtomicBoolean();
+  private static final int KEYS = 20;
+
+  private HttpRehearsal() {}
+
+  static void runOnce() {
+    if (DONE.getAndSet(true)) {
+      return;
+    }
+    try (SystemScheduler scheduler = new SystemScheduler();
+        Network network = new Network(Security.NONE, 1);
+        HttpPort port = new HttpPort(network, Address.loopback(0), () -> true);
+        OpenSource source =
+            HttpBackend.at("http://" + port.address() + "/health?{key}").openSource();
+        Engine engine = new Engine(new ArenaStore(ArenaStore.MIN_CAPACITY_BYTES), scheduler, 0)) {
+      var backend =
+          engine.addBackend(
+              BackendSettings.of("rehearsal", source)
+                  .withDeadlineNanos(BackendSettings.MAX_DEADLINE_NANOS));
+      Round round = engine.openPage().round();
+      for (int i = 0; i < KEYS; i++) {
+        round.lookupFresh(backend, Key.of("k" + i));
+      }
+      CompletableFuture<Boolean> answered = new CompletableFuture<>();
+      round.send(() -> answered.complete(true));
+      answered.join();
+    }
+  }
+}
