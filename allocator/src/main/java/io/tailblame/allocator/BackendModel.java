@@ -7,7 +7,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /** All that {@link TailBlame} has learned about one backend. */
 final class BackendModel implements Memory {
-  private static final double FLOOR = 1e-3;
+  private static final double FLOOR = Tune.of("floor", 0.02);
   private static final double RECENT_SECONDS = 3;
   private static final double USUAL_SECONDS = 3600;
 
@@ -119,7 +119,7 @@ final class BackendModel implements Memory {
         backend.get(Series.COPY_BYTES),
         kept);
     double recent = Average.kept(seconds, RECENT_SECONDS);
-    fetchesPerLookup.add(backend.perSecond(Counter.FETCHES) / rate, lookups, recent);
+    fetchesPerLookup.add(Math.max(0, backend.perSecond(Counter.FETCHES) - backend.perSecond(Counter.REFETCHES)) / rate, lookups, recent);
     curveMissesPerLookup.add(homes.missesAt(homeBytes), lookups, recent);
     pool.learn(backend, seconds, peerUses > 0 ? 1 - homes.incurable() / peerUses : 0, speed);
   }

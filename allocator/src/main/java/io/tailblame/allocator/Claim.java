@@ -16,6 +16,8 @@ final class Claim {
   /** A share runs ahead of what is held by what would arrive in this time. */
   private static final double LEAD_SECONDS = Tune.of("lead", 4);
 
+  private static final double SLACK = Tune.of("slack", 2);
+
   final BackendModel model;
   final BackendRule rule;
   final boolean pooled;
@@ -83,12 +85,22 @@ final class Claim {
     double held = model.homeBytes / capacityBytes;
     double fill = model.fillPerSecond.get() / capacityBytes;
     double lowest = shrunk(Math.min(home, held + fill * ageSeconds), seconds);
-    double reach = held + least + fill * (LEAD_SECONDS + seconds + ageSeconds);
+    double reach = held * SLACK + least + fill * (LEAD_SECONDS + seconds + ageSeconds);
     double highest =
         Math.max(lowest, Math.min(reach, home + (least + fill * LEAD_SECONDS) * seconds));
     Bid.Lot ideal = idealLot(copies);
     double most = Math.max(ideal.least(), Math.max(lowest, Math.min(highest, ideal.most())));
     return new Bid.Lot(homeBid, Math.max(lowest, ideal.least()), most, home);
+  }
+
+  /** Returns the harm of one more miss a second. */
+  double cost() {
+    double ratio = Math.max(1e-3, fetchRatio(model.homeBytes / capacityBytes));
+    double slope = 1e-9;
+    for (double factor : new double[] {0.5, 0.7, 0.9, 1.2}) {
+      slope = Math.max(slope, (harm.at(ratio) - harm.at(factor * ratio)) / (ratio - factor * ratio));
+    }
+    return slope / Math.max(1, model.lookupsPerSecond.get());
   }
 
   double foreseen() {

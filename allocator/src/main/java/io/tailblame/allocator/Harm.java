@@ -37,7 +37,8 @@ final class Harm {
 
   private static final int K = (int) Tune.of("k", 4);
   private static final double SURGY = Tune.of("surgy", 0.3);
-  private final double trust;
+  private static final double STATES = Tune.of("states", 1);
+private final double trust;
   private final double pastHarm;
   private static final double PAST = Tune.of("past", 0.5);
   private final double provenPower;
@@ -132,7 +133,7 @@ final class Harm {
   }
 
   private void add(double chance, double slowdown, double lookupsPerSecond) {
-    if (chance > 1e-7)
+    if (chance > 1e-7 && STATES > 0)
       states.add(
           new State(chance, slowdown, lookupsPerSecond, speed.partOver(goalNanos / slowdown)));
   }

@@ -78,6 +78,10 @@ final class Speed implements Memory {
       judge(fetches, wholeFleet);
     } else if (windowSeconds < CALM_MEMORY_SECONDS) {
       return;
+    } else {
+      // With next to no fetches, there is no telling that a spell has ended.
+      slowdown = 1;
+      queueing = false;
     }
     window = Latencies.empty();
     windowSeconds = 0;

@@ -2,6 +2,7 @@ package io.tailblame.allocator;
 
 import io.tailblame.attribution.Counter;
 import io.tailblame.policy.Allocation;
+import io.tailblame.policy.LiveCosts;
 import io.tailblame.policy.Share;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -34,8 +35,11 @@ final class TailBlame implements Allocator {
 
   private static final double LAG = Tune.of("lag", 1);
   private static final int DEBUG = (int) Tune.of("debug", 0);
-  private int steps;
-  private static final double CALIB = Tune.of("calib", 1);
+  private static final double LIVE = Tune.of("live", 0);
+private static final double HARD = Tune.of("hard", 0);
+private int steps;
+  private static final double CALIB = Tune.of("calib", 0.2);
+  private static final double SEEN = Tune.of("seen", 5);
   private double seen;
   private double foreseen;
 
@@ -110,7 +114,10 @@ final class TailBlame implements Allocator {
             steps, split.names.get(i), parts[i], ideal[i], claims.get(i).debug());
       }
     }
-    Allocation next = allocation(split, parts, copies);
+    for (int i = 0; i < count && LIVE > 0; i++) {
+      LiveCosts.of(split.names.get(i))[0] = (float) (1e6 * claims.get(i).cost());
+    }
+    Allocation next = LIVE == 1 ? Allocation.SHARED : allocation(split, parts, copies);
     double[] before = split.parts(current);
     Map<String, Integer> idealMillionths = new HashMap<>();
     for (int i = 0; i < count; i++) {
@@ -178,7 +185,7 @@ final class TailBlame implements Allocator {
             pagesPerSecond.get(),
             lagSeconds,
             fleetOffences,
-            Math.min(1, (seen + CALIB) / (foreseen + CALIB)),
+            Math.min(1, (SEEN * seen + CALIB) / (foreseen + CALIB)),
             (once + 0.5) / (spells + 1));
     double capacity = observation.capacityBytes();
     List<Claim> claims = new ArrayList<>();
@@ -262,7 +269,7 @@ final class TailBlame implements Allocator {
       int copy = pooled ? Math.min(millionths, Split.millionths(copies[i])) : 0;
       shares.put(name, new Share(millionths, copy, pooled));
     }
-    return new Allocation(Allocation.Mode.LENDING, shares);
+    return new Allocation(HARD > 0 ? Allocation.Mode.HARD : Allocation.Mode.LENDING, shares);
   }
 
   private boolean isPooled(String name) {

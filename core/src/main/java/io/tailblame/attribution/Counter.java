@@ -58,7 +58,10 @@ public enum Counter {
   FAILED_LOOKUPS,
 
   /** Times that a gap in the feed discarded every entry. */
-  FEED_RESETS;
+  FEED_RESETS,
+
+/** Those of {@link #REFRESHES} that no lookup prompted, and that only use idle time. */
+REFETCHES;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.

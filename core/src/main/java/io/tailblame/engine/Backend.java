@@ -19,6 +19,7 @@ public final class Backend {
   final Scheduler scheduler;
 
   private final @Nullable FeedFollower follower;
+  private final Refetcher refetcher;
   private final long addedNanos;
   private final long refreshAgeNanos;
   private volatile @Nullable Pool pool;
@@ -32,7 +33,8 @@ public final class Backend {
     this.partition = partition;
     this.recorder = recorder;
     this.scheduler = scheduler;
-    this.freshness = new Freshness(partition, recorder, scheduler);
+    this.refetcher = new Refetcher(recorder);
+    this.freshness = new Freshness(partition, recorder, refetcher, scheduler);
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
     this.catchUp = new CatchUp(this, addedNanos);
@@ -99,6 +101,11 @@ public final class Backend {
         && nowNanos - Lease.evidenceNanos(stamp) > refreshAgeNanos;
   }
 
+  /** Returns a changed key to fetch ahead of need, or null. Copies are left to their homes. */
+  @Nullable Key nextRefetch() {
+    return settings.refresh() ? refetcher.take(key -> homeOf(key) == null) : null;
+  }
+
   void tick() {
     if (follower != null) {
       catchUp.tick(scheduler.nanos());
@@ -107,6 +114,8 @@ public final class Backend {
     }
     Dispatch dispatch = new Dispatch();
     flights.sweep(dispatch);
+    refetcher.tick();
+    flights.refetchIfIdle(this, dispatch);
     dispatch.run();
   }
 

@@ -88,11 +88,21 @@ final class FlightTable {
     }
   }
 
+  /** Starts one of the {@link Refetcher}'s fetches, if this server has no other at the backend. */
+  synchronized void refetchIfIdle(Backend backend, Dispatch dispatch) {
+    Key key = fetchesInFlight == 0 ? backend.nextRefetch() : null;
+    if (key != null && !flights.containsKey(key)) {
+      recorder.count(Counter.REFETCHES);
+      refresh(backend, key, true, dispatch);
+    }
+  }
+
   /** Takes the backend's answer. */
   synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
     reach.answered(clock.nanos(), tookNanos, fetchesInFlight > 1);
     hand(flight, answer, flight.wastedOnPeerNanos > tookNanos, dispatch);
     endFetch(flight, dispatch);
+    refetchIfIdle(flight.backend, dispatch);
   }
 
   /** Takes the backend's refusal. */

@@ -25,13 +25,15 @@ import org.jspecify.annotations.Nullable;
 final class Freshness {
   private final Partition partition;
   private final BackendRecorder recorder;
+  private final Refetcher refetcher;
   private final Clock clock;
   private final RecentKeys changedAtOffset = new RecentKeys();
   private final RecentKeys droppedAtNanos = new RecentKeys();
   private volatile FeedState feed = FeedState.NONE;
   private volatile long lastDropNanos = Long.MIN_VALUE;
 
-  Freshness(Partition partition, BackendRecorder recorder, Clock clock) {
+  Freshness(Partition partition, BackendRecorder recorder, Refetcher refetcher, Clock clock) {
+    this.refetcher = refetcher;
     this.partition = partition;
     this.recorder = recorder;
     this.clock = clock;
@@ -51,6 +53,7 @@ final class Freshness {
     Evidenced best = feed.vouchFor(arrival.value(), stamp).noOlderThan(arrival.evidenceNanos());
     if (best.evidenceNanos() >= droppedAtNanos.latest(key)) {
       partition.write(key, arrival.value(), stamp, tier);
+      refetcher.forget(key);
       recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     }
     return best;
@@ -92,7 +95,12 @@ final class Freshness {
     }
     for (Key key : changes.keys()) {
       changedAtOffset.mark(key, changes.to().offset());
-      partition.restamp(key, stamp -> Lease.stamp(before.evidenceFor(stamp), 0));
+      partition.restamp(
+          key,
+          stamp -> {
+            refetcher.changed(key);
+            return Lease.stamp(before.evidenceFor(stamp), 0);
+          });
       recorder.changed(key.hash());
     }
     feed = before.advancedTo(changes.to(), sentNanos - changes.ageNanos());
@@ -105,6 +113,7 @@ final class Freshness {
     droppedAtNanos.mark(key, nowNanos);
     lastDropNanos = nowNanos;
     partition.remove(key);
+    refetcher.forget(key);
   }
 
   /** Raises the oldest evidence that a miss will take to when its key was last dropped. */

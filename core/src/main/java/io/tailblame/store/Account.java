@@ -1,5 +1,7 @@
 package io.tailblame.store;
 
+
+
 /**
  * The space of one backend and tier. The index is charged to the home tier. Any thread may read the
  * fields, as hints; each has one writer at a time.
@@ -7,6 +9,7 @@ package io.tailblame.store;
 final class Account {
   final ArenaPartition partition;
   final Tier tier;
+float[] cost = {1};
 
   /** Written under the ledger's lock. */
   volatile long heldBytes;
@@ -23,5 +26,6 @@ final class Account {
   Account(ArenaPartition partition, Tier tier) {
     this.partition = partition;
     this.tier = tier;
+
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.store;
 
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Allocation.Mode;
+import io.tailblame.policy.LiveCosts;
 import io.tailblame.policy.Share;
 import java.util.Arrays;
 import java.util.stream.Stream;
@@ -57,7 +58,8 @@ final class Ledger {
 
   synchronized void allocate(Allocation next) {
     for (Account account : accounts) {
-      Share share = next.shares().get(account.partition.backend);
+      account.cost = LiveCosts.of(account.partition.backend);
+Share share = next.shares().get(account.partition.backend);
       if (share == null || next.mode() == Mode.SHARED) {
         account.targetBytes = 0;
       } else {
@@ -136,7 +138,7 @@ final class Ledger {
     } else {
       rival = nearlyFull ? writer : null;
     }
-    float worth = rival == null ? 0 : rival.victimWorth;
+    float worth = rival == null ? 0 : rival.victimWorth * rival.cost[0] / writer.cost[0];
     return worth == Float.POSITIVE_INFINITY ? 0 : worth;
   }
 
@@ -165,7 +167,7 @@ final class Ledger {
     Account cheapest = null;
     float least = Float.POSITIVE_INFINITY;
     for (Account account : accounts) {
-      float worth = account.victimWorth;
+      float worth = account.victimWorth * account.cost[0];
       if (worth < least && (borrowing ? isBorrowing(account) : account.tier == tier)) {
         least = worth;
         cheapest = account;

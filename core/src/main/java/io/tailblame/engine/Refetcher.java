@@ -1,0 +1,110 @@
+package io.tailblame.engine;
+
+import io.tailblame.attribution.BackendRecorder;
+import io.tailblame.attribution.Counter;
+import io.tailblame.data.Key;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lines up changed entries to be fetched again while the backend is idle, so that pages do not wait
+ * for them when it is next slow. Space cannot cure these misses, but time to spare can.
+ *
+ * <p>Some of these fetches are never used, so there are two brakes. The {@link FlightTable} takes a
+ * key only when it has nothing in flight. And they are rationed by the lookups that the recorder
+ * has measured: generously while the backend answers at its usual speed, and sparingly while it
+ * does not. Any thread may call any method. This lock is taken last.
+ */
+final class Refetcher {
+  private static final int MAX_WAITING = 1024;
+  private static final double PER_LOOKUP_WHEN_WELL =
+      Double.parseDouble(System.getProperty("tune.well", "0.5"));
+  private static final double PER_LOOKUP_WHEN_SLOW =
+      Double.parseDouble(System.getProperty("tune.ill", "0.02"));
+
+  /** Lookups are measured about once a second, so each tick draws on only this part of them. */
+  private static final double SPENT_EACH_TICK = 1.0 / 8;
+
+  /** A mean latency this many times the usual one is slow. */
+  private static final double SLOW = 2;
+
+  private static final int ENOUGH_FETCHES = 16;
+
+  private final BackendRecorder recorder;
+  private final Set<Key> waiting = new LinkedHashSet<>();
+  private double spentLookups;
+  private double ration;
+  private long judgedFetches;
+  private long judgedMicros;
+  private long judgedFailures;
+  private double usualMicros = Double.MAX_VALUE;
+  private boolean slow;
+
+  Refetcher(BackendRecorder recorder) {
+    this.recorder = recorder;
+  }
+
+  /** Notes that a key's entry has changed. When too many wait, the oldest is passed over. */
+  synchronized void changed(Key key) {
+    if (waiting.add(key) && waiting.size() > MAX_WAITING) {
+      removeOldest();
+    }
+  }
+
+  /** Notes that a key needs no refetch after all. */
+  synchronized void forget(Key key) {
+    waiting.remove(key);
+  }
+
+  /** Returns the next key to fetch, or null if there is none or the ration is spent. */
+  synchronized @Nullable Key take(Predicate<Key> wanted) {
+    while (ration >= 1 && !waiting.isEmpty()) {
+      Key key = removeOldest();
+      if (wanted.test(key)) {
+        ration--;
+        return key;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
+   */
+  synchronized void tick() {
+    judgeSpeed();
+    long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
+    double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;
+    spentLookups += drawn;
+    ration = Math.min(ration, 4) + drawn * (slow ? PER_LOOKUP_WHEN_SLOW : PER_LOOKUP_WHEN_WELL);
+  }
+
+  private void judgeSpeed() {
+    long fetches = recorder.total(Counter.FETCHES_ENDED) - judgedFetches;
+    if (fetches < ENOUGH_FETCHES) {
+      return;
+    }
+    long micros = recorder.total(Counter.FETCH_MICROS) - judgedMicros;
+    long failures = recorder.total(Counter.FETCH_FAILURES) - judgedFailures;
+    judgedFetches += fetches;
+    judgedMicros += micros;
+    judgedFailures += failures;
+    double mean = micros / (double) fetches;
+    slow = failures > 0 || mean > SLOW * usualMicros;
+    if (failures == 0) {
+      // The usual latency falls at once, follows small changes, and takes hours to accept a spell.
+      double news = mean * SLOW < usualMicros ? 1 : mean < 1.25 * usualMicros ? 0.02 : 0.00002;
+      usualMicros = (1 - news) * usualMicros + news * mean;
+    }
+  }
+
+  private Key removeOldest() {
+    Iterator<Key> oldest = waiting.iterator();
+    Key key = oldest.next();
+    oldest.remove();
+    return key;
+  }
+}
