@@ -20,8 +20,8 @@ import java.util.function.Consumer;
  * overwritten by whatever comes next, until {@link #acceptValue} says that the lookup was a hit.
  */
 final class Encoder implements ValueSink {
-  private static final int FIRST_CHUNK_BYTES = Integer.getInteger("first", 16) << 10;
-  private static final int MAX_CHUNK_BYTES = Integer.getInteger("chunk", 256) << 10;
+  private static final int FIRST_CHUNK_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
   private static final int FRAMING_BYTES = 16;
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
 

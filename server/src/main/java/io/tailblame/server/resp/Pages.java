@@ -15,7 +15,7 @@ final class Pages {
   private static final int MAX_SHARED_BYTES = 16 << 10;
 
   /** A long run of hits leaves in pieces, each still in the processor's cache when it is sent. */
-  private static final int AHEAD_BYTES = Integer.getInteger("ahead", 128) << 10;
+  private static final int AHEAD_BYTES = Integer.getInteger("ahead", 192) << 10;
 
   private final Sidecar sidecar;
   private final RequestReader request;
