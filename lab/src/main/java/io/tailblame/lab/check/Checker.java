@@ -37,6 +37,7 @@ public final class Checker {
   private final Map<Integer, Long> diskLostNanos = new ConcurrentHashMap<>();
   private final FaultLog faults = new FaultLog();
   private final Findings findings = new Findings();
+  private final LongAdder pagesReadLate = new LongAdder();
   private final LongAdder checkedReads = new LongAdder();
   private final LongAccumulator maxStalenessNanos = new LongAccumulator(Math::max, 0);
 
@@ -113,8 +114,7 @@ public final class Checker {
    * @param sentNanos when it was written to a connection that had no other page in flight
    */
   public void pageEnded(int server, long sentNanos, long endedNanos) {
-    if (endedNanos - sentNanos > deadlineNanos + slackNanos
-        && !faults.wasHit(server, sentNanos, endedNanos)) {
+    if (isLate(server, sentNanos, endedNanos)) {
       findings.add(
           Violation.PAST_DEADLINE,
           () ->
@@ -125,6 +125,24 @@ public final class Checker {
                       seconds(sentNanos),
                       faults.near(sentNanos, endedNanos)));
     }
+  }
+
+  /** Judges a page that ended at some unknown time between two looks by its client. */
+  public void pageEndedBetween(int server, long sentNanos, long unansweredNanos, long readNanos) {
+    pageEnded(server, sentNanos, unansweredNanos);
+    if (isLate(server, sentNanos, readNanos) && !isLate(server, sentNanos, unansweredNanos)) {
+      pagesReadLate.increment();
+    }
+  }
+
+  /** Returns how many pages may have been late, but were read too late to tell. */
+  public long pagesReadLate() {
+    return pagesReadLate.sum();
+  }
+
+  private boolean isLate(int server, long sentNanos, long endedNanos) {
+    return endedNanos - sentNanos > deadlineNanos + slackNanos
+        && !faults.wasHit(server, sentNanos, endedNanos);
   }
 
   /** Counts what a backend's {@link FetchWatch} found. */

@@ -79,6 +79,15 @@ class CheckerTest {
   }
 
   @Test
+  void aPageThatWasReadTooLateToTellIsCountedApart() {
+    checker.pageEndedBetween(0, 0, 596 * MS, 600 * MS);
+    checker.pageEndedBetween(0, 0, 300 * MS, 900 * MS);
+    checker.pageEndedBetween(0, 0, 601 * MS, 900 * MS);
+    assertThat(checker.pagesReadLate()).isEqualTo(1);
+    assertThat(count(Violation.PAST_DEADLINE)).isEqualTo(1);
+  }
+
+  @Test
   void onlyAServerThatLostItsDiskMayGoBack() {
     checker.policySeen(0, new PolicyVersion(5, "a", 1), 0);
     checker.policySeen(0, new PolicyVersion(5, "a", 1), 1);
