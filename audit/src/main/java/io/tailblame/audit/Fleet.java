@@ -50,8 +50,8 @@ final class Fleet {
   private final Verdict verdict;
   private final int redisPort;
 
-  /** Below the ephemeral range, so that no connection takes a dead process's port. */
-  private int nextPort = 20_000 + (int) (ProcessHandle.current().pid() % 200) * 40;
+  /** Below any ephemeral range, so that no connection takes a dead process's port. */
+  private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 40;
 
   Fleet(Path root, boolean pool, History history, Verdict verdict) throws IOException {
     this.root = root;
