@@ -130,6 +130,7 @@ final class Bench {
         extras.put("server_deaths", outages.count());
       }
       extras.putAll(disturbance.end());
+      extras.put("pages_behind_backlog", run.checker().pagesBehindBacklog());
       extras.put("pages_read_late", run.checker().pagesReadLate());
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);

@@ -38,6 +38,7 @@ public final class Checker {
   private final FaultLog faults = new FaultLog();
   private final Findings findings = new Findings();
   private final LongAdder pagesReadLate = new LongAdder();
+  private final LongAdder pagesBehindBacklog = new LongAdder();
   private final LongAdder checkedReads = new LongAdder();
   private final LongAccumulator maxStalenessNanos = new LongAccumulator(Math::max, 0);
 
@@ -114,7 +115,13 @@ public final class Checker {
    * @param sentNanos when it was written to a connection that had no other page in flight
    */
   public void pageEnded(int server, long sentNanos, long endedNanos) {
-    if (isLate(server, sentNanos, endedNanos)) {
+    faults.pageEnded(server, sentNanos, endedNanos, deadlineNanos);
+    if (!isLate(server, sentNanos, endedNanos)) {
+      return;
+    }
+    if (faults.hadBacklog(server, sentNanos)) {
+      pagesBehindBacklog.increment();
+    } else {
       findings.add(
           Violation.PAST_DEADLINE,
           () ->
@@ -138,6 +145,11 @@ public final class Checker {
   /** Returns how many pages may have been late, but were read too late to tell. */
   public long pagesReadLate() {
     return pagesReadLate.sum();
+  }
+
+  /** Returns how many late pages were excused for following those that a fault had held up. */
+  public long pagesBehindBacklog() {
+    return pagesBehindBacklog.sum();
   }
 
   private boolean isLate(int server, long sentNanos, long endedNanos) {

@@ -4,6 +4,7 @@ import static io.tailblame.lab.check.Findings.seconds;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -22,6 +23,9 @@ public final class FaultLog {
     private final int server;
     private final long fromNanos;
     private volatile long toNanos = Long.MAX_VALUE;
+
+    /** When the last page that it held up ended. */
+    private final AtomicLong drainedNanos = new AtomicLong(Long.MIN_VALUE);
 
     private Entry(String what, int server, long fromNanos) {
       this.what = what;
@@ -67,6 +71,23 @@ public final class FaultLog {
   public boolean wasHit(int server, long fromNanos, long toNanos) {
     return entries.stream()
         .anyMatch(entry -> entry.server == server && entry.overlaps(fromNanos, toNanos));
+  }
+
+  /** Notes a page's end, which prolongs a fault that held it up by at most {@code limitNanos}. */
+  void pageEnded(int server, long sentNanos, long endedNanos, long limitNanos) {
+    for (Entry entry : entries) {
+      long toNanos = entry.toNanos;
+      if (entry.server == server && sentNanos <= toNanos && endedNanos > toNanos) {
+        entry.drainedNanos.accumulateAndGet(Math.min(endedNanos, toNanos + limitNanos), Math::max);
+      }
+    }
+  }
+
+  /** Returns whether a server was still working off the pages that a fault had held up. */
+  boolean hadBacklog(int server, long nanos) {
+    return entries.stream()
+        .filter(entry -> entry.server == server)
+        .anyMatch(entry -> entry.toNanos < nanos && nanos <= entry.drainedNanos.get());
   }
 
   /** Lists the faults during a span or shortly before it, one to a line. */
