@@ -64,7 +64,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
         new Pages(
-            sidecar, request, out, outbox, reply -> channel.eventLoop().execute(() -> fill(reply)));
+            sidecar,
+            sidecar.lagOf(channel.eventLoop()),
+            request,
+            out,
+            outbox,
+            reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);
   }

@@ -18,6 +18,7 @@ final class Pages {
   private static final int AHEAD_BYTES = Integer.getInteger("ahead", 192) << 10;
 
   private final Sidecar sidecar;
+  private final LoopLag lag;
   private final RequestReader request;
   private final Encoder out;
   private final Outbox outbox;
@@ -28,11 +29,13 @@ final class Pages {
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
   Pages(
       Sidecar sidecar,
+      LoopLag lag,
       RequestReader request,
       Encoder out,
       Outbox outbox,
       Consumer<Reply> answered) {
     this.sidecar = sidecar;
+    this.lag = lag;
     this.request = request;
     this.out = out;
     this.outbox = outbox;
@@ -53,6 +56,7 @@ final class Pages {
     }
     Page page = open == null ? sidecar.engine().openPage() : open;
     Round round = page.round();
+    round.shortenDeadlines(lag.lostNanos(round.beganNanos()));
     Lookups lookups = new Lookups(page, open == null, round, targets.length, array);
     reply.lookups = lookups;
     out.setRoom(sidecar.limits().replyBytes());

@@ -1,7 +1,12 @@
 package io.tailblame.server.resp;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 
 /** What all the connections of one server share. Any thread may call it. */
@@ -11,6 +16,7 @@ final class Sidecar {
   private final Limits limits;
   private final Clients clients;
   private final Function<Clients, String> info;
+  private final Map<EventLoop, LoopLag> lags = new ConcurrentHashMap<>();
   private volatile BackendTable backends;
 
   Sidecar(Engine engine, Security security, Limits limits, Function<Clients, String> info) {
@@ -28,6 +34,16 @@ final class Sidecar {
 
   long now() {
     return engine.scheduler().nanos();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
+  LoopLag lagOf(EventLoop loop) {
+    return lags.computeIfAbsent(
+        loop,
+        unused ->
+            new LoopLag(
+                engine.scheduler(),
+                probe -> loop.schedule(probe, LoopLag.PROBE_NANOS, NANOSECONDS)));
   }
 
   Security security() {
