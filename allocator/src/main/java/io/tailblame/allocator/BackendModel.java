@@ -17,7 +17,7 @@ final class BackendModel implements Memory {
   private static final double BLAME_PAGES = 150;
 
   /** Harm done at a lower fetch ratio counts as done at this one, or a few misses would own all. */
-  private static final double LEAST_FETCH_RATIO = Tune.of("floor", 0.02);
+  private static final double LEAST_FETCH_RATIO = 0.02;
 
   /** Throughput is believed only if this much of the fleet was heard. */
   private static final double ENOUGH_COVERAGE = 0.75;

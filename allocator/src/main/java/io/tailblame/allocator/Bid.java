@@ -27,7 +27,7 @@ final class Bid {
   private record Slice(int lot, double size, double price) {}
 
   /** An offer must beat the owner's by this factor, since a move throws entries away. */
-  private static final double INCUMBENCY = Tune.of("incumbency", 1.15);
+  private static final double INCUMBENCY = 1.15;
 
   private final double[] ends = new double[SIZES.length];
   private final double[] harms = new double[SIZES.length];

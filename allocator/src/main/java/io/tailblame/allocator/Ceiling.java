@@ -9,7 +9,7 @@ package io.tailblame.allocator;
  */
 record Ceiling(double proven, boolean measured, double guess) {
   /** A backend is guessed to be sized for this many times the load of an equal share. */
-  private static final double PROVISIONING = Tune.of("provisioning", 5);
+  private static final double PROVISIONING = 5;
 
   /** Takes the fetches for each lookup that an equal share would give. */
   static Ceiling of(BackendModel model, double equalRatio) {

@@ -13,19 +13,19 @@ final class Claim {
   private static final double LEAST_OF_EQUAL = 0.02;
 
   /** A donor's fetches may grow by this part each second, and by less as it nears its ceiling. */
-  private static final double BEARABLE_GROWTH = Tune.of("bearable", 0.05);
+  private static final double BEARABLE_GROWTH = 0.05;
 
   /** A backend that uses less than this part of its ceiling can bear as much as one that does. */
   private static final double IDLE = 0.1;
 
   /** Nor does a donor lose more than this each second, in case its curve is wrong. */
-  private static final double FASTEST_SHRINK = Tune.of("shrink", 0.01);
+  private static final double FASTEST_SHRINK = 0.01;
 
   /** A share grows this many times as fast as it can be filled, so it never holds filling back. */
-  private static final double LEAD = Tune.of("lead", 4);
+  private static final double LEAD = 4;
 
   /** It may be this many times what the mean server holds, since servers fill unevenly. */
-  private static final double SLACK = Tune.of("slack", 1.5);
+  private static final double SLACK = 1.5;
 
   private static final double SHORTEST_HOP_NANOS = 100_000;
 

@@ -9,16 +9,16 @@ import java.util.TreeMap;
 final class FleetModel {
   private static final double TURNOVER_MEMORY_SECONDS = 30;
   private static final double LONGEST_TURNOVER_SECONDS = 3600;
-  private static final double LEAST_NOVELTY = Tune.of("fwMin", 0.05);
-  private static final double MOST_NOVELTY = Tune.of("fwMax", 0.75);
+  private static final double LEAST_NOVELTY = 0.05;
+  private static final double MOST_NOVELTY = 0.75;
 
   /**
    * Trust is whole if backends queue for a fifth of the time foreseen, since the guesses are wary.
    */
-  private static final double WARINESS = Tune.of("seen", 5);
+  private static final double WARINESS = 5;
 
   /** Trust halves once this much overload has been foreseen, and none has come. */
-  private static final double PATIENCE_SECONDS = Tune.of("calib", 0.2);
+  private static final double PATIENCE_SECONDS = 0.2;
 
   private final double goalNanos;
   private final Average pagesPerSecond = new Average();

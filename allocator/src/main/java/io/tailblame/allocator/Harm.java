@@ -21,13 +21,13 @@ final class Harm {
   /** The chance of each {@link Spells degree} of traffic over a day with an ordinary peak. */
   private static final double[] ORDINARY_DAY = {0.70, 0.12, 0.09, 0.05, 0.025, 0.015, 0, 0, 0, 0};
 
-  private static final double ORDINARY_DAY_WEIGHT = Tune.of("surgy", 0.3);
+  private static final double ORDINARY_DAY_WEIGHT = 0.3;
 
   /**
    * A calm record speaks only for ordinary loads: up to this many times that of an equal share.
    * Past that, the guess at a ceiling counts in full.
    */
-  private static final double ORDINARY = Tune.of("ordinary", 1.15);
+  private static final double ORDINARY = 2;
 
   private static final double SHORTEST_SPELL_SECONDS = 30;
   private static final double NEGLIGIBLE_CHANCE = 1e-7;
@@ -35,13 +35,13 @@ final class Harm {
   /** The harm of all pages being slow, on top of the breach itself. */
   private static final double SLOW_PAGE_WEIGHT = 3;
 
-  private static final double PAST_WEIGHT = Tune.of("past", 0.2);
+  private static final double PAST_WEIGHT = 0.2;
 
   /** The harm of all the blame, with the p99 at the goal. */
-  private static final double BLAME_WEIGHT = Tune.of("blameWeight", 0.02);
+  private static final double BLAME_WEIGHT = 0.02;
 
   /** The harm of each page's waits adding up to the goal. */
-  private static final double WAIT_WEIGHT = Tune.of("waitWeight", 0.002);
+  private static final double WAIT_WEIGHT = 0.002;
 
   /** Its load is lookups a second times slowdown: its fetches if all missed and it were well. */
   private record State(double chance, double load, double partOverGoal) {}

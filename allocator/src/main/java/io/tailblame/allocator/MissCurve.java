@@ -16,7 +16,7 @@ import java.util.function.DoubleUnaryOperator;
  */
 final class MissCurve implements Memory {
   private static final int CLASSES = HeatScale.CLASSES;
-  private static final double MARGIN = Tune.of("smear", 0.3);
+  private static final double MARGIN = 0.3;
 
   private final Series usesSeries;
   private final Series bytesSeries;
@@ -64,14 +64,11 @@ final class MissCurve implements Memory {
 
   /**
    * Returns the misses for each lookup, if every server kept this many bytes. The sample may be
-   * short of the true bytes, so this is a mean over sizes a little smaller. That buys a margin for
-   * a backend whose keys only just fit.
+   * short of the true bytes, so this is the mean of that size and a smaller one. That buys a margin
+   * for a backend whose keys only just fit.
    */
   double missesAt(double sizeBytes) {
-    return (exactly(sizeBytes)
-            + exactly((1 - MARGIN / 2) * sizeBytes)
-            + exactly((1 - MARGIN) * sizeBytes))
-        / 3;
+    return (exactly(sizeBytes) + exactly((1 - MARGIN) * sizeBytes)) / 2;
   }
 
   private double exactly(double sizeBytes) {

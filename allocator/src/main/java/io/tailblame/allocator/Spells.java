@@ -14,7 +14,7 @@ final class Spells implements Memory {
   static final double MEMORY_SECONDS = 6 * 3600;
 
   /** Before any evidence, the level is taken to be raised this much of the time. */
-  private static final double PRIOR_PART = Tune.of("priorPart", 0.03);
+  private static final double PRIOR_PART = 0.03;
 
   /** The prior weighs as much as this long a history. */
   private static final double PRIOR_SECONDS = 300;
