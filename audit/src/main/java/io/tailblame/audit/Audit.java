@@ -25,6 +25,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 public final class Audit implements Callable<Integer> {
   private static final int MAX_SECONDS = 300;
+  private static final int MAX_READERS = 10;
   private static final int CALM_MS = 6000;
 
   enum Pool {
@@ -43,6 +44,11 @@ public final class Audit implements Callable<Integer> {
       paramLabel = "on|off",
       description = "Whether servers read from each other.")
   Pool pool = Pool.ON;
+
+  @Option(
+      names = "--readers",
+      description = "Connections to each server, up to " + MAX_READERS + ".")
+  int readers = MAX_READERS;
 
   @Option(names = "--help", usageHelp = true, description = "Shows this.")
   boolean help;
@@ -66,8 +72,9 @@ public final class Audit implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (seconds < 1 || seconds > MAX_SECONDS) {
-      System.err.println("--seconds must be from 1 to " + MAX_SECONDS);
+    if (seconds < 1 || seconds > MAX_SECONDS || readers < 1 || readers > MAX_READERS) {
+      System.err.println(
+          "--seconds must be 1 to " + MAX_SECONDS + ", and --readers 1 to " + MAX_READERS);
       return 2;
     }
     Path root = Files.createTempDirectory("tailblame-audit-");
@@ -82,7 +89,7 @@ public final class Audit implements Callable<Integer> {
     fleet.redis.awaitAnswer();
     fleet.start();
     var load = new Load(fleet, history);
-    load.start(seeds.split());
+    load.start(seeds.split(), readers);
     Faults.run(fleet, history, seeds.split(), seconds);
     Threads.sleep(CALM_MS);
     load.stop();

@@ -18,7 +18,6 @@ import java.util.stream.Stream;
 final class Load {
   static final int INFO_PERIOD_MS = 50;
   private static final int PAGE_KEYS = 50;
-  private static final int READERS_PER_SERVER = 10;
 
   /** Most writes go to this many of the hottest keys. */
   private static final int WRITTEN_KEYS = 600;
@@ -38,7 +37,7 @@ final class Load {
     this.history = history;
   }
 
-  void start(SplittableRandom seeds) {
+  void start(SplittableRandom seeds, int readersPerServer) {
     List<Runnable> tasks = new ArrayList<>();
     for (Backend backend : Backend.ALL) {
       var writer = new Writer(backend, fleet, history);
@@ -49,7 +48,7 @@ final class Load {
     }
     for (Server server : fleet.servers) {
       tasks.add(() -> watch(fleet.client(server)));
-      for (int i = 0; i < READERS_PER_SERVER; i++) {
+      for (int i = 0; i < readersPerServer; i++) {
         SplittableRandom random = seeds.split();
         tasks.add(() -> read(fleet.client(server), random));
       }
