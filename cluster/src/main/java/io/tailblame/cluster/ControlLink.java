@@ -64,7 +64,9 @@ final class ControlLink implements AutoCloseable {
     this.keeper = keeper;
     this.reporter = new Reporter(self);
     this.directives = directives;
-    this.dialer = network.dial(controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
+    this.dialer =
+        network.dial(
+            network.upkeepLoop(), controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
     thread.execute(this::keepReporting);
   }
 

@@ -49,7 +49,7 @@ public final class FeedClient implements AutoCloseable {
   private static final long GATHER_MILLIS = 1;
 
   private static final long WATCH_MILLIS = 100;
-  private static final int MAX_DOUBLINGS = 2;
+  private static final int MAX_DOUBLINGS = 4;
 
   private record Call(Subject subject, Caller caller) {}
 
@@ -69,7 +69,7 @@ public final class FeedClient implements AutoCloseable {
 
   /** Starts to dial, and returns at once. Polls fail while no server can be reached. */
   public FeedClient(Network network, List<Address> addresses) {
-    this.loop = network.loops().next();
+    this.loop = network.upkeepLoop();
     this.addresses = addresses.toString();
     this.dialer = network.dial(loop, addresses, FeedCodec.PROTOCOL, "reader", new Handler());
   }

@@ -33,6 +33,7 @@ public final class Network implements AutoCloseable {
   }
 
   private final IoEventLoopGroup loops;
+  private final IoEventLoopGroup upkeep;
   private final Security security;
   private final Dns dns;
 
@@ -48,11 +49,23 @@ public final class Network implements AutoCloseable {
   Network(Security security, int threads, Dns dns) {
     this.security = security;
     this.dns = dns;
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            threads,
-            new DefaultThreadFactory("tailblame-io", true),
-            Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+    this.loops = newLoops("tailblame-io", threads);
+    this.upkeep = newLoops("tailblame-upkeep", 1);
+  }
+
+  private static IoEventLoopGroup newLoops(String name, int threads) {
+    return new MultiThreadIoEventLoopGroup(
+        threads,
+        new DefaultThreadFactory(name, true),
+        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  /**
+   * Returns one more event loop, for feeds and policies, whose thread starts when it is first used.
+   * Behind a queue of lookups a feed would fall silent, and turn every one of them into a miss.
+   */
+  public EventLoop upkeepLoop() {
+    return upkeep.next();
   }
 
   /** Returns the event loops, so that a process can run its other sockets on the same threads. */
@@ -110,6 +123,7 @@ public final class Network implements AutoCloseable {
   @Override
   public void close() {
     loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
+    upkeep.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     dnsThreads.shutdownNow();
   }
 }
