@@ -169,7 +169,7 @@ final class Bench {
     extras.put("load_kept_up", lateShare <= MAX_LATE_SHARE);
     if (lateShare > MAX_LATE_SHARE) {
       System.out.printf(
-          "%nThe load could not keep up: %s%% of scored pages left over %d ms late, which counts"
+          "%nThe load could not keep up: %s%% of scored pages left over %d ms late or never, which counts"
               + " against their latency.%n",
           Summary.rounded(100 * lateShare), NANOSECONDS.toMillis(PageLoad.LATE_NANOS));
     } else if (!verdict.clean() && lateness.warmupPages() > 0) {

@@ -93,11 +93,24 @@ final class Judge {
   void noteSending(PageRequest page, boolean late) {
     boolean scored = page.arrivalNanos() >= run.scenario().warmupNanos();
     scoredPages.add(scored ? 1 : 0);
-    (scored ? latePages : lateWarmupPages).add(late ? 1 : 0);
+    if (late) {
+      noteLate(page);
+    }
+  }
+
+  /** Fails a page that this process had no room to send. */
+  void unsent(PageRequest page) {
+    noteLate(page);
+    score(page, page.server(), page.lookups());
+  }
+
+  private void noteLate(PageRequest page) {
+    (page.arrivalNanos() >= run.scenario().warmupNanos() ? latePages : lateWarmupPages).increment();
   }
 
   PageLoad.Lateness lateness() {
     return new PageLoad.Lateness(
-        latePages.sum() / Math.max(1.0, scoredPages.doubleValue()), lateWarmupPages.sum());
+        Math.min(1, latePages.sum() / Math.max(1.0, scoredPages.doubleValue())),
+        lateWarmupPages.sum());
   }
 }

@@ -85,6 +85,10 @@ final class Lane {
           if (done.isSuccess()) {
             connected.accept(connecting.channel(), server);
             fresh.send(page);
+          } else if (!loop.inEventLoop()) {
+            // No socket could be made, so Netty had no loop to call this on.
+            judge.unsent(page);
+            pageEnded.run();
           } else if (tries < MAX_TRIES && servers.size() > 1) {
             int step = ThreadLocalRandom.current().nextInt(1, servers.size());
             send(page, (server + step) % servers.size(), tries + 1);

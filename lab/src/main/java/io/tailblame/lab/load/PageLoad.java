@@ -1,6 +1,7 @@
 package io.tailblame.lab.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
@@ -30,6 +31,9 @@ public final class PageLoad implements Callable<PageLoad.Lateness>, AutoCloseabl
 
   /** Each holds a connection. A page beyond this is not sent, and counts as failed and late. */
   private static final int MAX_IN_FLIGHT = 20_000;
+
+  /** Far longer than a page can take to connect and be given up on. */
+  private static final long DRAIN_SECONDS = 60;
 
   /** The pages that this process was late in sending. */
   public record Lateness(double scoredShare, long warmupPages) {}
@@ -69,11 +73,13 @@ public final class PageLoad implements Callable<PageLoad.Lateness>, AutoCloseabl
         turn = (turn + 1) % lanes.size();
         lanes.get(turn).submit(page);
       } else {
-        judge.noteSending(page, /* late= */ true);
-        judge.score(page, page.server(), page.lookups());
+        judge.noteSending(page, /* late= */ false);
+        judge.unsent(page);
       }
     }
-    room.acquire(MAX_IN_FLIGHT);
+    if (!room.tryAcquire(MAX_IN_FLIGHT, DRAIN_SECONDS, SECONDS)) {
+      throw new IllegalStateException("the load lost track of some pages, so the scores are void");
+    }
     return judge.lateness();
   }
 
