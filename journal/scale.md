@@ -1,0 +1,79 @@
+# Getting to 1,000 servers
+
+All runs are `scenarios/thousand.yaml`: 100 backends and 20,000 writes a second. The current figures and
+the machines are in [the manual](../docs/scale.md). None of the runs here, however badly it went, served a
+stale or wrong value.
+
+## The load had to come down
+
+The scenario began at 10 pages a second for each server. Forty servers on two 4-core machines could not
+carry that: p99 was 670 ms, 2.3% of pages failed and 541 were past their deadline. The machines' network
+is a tunnel that costs much CPU for each packet, and a pooled page of 50 mostly cold lookups is many small
+packets. The scenario now has 2 pages a second for each server. So the curve measures what grows with the
+fleet (links, reports, feeds), and not what a server can carry.
+
+## A controller's memory came before its CPU
+
+Before any real run, one controller was fed by 1,000 links from a single process, with reports of 39 KB
+from a recorder with 100 busy backends (a shared machine).
+
+| | cores | |
+| --- | --- | --- |
+| two reports a second, 1 GB heap | 1.5 | 660 MB live, full collections, 236 servers behind on policies |
+| one a second, two reports kept for each server and not three, 4 GB heap (`d0c7f0a`) | 0.67 | none behind |
+
+The guess was that decoding would dominate. It was a quarter. Three quarters went to subtracting each
+server's last two reports, and rewriting that loop barely changed its share: it waits for memory.
+Sampling only some servers would cut it further, but is the blind spot that full reports are there to close.
+
+## The first run of 1,000 missed on policies
+
+At `8304912`, with the controllers sharing their machines with a relay and 13 backends each:
+
+| | |
+| --- | --- |
+| policy on 99% of servers | median 1.5 s over the scored minute; up to 22 s in the warm-up |
+| control links given up as silent | over 2,000 |
+| controller | 0.73 cores |
+| p99, pages past their deadline | 161 ms, 5 |
+
+The controller was nowhere near its 2 cores, but its event loops took its lock for each report, and a round
+holds that lock. On a busy machine rounds took up most of each second, so the loops barely ran. The standby
+took over, as it should, and met the same fate. Event loops now leave each server's latest report in a map
+and never wait. The rerun also gave the controllers machines of their own, so it does not separate the two changes.
+
+The same run raised a false alarm. After a paused controller woke, it read a server's old link and its new
+one in turn, and took them for two servers with one name. It now goes by incarnations.
+
+## A server short of CPU made itself shorter
+
+Two hundred servers on seven machines (29 on each) ran out of CPU, and then collapsed: 43% of pages failed,
+and some server's feed was 88 s behind. It lasted until the load stopped.
+
+**Polls multiplied.** A poll unanswered for 400 ms was repeated on the next relay, and the next, while the
+engine also asked again. That assumes the relay is at fault. When the reader is, it gets up to 32 copies of
+an answer that grows as it lags. Callers now share a poll, and repeats back off (`e04a384`).
+
+| same machines, 15 minutes apart | before | after |
+| --- | --- | --- |
+| cores for each relay | 0.52 | 0.20 |
+| memory of each relay | 718 MB | 310 MB |
+| failed pages | 43% | 66% |
+
+So that was real, but it was not the cause. The second run was worse, and began to fail at a lower rate.
+
+**Feeds waited behind lookups.** They shared an event loop. Once that loop was seconds behind, leases ran
+out, every lookup became a miss, and a miss costs far more than a hit. Feeds and policies now have a thread
+of their own (`40f8442`). Ten servers at 10 pages a second each, pinned to one core of a busy machine, both
+versions at once:
+
+| | shared loop | own thread |
+| --- | --- | --- |
+| times that a feed fell silent | 14,023 | 892 |
+| fetches for each lookup | 126% | 101% |
+| p99 | 3,500 ms | 1,520 ms |
+| failed pages | 97% | 93% |
+
+**What is left.** Fetches still double when a whole cell is late, probably because an asker gives up on its
+home and both fetch. Nothing sheds pages that are already past their deadline. Servers that are out of CPU
+still fail most pages, rather than only the excess.
