@@ -119,7 +119,7 @@ public final class Checker {
     if (!isLate(server, sentNanos, endedNanos)) {
       return;
     }
-    if (faults.hadBacklog(server, sentNanos)) {
+    if (endedNanos - faults.afterBacklog(server, sentNanos) <= deadlineNanos + slackNanos) {
       pagesBehindBacklog.increment();
     } else {
       findings.add(
@@ -147,7 +147,7 @@ public final class Checker {
     return pagesReadLate.sum();
   }
 
-  /** Returns how many late pages were excused for following those that a fault had held up. */
+  /** Returns how many pages were in time only when counted from the end of a fault's backlog. */
   public long pagesBehindBacklog() {
     return pagesBehindBacklog.sum();
   }

@@ -73,7 +73,10 @@ public final class FaultLog {
         .anyMatch(entry -> entry.server == server && entry.overlaps(fromNanos, toNanos));
   }
 
-  /** Notes a page's end, which prolongs a fault that held it up by at most {@code limitNanos}. */
+  /**
+   * Notes a page's end, which is part of the backlog of any fault that held it up, for at most
+   * {@code limitNanos}.
+   */
   void pageEnded(int server, long sentNanos, long endedNanos, long limitNanos) {
     for (Entry entry : entries) {
       long toNanos = entry.toNanos;
@@ -83,11 +86,12 @@ public final class FaultLog {
     }
   }
 
-  /** Returns whether a server was still working off the pages that a fault had held up. */
-  boolean hadBacklog(int server, long nanos) {
+  /** Returns {@code nanos}, or if the server was then working off a backlog, when that was done. */
+  long afterBacklog(int server, long nanos) {
     return entries.stream()
-        .filter(entry -> entry.server == server)
-        .anyMatch(entry -> entry.toNanos < nanos && nanos <= entry.drainedNanos.get());
+        .filter(entry -> entry.server == server && entry.toNanos < nanos)
+        .mapToLong(entry -> entry.drainedNanos.get())
+        .reduce(nanos, Math::max);
   }
 
   /** Lists the faults during a span or shortly before it, one to a line. */

@@ -74,7 +74,7 @@ class CheckerTest {
     assertThat(checker.verdict().clean()).isTrue();
 
     checker.pageEnded(0, 900 * MS, 2100 * MS);
-    checker.pageEnded(1, 2101 * MS, 2702 * MS);
+    checker.pageEnded(1, 2001 * MS, 2701 * MS);
     assertThat(count(Violation.PAST_DEADLINE)).isEqualTo(2);
   }
 
@@ -88,16 +88,16 @@ class CheckerTest {
   }
 
   @Test
-  void aHitLastsWhileItsBacklogDoesButNoLongerThanADeadline() {
+  void aBacklogPutsOffTheDeadlineByAtMostAnother() {
     checker.faults().hit(0, "cut", 1000 * MS).end(2000 * MS);
     checker.faults().hit(1, "cut", 1000 * MS).end(2000 * MS);
     checker.pageEnded(0, 1500 * MS, 5000 * MS);
-    checker.pageEnded(0, 2500 * MS, 3200 * MS);
+    checker.pageEnded(0, 2001 * MS, 3100 * MS);
     assertThat(checker.pagesBehindBacklog()).isEqualTo(1);
     assertThat(checker.verdict().clean()).isTrue();
 
-    checker.pageEnded(0, 2501 * MS, 3200 * MS);
-    checker.pageEnded(1, 2001 * MS, 3200 * MS);
+    checker.pageEnded(0, 2001 * MS, 3101 * MS);
+    checker.pageEnded(1, 2001 * MS, 2602 * MS);
     assertThat(count(Violation.PAST_DEADLINE)).isEqualTo(2);
   }
 
