@@ -105,7 +105,7 @@ function drawTables(data, colours) {
       count(b.fetches_per_second),
       millis(b.fetch_p99_seconds * 1000),
       b.feed_age_seconds < 0 ? "no feed" : millis(b.feed_age_seconds * 1000),
-      data.status.moves.find((move) => move.backend === name)?.reason ?? "",
+      [...data.status.moves, ...data.moves].find((move) => move.backend === name)?.reason ?? "",
     ]),
   );
   fillTable(
