@@ -23,6 +23,9 @@ final class Refetcher {
   private static final double PER_LOOKUP_WHEN_WELL = 0.5;
   private static final double PER_LOOKUP_WHEN_SLOW = 0.02;
 
+  /** They spend only part of what hits have saved, so the cache never adds to a backend's load. */
+  private static final double MOST_PER_HIT = 0.75;
+
   /** Lookups are measured about once a second, so each tick draws on only this part of them. */
   private static final double SPENT_EACH_TICK = 1.0 / 8;
 
@@ -34,6 +37,7 @@ final class Refetcher {
   private final BackendRecorder recorder;
   private final Set<Key> waiting = new LinkedHashSet<>();
   private double spentLookups;
+  private double spentHits;
   private double ration;
   private long judgedFetches;
   private long judgedMicros;
@@ -77,7 +81,11 @@ final class Refetcher {
     long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
     double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;
     spentLookups += drawn;
-    ration = Math.min(ration, 4) + drawn * (slow ? PER_LOOKUP_WHEN_SLOW : PER_LOOKUP_WHEN_WELL);
+    long hits = recorder.total(Counter.HITS) + recorder.total(Counter.HOME_HITS);
+    double drawnHits = (hits - spentHits) * SPENT_EACH_TICK;
+    spentHits += drawnHits;
+    double perLookup = slow ? PER_LOOKUP_WHEN_SLOW : PER_LOOKUP_WHEN_WELL;
+    ration = Math.min(ration, 4) + Math.min(drawn * perLookup, drawnHits * MOST_PER_HIT);
   }
 
   private void judgeSpeed() {

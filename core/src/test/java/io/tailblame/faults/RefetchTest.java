@@ -78,6 +78,18 @@ class RefetchTest {
     assertThat(server.fetches).isLessThanOrEqualTo(105);
   }
 
+  @Test
+  void aCacheThatHasSavedNoFetchAddsNone() {
+    Server server = cell.start("a", settings -> settings);
+    time.pass(SECOND);
+    readAll(server);
+    server.engine.measure();
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(100);
+  }
+
   /** Returns a server that holds every key, and has just measured a thousand lookups. */
   private Server warm(boolean refresh) {
     Server server = cell.start("a", settings -> settings.withRefresh(refresh));
