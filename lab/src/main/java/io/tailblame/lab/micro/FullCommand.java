@@ -100,7 +100,7 @@ final class FullCommand implements Callable<Integer> {
         usedBytes / MB,
         (double) (usedBytes - liveBytes) / entries);
     move(each, moveSeconds);
-    print("peak process memory %.0f MB", peakResidentBytes() / MB);
+    print("process memory %.0f MB", residentBytes() / MB);
     contender.close();
     return 0;
   }
@@ -229,9 +229,10 @@ final class FullCommand implements Callable<Integer> {
     return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
   }
 
-  private static long peakResidentBytes() throws IOException {
-    return Files.readAllLines(Path.of("/proc/self/status")).stream()
-        .filter(line -> line.startsWith("VmHWM:"))
+  /** The proportional figure, since the plain one counts a ZGC heap three times. Linux only. */
+  private static long residentBytes() throws IOException {
+    return Files.readAllLines(Path.of("/proc/self/smaps_rollup")).stream()
+        .filter(line -> line.startsWith("Pss:"))
         .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
         .sum();
   }
