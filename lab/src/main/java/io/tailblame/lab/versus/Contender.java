@@ -139,6 +139,14 @@ final class Contender implements AutoCloseable {
     }
   }
 
+  /** Stops or continues a Redis, whose idle I/O threads can spin on the cores that all share. */
+  void setPaused(boolean paused) throws IOException, InterruptedException {
+    if (kind == Kind.REDIS) {
+      String command = "kill -" + (paused ? "STOP " : "CONT ") + process.pid();
+      new ProcessBuilder("sh", "-c", command).start().waitFor();
+    }
+  }
+
   Duration cpuTime() {
     return process.info().totalCpuDuration().orElseThrow();
   }

@@ -107,6 +107,7 @@ final class Load {
 
   private Result drive(Contender contender, IntFunction<Script> scripts)
       throws IOException, InterruptedException {
+    contender.setPaused(false);
     List<Client> clients = new ArrayList<>();
     List<Callable<Histogram>> tasks = new ArrayList<>();
     ExecutorService pool = Executors.newFixedThreadPool(threads);
@@ -139,6 +140,7 @@ final class Load {
       for (Client client : clients) {
         client.close();
       }
+      contender.setPaused(true);
     }
   }
 
