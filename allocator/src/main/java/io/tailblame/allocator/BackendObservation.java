@@ -9,7 +9,7 @@ public final class BackendObservation {
   final double[][] series = new double[Series.values().length][];
   double heldBytes;
   double copyBytes;
-  double liveBytes;
+
   double fetchesInFlight;
   long feedAgeNanos = -1;
 

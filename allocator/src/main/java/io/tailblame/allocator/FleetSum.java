@@ -64,7 +64,6 @@ final class FleetSum {
       backend.fetchesInFlight *= toFleet;
       backend.heldBytes /= servers;
       backend.copyBytes /= servers;
-      backend.liveBytes /= servers;
     }
     return new Observation(
         seconds,
@@ -91,7 +90,7 @@ final class FleetSum {
     }
     sum.heldBytes += (double) to.usage().heldBytes();
     sum.copyBytes += (double) to.usage().copyBytes();
-    sum.liveBytes += (double) to.usage().liveBytes();
+
     sum.fetchesInFlight += (double) to.fetchesInFlight();
     sum.feedAgeNanos = Math.max(sum.feedAgeNanos, to.feedAgeNanos());
   }

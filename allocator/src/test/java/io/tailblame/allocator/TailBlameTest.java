@@ -39,7 +39,7 @@ class TailBlameTest {
         .filteredOn(move -> move.backend().equals("reviews"))
         .singleElement()
         .satisfies(move -> assertThat(move.reason()).containsPattern("[45]\\.\\d times slower"));
-    assertThat(fleet.run(60).part("reviews")).isGreaterThan(1.5 * before);
+    assertThat(fleet.run(60).part("reviews")).isGreaterThan(2 * before);
   }
 
   @Test
@@ -143,7 +143,7 @@ class TailBlameTest {
       advice = fleet.allocator.step(fleet.observe(), Allocation.SHARED);
     }
 
-    assertThat(advice.idealMillionths().get("reviews")).isGreaterThan(Share.WHOLE * 2 / 5);
+    assertThat(advice.idealMillionths().get("reviews")).isGreaterThan(Share.WHOLE / 2);
   }
 
   @Test

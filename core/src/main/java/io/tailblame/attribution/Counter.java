@@ -11,14 +11,8 @@ public enum Counter {
   /** Lookups of a key whose home is another server. */
   COPY_LOOKUPS,
 
-  /** Pages that waited for the backend at all. */
-  WAITING_PAGES,
-
   /** Lookups that peers sent to this server, as home. */
   HOME_LOOKUPS,
-
-  /** Those of {@link #HOME_LOOKUPS} that were answered from memory. */
-  HOME_HITS,
 
   /** Keys asked of the backend, in the background too. */
   FETCHES,

@@ -1,0 +1,76 @@
+package io.tailblame.allocator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tailblame.attribution.LatencyScale;
+import io.tailblame.attribution.Series;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class SpeedTest {
+  private final Speed speed = new Speed();
+  private final Random random = new Random(1);
+
+  @Test
+  void aSlowdownWithNoQueueProvesCapacity() {
+    run(30, 1000, 1, 0);
+    run(15, 1000, 5, 0);
+
+    assertThat(speed.slowdown()).isCloseTo(5, withinPercentage(10));
+    assertThat(speed.provenPerSecond()).isCloseTo(5000, withinPercentage(10));
+    assertThat(speed.hasKnownCeiling()).isFalse();
+  }
+
+  @Test
+  void aQueueOfTheSameMedianMarksTheCeiling() {
+    run(30, 1000, 1, 0);
+    run(15, 1000, 1, 40);
+
+    assertThat(speed.isQueueing()).isTrue();
+    assertThat(speed.provenPerSecond()).isCloseTo(1000, withinPercentage(5));
+    assertThat(speed.hasKnownCeiling()).isTrue();
+  }
+
+  @Test
+  void aQueueFromAColdStartIsRecognisedAfterwards() {
+    run(10, 4000, 1, 400);
+    run(10, 1000, 1, 0);
+
+    assertThat(speed.usualNanos()).isCloseTo(10e6, withinPercentage(10));
+    assertThat(speed.provenPerSecond()).isCloseTo(4000, withinPercentage(5));
+    assertThat(speed.hasKnownCeiling()).isTrue();
+  }
+
+  @Test
+  void aLongSpellDoesNotBecomeTheUsual() {
+    run(30, 200, 1, 0);
+    run(1500, 200, 3, 0);
+
+    assertThat(speed.slowdown()).isGreaterThan(2.4);
+  }
+
+  @Test
+  void noiseInAFewFetchesIsSeldomASpell() {
+    run(30, 200, 1, 0);
+    int slowSeconds = 0;
+    for (int second = 0; second < 2000; second++) {
+      run(1, 2, 1, 0);
+      slowSeconds += speed.slowdown() > 1 ? 1 : 0;
+    }
+
+    assertThat(slowSeconds).isLessThan(20);
+  }
+
+  /** Feeds fetches whose service takes a log-normal 10 ms, slowed, after a wait in a queue. */
+  private void run(int seconds, int perSecond, double slowdown, double waitMillis) {
+    for (int second = 0; second < seconds; second++) {
+      var backend = new BackendObservation();
+      for (int i = 0; i < perSecond; i++) {
+        double millis = waitMillis + 10 * slowdown * Math.exp(0.5 * random.nextGaussian());
+        backend.get(Series.FETCH_LATENCY)[LatencyScale.bucket((long) (millis * 1e6))]++;
+      }
+      speed.learn(backend, 1, true);
+    }
+  }
+}

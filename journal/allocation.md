@@ -1,0 +1,117 @@
+# Allocation: what a byte is worth
+
+## The problem
+
+RobinHood pays whoever blocks tail pages. At true size it does worse than standing still (29% of windows over the goal against
+15% for equal shares, both with LRU), because a 32 GB cache refills in 12 minutes and a spell lasts one. It also pays backends that
+space cannot help, and starves the quiet ones until they fall over.
+
+## How it was measured
+
+All runs are in virtual time with our eviction, and unpooled but for `crowded`. Cells are *windows over goal / slow pages*, one seed.
+
+- **Generated:** the mean over `generate` seeds 1 to 32. These are the ones tuned on; `docs/results.md` uses others.
+- **Larkspur/5, quick/10, long/4:** the given scenarios with `--servers` 5, 10 and 4. Few workers queue worse, so these run a little worse than full size.
+- **Crowded/4:** a quarter of `crowded`'s servers, traffic, keys and writes, with a tenth more than a quarter of the workers.
+
+The given scenarios guided the structure, as told below, so they are no independent test.
+
+## The options
+
+The variants are in commit `00d4184`, behind system properties. The second row from the end is that commit's default.
+
+| | generated | Larkspur/5 | quick/10 | long/4 | crowded/4 |
+| --- | --- | --- | --- | --- | --- |
+| Blocking counts (RobinHood, 1% a second) | 31.3 / 7.28 | 10.3 / 4.11 | 0 / 0.058 | 0 / 0.0066 | 20.8 / 12.8 |
+| Blame × what space can cure | 21.9 / 5.54 | 3.33 / 1.84 | 0 / 0.051 | 0 / 0.0019 | 20.8 / 10.6 |
+| + the present slowdown and ceiling | 19.5 / 4.14 | 3.06 / 1.77 | 0 / 0.050 | 0 / 0.0018 | 0 / 0.018 |
+| + headroom in advance, with hard limits | 16.2 / 3.53 | 2.78 / 1.63 | 0 / 0.035 | 0 / 0.0041 | 5.56 / 1.48 |
+| **+ headroom in advance, with lending** | 15.5 / 3.33 | 2.22 / 1.31 | 0 / 0.040 | 0 / 0.0049 | 0 / 0.019 |
+| The same harm as a live cost in one shared cache | 15.6 / 3.45 | 1.67 / 1.06 | 0 / 0.034 | 0 / 0.0005 | not built |
+
+For scale, on the generated ones: equal shares 42.2 / 18.7, RobinHood as published 26.2 / 6.72, one shared cache 18.2 / 3.45, and
+a shared cache of 16 GB, which holds nearly everything, 11.5 / 1.89. These four ran with an early form of [refetching](refetch.md);
+with the final one the shared cache was 18.6 / 3.41.
+
+**Curable blame** is the largest single step, and is not enough. It lets a quiet backend shrink until it queues. On `crowded` it is no
+better than counts.
+
+**Headroom** is worth four points of windows on the generated scenarios. It costs something where spells are long and nothing ever
+queues: long/4 is better without it.
+
+**Hard limits** evict before the receiver has anything to put in the space. That fails `crowded`.
+
+**A live cost** was the surprise. The store multiplies each entry's worth by its backend's harm for one more miss, and needs no shares.
+We expected it to be unstable. It tied on the generated scenarios and won on all three given ones, probably because the store ranks
+keys more finely than a sampled curve can, and each server finds its own split. We kept shares, for reasons that are not about
+the score. Floors, ceilings, the limit on a donor's loss, the space for copies and the operator's view all need them, and the
+prototype had none of those, nor a wire format. Using the costs only to pick among donors, under the same shares, gave 15.6 / 3.44
+on the generated ones and was not run on the rest. Costs within loose shares are the first thing to try next.
+
+## The limit
+
+On the 23 generated scenarios where every baseline misses 5% of windows or more, the median of our slow pages over the best
+baseline's is 0.98. The aim was 0.5. The 16 GB cache gets 0.81: in most of them, a backend cannot serve even the misses that
+no size cures. The geometric mean over all 32 is 0.83, and
+one scenario (seed 10) is more than 20% worse than the best baseline. There a second offender needs most of the cache while the
+first still holds its headroom.
+
+Larkspur is bound the same way: see [refetching](refetch.md).
+
+## Wrong guesses
+
+**A fixed prior on overload.** The first version priced the chance of overload from a wide prior, and lost to RobinHood on long/4
+(0.023% against 0.008%). Summed over backends it foresaw overload half of the time, in a fleet that never queued, and that drowned real
+slow pages of 0.02%. Scaling it by a tenth changed little (0.018%). A tenfold weight on slow pages did not help, since an overload makes slow pages
+too. What worked was to check the forecast: trust is the time seen queueing over the time foreseen. That gave 0.004%.
+
+**Then, trusting a calm record too far.** With trust near zero a merely slow backend takes almost everything, and the next to slow
+down starts from too little. On `blind-late` that costs 5 to 10% of windows, against 1.7% with full trust. So the discount stops at a
+multiple of an equal share's load:
+
+| multiple | long/4 | generated, and how many are 20% worse | `blind-late` |
+| --- | --- | --- | --- |
+| 1.15 | 0 / 0.013 | 15.7 / 3.27, none | 7.5 / 2.7 |
+| 2 | 0 / 0.004 | 15.9 / 3.36, one | 10 / 3.1 |
+| none | 0 / 0.004 | not run | 8.3 / 3.0 |
+
+It did not cure `blind-late`, which remains the price of the discount. We kept 2, as a bound on what a calm week can do to a quiet
+backend. That choice was made with long/4 in view.
+
+**Ageing every key sample with the whole cache.** `crowded` failed (11% of windows at full size) when `pricing` slowed down. Its values
+are 64 B, so a key used once in five minutes is well worth keeping. But the cache turns over in 10 s, the sample forgot such keys in a
+minute, and their misses looked incurable. Samples now age by their own backend's misses. The same change let a queue from a cold
+start count as a measured ceiling. Together they gave no window over the goal.
+
+**Telling a queue from a slowdown in one second.** A queue that swings has about the spread of a slowdown. One backend "proved" 7,977
+fetches a second when its ceiling was 3,830. Three steady windows were not enough either (7,409 against 2,440). The proof now
+creeps up by 10% a window until eight have been steady.
+
+**Shares just ahead of what is held.** We wanted the allocator to pick every donor. But servers fill unevenly, and the busier ones hit
+the target and declined entries for a backend that was meant to grow. At 1, 1.5, 2 and 4 times the mean holding, three, one, one and one generated
+scenarios were 20% worse than a baseline. At 4 the store picked donors by hit density, and crowded/4 lost a window. It is 1.5.
+
+**Replaying past harm.** A term for the slow pages that a backend really caused, scaled by the cube of its fetch ratio, helps where the
+queueing model is wrong. At a weight of 0.5 it starved the next offender: `stale-policy` had 32% of windows over, against 23% without it.
+It is now 0.2, and shrinks while spells keep coming from new backends.
+
+**A margin on the miss curve.** Averaging the curve with that of a cache 30% smaller flattens the bid of a backend whose keys almost
+fit. With 2% of the weight on the smaller size, long/4 was 0.002% and three generated scenarios were 20% worse. With half it was
+0.004% and one. We kept half.
+
+## What did not matter
+
+Each of these moved the generated mean by under 0.5 points of windows: the assumed provisioning (3, 5 or 8 times), the prior's steepness,
+the curve's memory (0.15 to 2 turnovers), the shortest spell (30 or 100 s), the weight of slow pages (3 or 10), the owner's advantage
+(15 or 40%) and a donor's pace (four times as fast). Fifteen times the weight on present blame was worse (geometric mean 0.93).
+
+In calm traffic (quick/10 with no events and no peak) the p99 is 28.5 ms, against 29.4 for one shared cache, 29.7 for RobinHood and 33.6 for
+equal shares.
+
+## Tests that changed
+
+While the multiple above was 1.15, a slowed backend in the toy fleet reached 47% of the cache, and two assertions were lowered to
+match: twice its share to 1.5 times, and half the cache to two fifths (`9352e8c`). With the multiple at 2 both are back as first written.
+
+A third, that a quarter of the fleet heard moves under a quarter as far, was loosened to half before it first landed. The pace had
+been the square of the coverage, which froze `blind-quarter` (73% of windows over, the same as no controller). It is now proportional.

@@ -1,0 +1,45 @@
+# Refetching changed entries in idle time
+
+## The problem
+
+With pooling off, Larkspur stayed near 3% of windows over the goal whatever the allocator did. So we gave it a cache that holds
+everything. With 10 servers that missed 3.6%: five windows when `stock` is five times slower as traffic climbs, and eight when `pricing` is at
+the peak. Both have tiny values, and already kept every key that they had seen. No split could help.
+
+Half of `stock`'s misses are of keys that changed since their last use. A typical one is used or changed every five minutes, and a spell lasts
+45 s. If changed entries were fetched while the backend is well, only those that change during a spell would miss in it.
+
+Refresh on a hit does not do this. It needs a use within the 1.5 s that a changed entry may still be served, so it covers only the hottest keys.
+
+## The options
+
+Larkspur with 5 servers, seed 1, as *windows over goal / slow pages / miss ratio*. The allocator changed a little between rows.
+
+| | |
+| --- | --- |
+| Refresh on a hit only | 3.06 / 2.19 / 16.8 |
+| A batch every 250 ms, up to 2% of lookups | 4.72 / 2.58 / 17.0 |
+| A batch, up to 15% | 3.33 / 1.76 / 17.8 |
+| A batch, up to 50% | 6.11 / 1.83 / 18.9 |
+| **One at a time, when nothing else is in flight, up to 50%** | 2.22 / 1.18 / 18.6 |
+
+Batches cut `stock`'s misses from 27% to 12%, and made queues of their own. The brake for a slow backend then let go in the middle of a spell,
+probably because those queues had raised the latency that counted as usual. Waiting for idle time needs no such judgement to be roughly right: a busy backend is never idle.
+The ration stays, because a thousand servers that are each idle can still swamp a backend together.
+
+At true size, 40 servers, seed 1:
+
+| | windows over goal | slow pages | miss ratio |
+| --- | --- | --- | --- |
+| without | 2.78% | 2.13% | 16.7% |
+| with | 1.67% | 1.01% | 18.6% |
+
+On 32 generated scenarios it took windows from 16.4% to 15.7%.
+
+## What is left
+
+All six windows that remain are `pricing`, five times slower at the peak. It can then serve 6.5% of its lookups, and about 9% are keys that the server
+has never seen. Three allocators with very different priors gave the same six. Only pooling cures that.
+
+Two things were not built. Fetching every key that the feed names, cached or not, would by our estimate leave `pricing` at 7%, still over. And holding back
+fetches from a backend that queues would save many of its pages but few windows.
