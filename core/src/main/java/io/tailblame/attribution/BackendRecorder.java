@@ -47,6 +47,9 @@ public final class BackendRecorder {
   /** Notes that a peer asked this server, as home. The size is negative for a miss. */
   public void peerLookup(long keyHash, int hitSizeBytes) {
     count(Counter.HOME_LOOKUPS);
+    if (hitSizeBytes >= 0) {
+      count(Counter.HOME_HITS);
+    }
 
     homeKeys.use(keyHash, hitSizeBytes);
   }

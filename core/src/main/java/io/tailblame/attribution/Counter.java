@@ -14,6 +14,9 @@ public enum Counter {
   /** Lookups that peers sent to this server, as home. */
   HOME_LOOKUPS,
 
+  /** Those of {@link #HOME_LOOKUPS} that were answered from memory. */
+  HOME_HITS,
+
   /** Keys asked of the backend, in the background too. */
   FETCHES,
 
