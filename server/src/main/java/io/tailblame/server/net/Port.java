@@ -5,6 +5,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -22,6 +23,12 @@ import java.util.function.ObjIntConsumer;
  * secret. Asking for the secret is up to the protocol. Any thread but an event loop may call it.
  */
 public final class Port {
+  /**
+   * Left to itself, Netty's epoll transport accepts one connection each turn of the loop. Slow
+   * pages make clients open more, just when turns are long, and they would wait for seconds.
+   */
+  private static final int ACCEPTS_A_TURN = 256;
+
   private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Channel channel;
   private final Address address;
@@ -36,6 +43,11 @@ public final class Port {
             .group(network.loops())
             .channel(network.serverChannelType())
             .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(ACCEPTS_A_TURN))
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
