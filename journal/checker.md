@@ -17,7 +17,7 @@ the current version costs one map lookup and no lock. The price is that a run ca
 own clock with no slack. Every error of timing is on the server's side of the truth: an acknowledgement is noted late, and a
 read's sending early.
 
-**Duplicate fetches go by the sender's clock.** The first version (the commit "Add the promise checker") compared arrival
+**Duplicate fetches go by the sender's clock.** The first version (c1279ef) compared arrival
 times at the backend. A cut link that heals delivers a fetch and its lawful retry together, so that needed a slack, a log of
 which faults hold up whose fetches, and an excuse for killed servers. Each fetch now carries its process's identity, its time
 of sending and its lifetime, and all three went.
@@ -31,7 +31,12 @@ model test covers that by checking after every operation.
 kinds. Links are cut in user space, which needs no privileges. A proxy cannot lose single packets, so it offers what an
 application sees of that: delay, silence, a reset, or a connection that never recovers.
 
-## The checker was wrong once
+## Deadlines were the hard part
+
+No run of the real code has shown a wrong or stale value, a breach of capacity or order, or a duplicate fetch. Lateness was
+another matter, because a dozen JVMs and their judge share one machine.
+
+### The client was late
 
 The first seeds on 8-core machines gave 444 to 9,598 `past_deadline` a run, and nothing else. The first guess was cold JVMs.
 Lag probes on every loop said otherwise: the load's one thread was up to 2.6 s behind, while the servers answered `INFO`
@@ -40,7 +45,43 @@ connections. Replies that had come in time sat unread.
 
 A wider slack would have hidden real lateness too. Instead a page is late only if the client polled its socket after the
 deadline and found nothing (`Pulse`). That is at most 4 ms more lenient while the client keeps up. Freshness is still timed
-from the reading, and the load got more threads.
+from the reading, the load got more threads, and a run reports how many pages it read too late to judge.
+
+### The collector was late
+
+Next, 4 runs in 12 had 10 to 140 late pages. The guess was a starved processor. The kernel's scheduling counts for each
+thread showed that on the slowest machine, but elsewhere the time went to the collector. The lab started servers with the
+serial one, and behind a hung backend a young collection copied 20 MB of waiting pages. Two seeds on four machines gave:
+
+| servers' collector | longest pause, by machine | late pages |
+| --- | --- | --- |
+| Serial, with a larger heap | 160, 68, 79, 85 ms | 118, 1, 0, 0 |
+| G1 with a 5 ms goal, as shipped | 87, 30, 35, 40 ms | 0, 0, 0, 0 |
+
+So chaos uses the collector that ships. The engine also changed: it lets go of expired waiters while their fetch hangs, and
+fails a miss a tenth of its deadline early, since the old 20 ms was shorter than a pause.
+
+### When is a hit over?
+
+The first full campaign (52394da: 40 runs, 181 million reads, 3,158 faults) had 80 late pages in 7 runs. In 5 of those runs
+the late server had just been hit. Its excuse ended when it answered `INFO`, which could be 8 ms after a cut healed, before
+the 1,400 pages that the cut had held even arrived.
+
+The first mend (495d667) excused every page sent while that backlog lasted. Review called it looser than it need be: a
+lookup that lost its timer just then would pass. Now such a page's deadline counts from the end of the backlog. That is still
+looser than the first rule, so the pages that it spares are reported, and both verdicts can be read from one run.
+
+### What remains
+
+A second campaign (495d667) was stopped after 22 runs, to test newer code. By then the machines were about half as fast, and
+a dead server's pages went to the others. It had 732 late pages in 5 runs, 705 of them in one, and 187 more by the first
+rule. A false start just before it failed 1 run of 4, whose log was not kept. All five were pooled runs, and the four that
+were examined were late during a write storm, with the driver itself behind. Whether the cause is the machine or the work
+that a storm makes for a pooled server was not separated.
+
+With 40 servers at 250,000 lookups a second on 32 cores, one unpooled run had 315 late pages and nothing else in 15 million
+reads. A pooled run and one at 600,000 ran the driver out of its 20,000 files, since a proxy tripled the socket of each page
+in flight. Client links are now impaired inside the load, and those runs have not been repeated.
 
 ## Do the tests have teeth?
 
@@ -72,11 +113,30 @@ Two got past both, and each method missed bugs that the other caught. Five cases
 The simulation owes much of its power to one rule: it judges a timely reply as if it had spent the rest of its deadline on
 the way, since a real one might.
 
+Ten bugs were also planted in real servers, each for one run of `bench --chaos --seed 1`. All were caught.
+
+| planted bug | violations |
+| --- | --- |
+| The wall clock is used for leases | 216,582 `stale` |
+| A change that overlapped a fetch is ignored | 115,607 `stale` |
+| A peer's age is ignored | 51,614 `stale` |
+| A relay's age is ignored | 46,023 `stale` |
+| A feed reset keeps entries | 18,609 `stale` |
+| A fetch's evidence dates from its end | 560 `stale` |
+| A feed's evidence dates from its answer | 47 `stale` |
+| The lease need not outlast the deadline | 4 `stale` |
+| A fetch whose connection broke is retried at once | 13 `duplicate_fetch` |
+| Policies are not saved | 1 `policy_order` |
+
+The last is weak: a restarted server usually hears from a controller before it is first asked.
+
 ## What was found, and how
 
 | bug | found by |
 | --- | --- |
 | The store could return another key's bytes: a reader matched a slot, then read it again after a writer had moved the key and reused the slot. | Reading the code. The window is a few nanoseconds. The concurrency test had passed, and one aimed at it then failed in 0.1 s. |
+| A peer's slow clock could undo a drop: the lease allows for drift, but a drop did not. | The simulation, in 2 seeds of 1,000, once it checked drops. |
+| Collector pauses outlasted the margin before a deadline. | Chaos. |
 | Expired waiters leaked on a hung backend; a hot key starved in the fetch queue; a source that fails at once overflowed the stack; a home cut off from its backend failed its askers; a slow peer flapped. | Reading the code, then a test for each. |
 
 The simulation ran 1,000 seeds on the engine that had those last five bugs, and passed. None breaks a promise within half a
