@@ -25,7 +25,10 @@ import org.jspecify.annotations.Nullable;
 public class Child implements AutoCloseable {
   private final Path directory;
   private final int port = freePort();
+
+  @SuppressWarnings("this-escape") // The thread runs only as the JVM exits.
   private final Thread cleanUp = new Thread(this::discard);
+
   private List<String> command = List.of();
   private @Nullable Process process;
 
