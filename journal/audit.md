@@ -1,0 +1,75 @@
+# The audit
+
+**Problem.** `bench`'s checker was written by people who knew the engine, and runs against simulated backends over a
+protocol of their own. Whatever they did not think of, it cannot see. So a second check was written from the manual alone,
+before reading any code. [docs/audit.md](../docs/audit.md) says what it does.
+
+## Why not `up`
+
+`up` was the easy start, but from outside it has no link to cut or tap, and its backends are the lab's. Starting `server`,
+`controller` and `relay` from a fleet file tests what an operator runs, and an HTTP service inside the audit sees each
+fetch on the same clock as the reads. That service was written from the protocol's page and worked first time.
+
+A key is written about every 5 s. Faster looks harsher but is weaker: the next change would repair a missed one within the 2 s.
+
+## What it found
+
+Killing, pausing and cutting gave no wrong or stale value in any run. The bugs below were in what an operator does on a calm
+day, and came from following the manual by hand. Each fix was retried. The runs found one more.
+
+| found | evidence | now |
+| --- | --- | --- |
+| Changing a backend's `source` one server at a time, as the manual advised, left wrong values for good. The edited server copied the old source's values from a peer, and its feed renewed them. | 13 of 40 keys, 15 s after both servers were edited. | 0 of 40. Servers pool only if their sources agree (a7d2659). |
+| Likewise with a relay: a server with a new Redis `prefix` was renewed by the old prefix's feed. | The old value 5 s after a write. | The new value (adf39cf). |
+| Any edit of a backend reopened it, so keys in flight were fetched again, and waiters failed with `NOBACKEND`. | Two fetches of one key, 3 tries of 3; 128 keys in flight under a cap of 64. | One fetch (aed7dc9). Edits are now one of the audit's faults. |
+| The documented way to get debug logs made the HTTP library log a backend's token and values. | 42 MB of log in a minute. | None of either (aed7dc9). |
+| The first HTTP lookup after `ready` loaded the client's classes. | 170 to 270 ms on an idle machine; past the deadline in 4 starts of 5 on a busy one. | 11 to 14 ms. |
+| `status` refused the certificate that the manual's own command made. | | The command adds names. |
+| A process that is paused when `up` gets `kill -9` stays behind, since it cannot notice. | | Unchanged. Ctrl-C does end it. |
+
+Nothing varied the configuration *between* processes before, which is why no other test saw the first two.
+
+## Runs
+
+Each had 120 s of faults, at d071004's audit and 0696a3d's product, on an otherwise idle virtual machine with 8 cores of an
+AMD EPYC, and Java 17. No run broke any line but the two shown.
+
+| seed | pool | readers | cores busy | faults | reads judged | `DEADLINE` | `CONTAINED` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 3 | off | 10 | 67% | 127 | 5.5 M | 0 | 0 |
+| 5 | off | 10 | 63% | 126 | 5.5 M | 0 | 0 |
+| 3 | off | 3 | 52% | 128 | 1.7 M | 0 | 0 |
+| 4 | off | 3 | 55% | 133 | 1.7 M | 0 | 0 |
+| 3 | on | 10 | 84% | 113 | 3.1 M | 0 | 11 |
+| 5 | on | 10 | 91% | 102 | 2.1 M | 4 | 6,406 |
+| 3 | on | 3 | 79% | 119 | 1.2 M | 0 | 0 |
+| 4 | on | 3 | 81% | 121 | 1.1 M | 0 | 0 |
+
+- **Seed 5 showed a real fault.** With both relays dead, an HTTP service began a new epoch. Its answers no longer covered the
+  position that servers had last heard, so its lookups failed while the relays stayed away. No answer was wrong, but a dead
+  relay should cost only hits.
+- The other samples were timeouts, and pages of up to 670 ms, in the first 3 s of load on a cold fleet, with the cores full.
+  That looks like starvation, but it was not proved.
+- `--readers` was added after the runs below, for machines too small for the full load. The default did not change.
+
+Seven earlier runs gave no wrong or stale value either. Six of them broke `DEADLINE` (1 to 96 pages) and five `CONTAINED`
+(16 to 722 lookups). Five were on a machine with more work than cores. In the other two the audit itself stalled for
+0.4 and 0.7 s; since it takes its heap at the start, it has stalled for 32 ms at most.
+
+## The audit's own mistakes
+
+- It named each process in an HTTP header, and gave each relay its own proxy to Redis. Once sources had to agree, that would
+  have turned pooling off and still passed. `POOLED` now fails a run in which no value crossed a peer link.
+- Its ports began at 20,000, inside some machines' ephemeral range. Six runs there ended early: a server found its port taken,
+  or a client got a reply that Jedis could not read, as when a socket dials itself.
+
+## Changed tests
+
+Four tests were replaced by their authors, and were checked afterwards, with the code open.
+
+| change | verdict |
+| --- | --- |
+| A Redis reply that overtakes an invalidation (14f1df4) | Stricter. With the round's second request deleted, the old test passed 20 times of 20, and the new one failed 20 of 20. |
+| An expiry that Redis never announces (7bb4572) | At least as strict: the same last assertion, and it fails with expiries ignored. |
+| A page is late only if the client looked and found nothing (d82c1dd) | Sound but looser: it forgives up to 4 ms, and any stall of the driver. `bench` now reports such pages (a844d0a). The audit forgives none. |
+| A server's excuse lasts until its backlog is answered (495d667) | Looser: a page sent in that time, at most one deadline long, is excused however late it ends. The audit keeps the first rule. |
