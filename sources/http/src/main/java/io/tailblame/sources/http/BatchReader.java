@@ -27,6 +27,7 @@ final class BatchReader {
   private final Map<String, Item> unanswered;
   private final Body body;
   private final StringBuilder line = new StringBuilder();
+  private boolean renewable = true;
   private boolean formatSeen;
   private @Nullable Head head;
   private long valueBytesLeft;
@@ -88,15 +89,20 @@ final class BatchReader {
     }
   }
 
+  /** Says whether the feed may keep this reply's values alive. */
+  void setRenewable(boolean renewable) {
+    this.renewable = renewable;
+  }
+
   private void answer(Head head) {
     Item item = head.item();
     if (item == null) {
       return;
     }
     if (head.kept()) {
-      item.answer(Value.wrap(body.take()));
+      item.answer(Value.wrap(body.take()), renewable);
     } else if (head.status() == HttpStatus.NOT_FOUND_404) {
-      item.answer(Value.NOT_FOUND);
+      item.answer(Value.NOT_FOUND, renewable);
     } else if (head.status() == HttpStatus.OK_200) {
       item.fail(Job.TOO_LARGE);
     } else {

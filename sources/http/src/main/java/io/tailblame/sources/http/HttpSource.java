@@ -28,12 +28,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A feed keeps a value for as long as it does not name the key. So where there is a feed, an
  * answer counts only if it shows that it is not behind the feed, and that the service spells the
  * key as we do: a change to {@code 7} would never reach a value cached under {@code 07}.
+ *
+ * <p>An answer from an epoch that the feed has yet to reach is served but never renewed, so that a
+ * service can restart while its feed is out of reach. One from the epoch before is behind the feed.
  */
 final class HttpSource implements OpenSource {
   private final Client client;
   private final UrlTemplate template;
   private final @Nullable URI batchUrl;
   private final boolean hasFeed;
+  private @Nullable Position feedPosition;
+  private @Nullable Position inEpochBefore;
 
   HttpSource(Client client, UrlTemplate template, @Nullable URI batchUrl, boolean hasFeed) {
     this.client = client;
@@ -44,6 +49,7 @@ final class HttpSource implements OpenSource {
 
   @Override
   public void fetch(Batch batch) {
+    noteFeed(batch.notBefore());
     Fetch fetch = new Fetch(batch);
     Map<String, Item> together = new LinkedHashMap<>();
     for (Item item : fetch.job.items()) {
@@ -70,6 +76,21 @@ final class HttpSource implements OpenSource {
   @Override
   public void close() {
     client.close();
+  }
+
+  private synchronized void noteFeed(@Nullable Position position) {
+    if (position != null) {
+      if (feedPosition != null && feedPosition.epoch() != position.epoch()) {
+        inEpochBefore = feedPosition;
+      }
+      feedPosition = position;
+    }
+  }
+
+  private synchronized boolean isBehind(Position answer, Position feed) {
+    return answer.epoch() == feed.epoch()
+        ? !answer.covers(feed)
+        : inEpochBefore != null && answer.epoch() == inEpochBefore.epoch();
   }
 
   /** One batch's requests. A loss ends the whole batch, so it is told only after the last. */
@@ -104,6 +125,7 @@ final class HttpSource implements OpenSource {
 
   private abstract class Part extends Exchange {
     final Fetch fetch;
+    boolean renewable = true;
 
     Part(Fetch fetch) {
       super(client);
@@ -143,13 +165,14 @@ final class HttpSource implements OpenSource {
       if (position == null) {
         throw new Refusal("a service with a feed must send " + Protocol.POSITION_HEADER);
       }
-      if (fetch.notBefore != null && !position.covers(fetch.notBefore)) {
+      if (fetch.notBefore != null && isBehind(position, fetch.notBefore)) {
         throw new Refusal(
             "the answer is from position "
                 + Protocol.print(position)
                 + ", which does not cover the feed's "
                 + Protocol.print(fetch.notBefore));
       }
+      renewable = fetch.notBefore == null || position.covers(fetch.notBefore);
       return true;
     }
   }
@@ -198,7 +221,7 @@ final class HttpSource implements OpenSource {
 
     @Override
     void onEnd() {
-      item.answer(found ? Value.wrap(body.take()) : Value.NOT_FOUND);
+      item.answer(found ? Value.wrap(body.take()) : Value.NOT_FOUND, renewable);
       fetch.requestEnded();
     }
 
@@ -222,6 +245,7 @@ final class HttpSource implements OpenSource {
         throw unexpected(response);
       }
       checkPosition(response);
+      reader.setRenewable(renewable);
     }
 
     @Override

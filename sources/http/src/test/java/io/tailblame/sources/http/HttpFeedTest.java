@@ -87,6 +87,34 @@ class HttpFeedTest {
   }
 
   @Test
+  void aServiceThatRestartsUnseenByItsFeedIsServedButNotRenewed() {
+    ChangeEndpoint beforeRestart = changes;
+    String stuckUrl = service.on("/stuck", exchange -> serveChanges(exchange, beforeRestart));
+    try (OpenFeed stuck = backend.feedUrl(stuckUrl).openFeed();
+        TestCache cache = new TestCache(source, stuck)) {
+      cache.awaitRenewal("7");
+      changes = new ChangeEndpoint();
+      write("8", "first");
+      assertThat(cache.get("8")).isEqualTo("first");
+      write("8", "second");
+      letTheBoundPass();
+      assertThat(cache.get("8")).isEqualTo("second");
+    }
+  }
+
+  @Test
+  void aReplicaThatIsStillInTheEpochBeforeIsRefused() {
+    try (TestCache cache = new TestCache(source, feed)) {
+      cache.awaitRenewal("7");
+      lagging = new Replica(changes.headersFor("7"), "old");
+      changes = new ChangeEndpoint();
+      write("7", "new");
+      letTheBoundPass();
+      assertThat(cache.tryGet("7")).startsWith("failed: ");
+    }
+  }
+
+  @Test
   void anotherSpellingIsRefusedEvenWhenNotFound() {
     String refused = "failed: the service spells this key another way; use its spelling";
     assertThat(Outcomes.of("7", "07", "08").from(source)).containsExactly("old", refused, refused);
@@ -131,6 +159,11 @@ class HttpFeedTest {
   }
 
   private void serveChanges(HttpExchange exchange) throws IOException {
+    serveChanges(exchange, changes);
+  }
+
+  private static void serveChanges(HttpExchange exchange, ChangeEndpoint changes)
+      throws IOException {
     Matcher since = Pattern.compile("since=([^&]*)").matcher(exchange.getRequestURI().getQuery());
     reply(exchange, 200, changes.reply(since.find() ? since.group(1) : null));
   }

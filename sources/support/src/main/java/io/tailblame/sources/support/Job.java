@@ -23,6 +23,15 @@ public final class Job {
       batch.answer(index, value);
     }
 
+    /** Gives a value, which the feed may keep alive only if it is {@code renewable}. */
+    public void answer(Value value, boolean renewable) {
+      if (renewable) {
+        answer(value);
+      } else {
+        batch.answerExpiring(index, value, 0);
+      }
+    }
+
     public void fail(String reason) {
       batch.fail(index, reason);
     }
