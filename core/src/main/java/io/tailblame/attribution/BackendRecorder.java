@@ -114,11 +114,6 @@ public final class BackendRecorder {
     long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
     homeKeys.ageEvery(Math.max(leastBytes, usage.heldBytes() - usage.copyBytes()));
     copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
-    if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= UNRENEWED_NANOS) {
-      expiredAtNanos = nowNanos;
-      homeKeys.expireAll();
-      copyKeys.expireAll();
-    }
     List<Counts> series =
         List.of(
             Counts.of(Counts.read(blocked)),
@@ -128,6 +123,11 @@ public final class BackendRecorder {
             copyKeys.usesByHeat(),
             homeKeys.bytesByHeat(),
             copyKeys.bytesByHeat());
+    if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= UNRENEWED_NANOS) {
+      expiredAtNanos = nowNanos;
+      homeKeys.expireAll();
+      copyKeys.expireAll();
+    }
     return new BackendMeasurements(
         opening,
         Counts.of(Stream.of(counters).mapToLong(LongAdder::sum).toArray()),

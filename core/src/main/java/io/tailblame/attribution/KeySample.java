@@ -76,13 +76,14 @@ final class KeySample {
     }
   }
 
-  /** Notes that no value fetched so far may be served again. */
+  /** Notes that no value fetched so far may be served again, so none is worth its space. */
   synchronized void expireAll() {
     for (int slot = 0; slot < table.slots(); slot++) {
       if (table.tag(slot) != 0) {
-        table.set(slot, table.tag(slot), table.uses(slot), table.bytes(slot), true);
+        table.set(slot, table.tag(slot), table.uses(slot), 0, true);
       }
     }
+    Arrays.fill(bytesByHeat, 0);
   }
 
   /**

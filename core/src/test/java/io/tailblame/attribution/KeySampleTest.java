@@ -32,6 +32,7 @@ class KeySampleTest {
     sample.use(1, -1);
 
     assertThat(sample.usesByHeat()).isEqualTo(Counts.of(1, 2));
+    assertThat(sample.bytesByHeat()).as("an expired value needs no space").isEqualTo(Counts.NONE);
   }
 
   @Test
