@@ -23,6 +23,12 @@ So the allocator takes only its shape, and the level from the fetches really mad
 Each server salts its hash, so 40 samples of 6,144 keys act as one of about 240,000. Keys with 64 recent uses are no longer counted:
 a hot key in the sample would make every thread write one line. Their uses are the exact total less the rest.
 
+## Backends with no feed
+
+Their entries last under 2 s. We marked every sampled key as changed that often, and thought that enough. But the keys' bytes still
+counted, so the few hits within a lease seemed to be spread over all of them. A backend of this kind that queued was given 28% of the cache, and hit
+no better than with 16%. Expired keys now count for no bytes. It gets 2 to 3%, and hits 23% of the time where it hit 24%.
+
 ## The hit path
 
 A page counts its lookups in its own array, and adds that to a striped table once, as it ends. Atomic counters would have cost one

@@ -36,6 +36,12 @@ At true size, 40 servers, seed 1:
 
 On 32 generated scenarios it took windows from 16.4% to 15.7%.
 
+## A ration by lookups was not enough
+
+On `thousand.yaml`, whose backends have many writes and cold keys, four real servers made 1.28 fetches for each lookup: more than with no
+cache at all. We had only tried backends that mostly hit. Refetches are now also held to three quarters of the hits, so they spend only what
+the cache has saved. That binds below a hit ratio of about two thirds. The figures above are from before it.
+
 ## What is left
 
 All six windows that remain are `pricing`, five times slower at the peak. It can then serve 6.5% of its lookups, and about 9% are keys that the server
