@@ -19,6 +19,7 @@
 
   <modules>
     <module>core</module>
+    <module>fuzz</module>
     <module>allocator</module>
     <module>cluster</module>
     <module>sources/testkit</module>

@@ -19,5 +19,11 @@
       <artifactId>tailblame-core</artifactId>
       <version>${project.version}</version>
     </dependency>
+    <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-fuzz</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>
