@@ -96,7 +96,7 @@ final class PgOutput {
       int columns = message.getShort();
       for (int column = 0; column < columns; column++) {
         byte kind = message.get();
-        int length = kind == 't' ? message.getInt() : 0;
+        int length = readLength(kind, message);
         keyKnown |= column == keyIndex && kind != 'u'; // That is, unchanged and not sent.
         if (column == keyIndex && kind == 't' && length <= Key.MAX_BYTES) {
           byte[] key = new byte[length];
@@ -108,6 +108,15 @@ final class PgOutput {
       }
     }
     everything = !keyKnown || keys.size() > Commit.MAX_KEYS;
+  }
+
+  /** A column is text, null or unchanged. To guess at anything else could miss a key. */
+  private static int readLength(byte kind, ByteBuffer message) {
+    int length = kind == 't' ? message.getInt() : 0;
+    if (length < 0 || (kind != 't' && kind != 'n' && kind != 'u')) {
+      throw new IllegalArgumentException("the replication stream holds a damaged row");
+    }
+    return length;
   }
 
   private static long readOid(ByteBuffer message) {

@@ -1,0 +1,79 @@
+package io.tailblame.sources.postgres;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.tailblame.data.Key;
+import io.tailblame.fuzz.Fuzzer;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Messages written by hand, as no healthy server would send them. Table 7 is (id, body). */
+class PgOutputTest {
+  private static final String TABLE = "\0\0\0\7";
+  private static final String LSN = "\0".repeat(8);
+  private static final String BEGIN = "B" + LSN + LSN + "\0\0\0\1";
+  private static final String COMMIT = "C\0" + LSN + LSN + LSN;
+  private static final String RELATION =
+      "R" + TABLE + "public\0items\0d\0\2" + "\1id\0" + LSN + "\0body\0" + LSN;
+  private static final String INSERT = "I" + TABLE + "N\0\2t\0\0\0\1at\0\0\0\2hi";
+  private static final String KEY_CHANGE = "U" + TABLE + "K\0\2t\0\0\0\1anN\0\2t\0\0\0\1bu";
+  private static final String DELETE = "D" + TABLE + "K\0\2t\0\0\0\1cn";
+  private static final String TRUNCATE = "T\0\0\0\1\0" + TABLE;
+  private static final String MARKER = "M\1" + LSN + "marker\0\0\0\0\0";
+
+  private static Commit transaction(String... messages) {
+    PgOutput decoder = new PgOutput(Map.of(7L, "id"), "marker");
+    read(decoder, BEGIN);
+    read(decoder, RELATION);
+    List.of(messages).forEach(message -> read(decoder, message));
+    return read(decoder, COMMIT);
+  }
+
+  private static Commit read(PgOutput decoder, String message) {
+    return decoder.read(ByteBuffer.wrap(message.getBytes(ISO_8859_1)));
+  }
+
+  @Test
+  void namesEachKeyThatChanged() {
+    Commit commit = transaction(INSERT, KEY_CHANGE, DELETE, MARKER);
+
+    assertThat(commit.keys()).containsExactly(Key.of("a"), Key.of("b"), Key.of("c"));
+    assertThat(commit.marker()).isTrue();
+    assertThat(transaction(TRUNCATE).everything()).isTrue();
+  }
+
+  @Test
+  @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void refusesALengthThatLeadsBackToTheStartOfItsRow() {
+    String minus13 = "\377\377\377\363";
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> transaction("I" + TABLE + "N\0\2t\0\0\0\0t" + minus13));
+  }
+
+  @Test
+  void refusesAKeyInAFormThatItCannotRead() {
+    assertThatIllegalArgumentException().isThrownBy(() -> transaction("I" + TABLE + "N\0\2?n"));
+  }
+
+  @Test
+  void aDamagedMessageIsReadOrRefused() {
+    Fuzzer.ofText(BEGIN, COMMIT, RELATION, INSERT, KEY_CHANGE, DELETE, TRUNCATE, MARKER)
+        .splicing("t", "n", "u", "\0", "\377\377\377\363", "\177\377\377\377")
+        .refusingWith(IllegalArgumentException.class)
+        .refusingWith(IndexOutOfBoundsException.class)
+        .refusingWith(BufferUnderflowException.class)
+        .run(
+            input -> {
+              String message = new String(input, ISO_8859_1);
+              Commit commit = transaction(message, DELETE);
+              assertThat(commit.everything() || commit.keys().contains(Key.of("c"))).isTrue();
+            });
+  }
+}
