@@ -83,6 +83,8 @@ final class PageLogReader {
     } catch (JsonProcessingException e) {
       line = e.getLocation() == null ? line : e.getLocation().getLineNr();
       throw error("this is not valid JSON in UTF-8: " + e.getOriginalMessage());
+    } catch (NumberFormatException e) {
+      throw error("a number's exponent is out of range");
     } catch (NoSuchFileException e) {
       throw new ConfigException(file + ": there is no such file");
     } catch (IOException e) {

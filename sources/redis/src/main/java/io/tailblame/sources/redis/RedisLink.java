@@ -117,7 +117,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   }
 
   /** Returns null for a value that is too large. */
-  private static @Nullable Value readValue(RedisInputStream in) throws IOException {
+  static @Nullable Value readValue(RedisInputStream in) throws IOException {
     byte type = in.readByte();
     if (type == Protocol.UNDERSCORE_BYTE) {
       in.readNullCrLf();
@@ -127,6 +127,9 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       throw new JedisConnectionException("the reply to MGET holds something other than strings");
     }
     long length = in.readLongCrLf();
+    if (length < 0) {
+      throw new JedisConnectionException("the reply to MGET holds a negative length");
+    }
     byte[] bytes = new byte[length > Value.MAX_BYTES ? 1 << 16 : (int) length];
     for (long left = length; left > 0; ) {
       left -= in.readNBytes(bytes, 0, (int) Math.min(left, bytes.length));
