@@ -183,6 +183,26 @@ class TailblameTest {
   }
 
   @Test
+  void aBackendThatIsRefusedLeavesNothingBehind() {
+    assertThatThrownBy(() -> backend("n".repeat(256)).build(key -> key))
+        .hasMessageContaining("255 bytes");
+
+    assertThat(cache.engine().store().usage()).isEmpty();
+  }
+
+  @Test
+  void anUncachedCallTakesTheBlameForThePageThatItSlowed() {
+    BackendCache<String> table = table();
+
+    try (Page page = cache.openPage()) {
+      page.get(table, "a").join();
+      page.addUncached(Duration.ofMinutes(1));
+    }
+
+    assertThat(cache.engine().measure().blockedOutside().sum()).isEqualTo(1);
+  }
+
+  @Test
   void refusesWhatItCannotKeepItsPromisesFor() {
     BackendCache<String> table = table();
 

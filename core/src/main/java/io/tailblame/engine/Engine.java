@@ -2,6 +2,7 @@ package io.tailblame.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.attribution.BackendRecorder;
 import io.tailblame.attribution.Measurements;
 import io.tailblame.attribution.Recorder;
 import io.tailblame.data.Key;
@@ -64,7 +65,8 @@ public final class Engine implements AutoCloseable {
         throw new IllegalStateException(
             closed ? "the cache is closed" : "there is already a backend named " + name);
       }
-      backend = new Backend(settings, store.open(name), recorder.open(name), scheduler);
+      BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
+      backend = new Backend(settings, store.open(name), counts, scheduler);
       Map<String, Backend> next = new LinkedHashMap<>(backends);
       next.put(name, backend);
       publish(next);
