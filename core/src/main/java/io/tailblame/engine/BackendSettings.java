@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxFetches the most keys outstanding at the backend from this server. Further misses wait.
  * @param fetchLifetimeNanos how long the backend may work on a fetch before it is given up
  * @param pooled whether its keys and values may go to other servers
- * @param refresh whether a hit on an entry that will soon expire fetches it in the background
+ * @param refresh whether entries that have changed, or will soon expire, are fetched ahead of need
  */
 public record BackendSettings(
     String name,

@@ -69,8 +69,7 @@ final class Dispatch {
     }
     running = true;
     do {
-      // A source that answers at once adds groups. Its values are handed over before those are
-      // sent.
+      // A source that answers at once adds groups, which go after its values are handed over.
       for (int end = groups.size(); groupsSent < end; ) {
         send(groups.get(groupsSent++));
       }

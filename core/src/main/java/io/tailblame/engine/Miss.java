@@ -25,7 +25,7 @@ public final class Miss extends Waiter {
     this.round = round;
   }
 
-  /** Returns the value, or null if the lookup failed or has not ended. */
+  /** Returns the value, or null if the lookup failed, has not ended or has had it taken. */
   public @Nullable Value value() {
     return value;
   }

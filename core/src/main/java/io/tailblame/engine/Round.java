@@ -250,7 +250,7 @@ public final class Round {
     }
   }
 
-  /** Tells the page's trace what the misses that have ended waited for. Returns if any failed. */
+  /** Tells the page's trace what the ended misses waited for, and returns whether any failed. */
   boolean attribute() {
     boolean failed = false;
     for (int i = 0; i < misses.size(); i++) {

@@ -101,8 +101,7 @@ public final class ChangeLog implements ChangeFeed {
       return Changes.startAt(latest);
     }
     if (since.offset() > latest.offset()) {
-      // A reader may be ahead of a mirror, having come from another. None can be ahead of an
-      // origin.
+      // A reader that came from another mirror may be ahead of this one, but not of an origin.
       return mirrorClock == null
           ? Changes.startAt(latest)
           : new Changes(since, since, List.of(), ageNanos(), false);

@@ -91,7 +91,7 @@ final class Slab extends Region {
     long start = start(ordinal);
     int size = lengths(start) & NOT_FOUND;
     long valueStart = start + HEADER_BYTES + keyLength;
-    if (size > entryBytes) { // or torn, and then it does not matter
+    if (size > entryBytes) { // NOT_FOUND, or a torn read that the caller will discard.
       sink.notFound();
     } else {
       int length = size;

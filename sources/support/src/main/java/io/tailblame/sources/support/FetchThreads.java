@@ -70,8 +70,8 @@ public final class FetchThreads implements OpenSource {
             MINUTES,
             new LinkedBlockingQueue<>(maxLinks),
             task -> Follower.daemon(threadName, task),
-            new ThreadPoolExecutor
-                .DiscardPolicy()); // Only once closed, which has failed the batch.
+            // Work is refused only after close, which has failed its batch.
+            new ThreadPoolExecutor.DiscardPolicy());
     threads.allowCoreThreadTimeOut(true);
   }
 
