@@ -79,6 +79,10 @@ rule. A false start just before it failed 1 run of 4, whose log was not kept. Al
 were examined were late during a write storm, with the driver itself behind. Whether the cause is the machine or the work
 that a storm makes for a pooled server was not separated.
 
+Taking the event loop's lag out of deadlines did not end it: the 20 pooled seeds at 79e472f had 559 late pages in 7 runs,
+each first late around a storm. Many took 1.0 to 1.3 s, which fits a cause found meanwhile (0e494e0): the server accepted one
+connection for each turn of its loop, so a page could wait unread where no deadline was counting.
+
 With 40 servers at 250,000 lookups a second on 32 cores, one unpooled run had 315 late pages and nothing else in 15 million
 reads. A pooled run and one at 600,000 ran the driver out of its 20,000 files, since a proxy tripled the socket of each page
 in flight. Client links are now impaired inside the load, and those runs have not been repeated.
