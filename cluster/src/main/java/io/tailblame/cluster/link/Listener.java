@@ -1,10 +1,8 @@
 package io.tailblame.cluster.link;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -29,10 +27,8 @@ public final class Listener implements AutoCloseable {
   Listener(Network network, Address address, Protocol protocol, String name, LinkHandler handler) {
     InetSocketAddress local = network.security().checkBind(address);
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(network.loops())
-            .channel(network.serverChannelType())
-            .option(ChannelOption.SO_REUSEADDR, true)
+        network
+            .newServerBootstrap()
             .childHandler(
                 new ChannelInitializer<>() {
                   @Override

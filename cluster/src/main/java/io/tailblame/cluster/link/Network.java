@@ -2,15 +2,17 @@ package io.tailblame.cluster.link;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -31,6 +33,12 @@ public final class Network implements AutoCloseable {
   interface Dns {
     InetAddress[] resolve(String host) throws UnknownHostException;
   }
+
+  /**
+   * Left to itself, Netty's epoll transport accepts one connection each turn of the loop. They come
+   * in crowds just when turns are long, and would wait for seconds.
+   */
+  private static final int ACCEPTS_A_TURN = 256;
 
   private final IoEventLoopGroup loops;
   private final IoEventLoopGroup upkeep;
@@ -73,9 +81,18 @@ public final class Network implements AutoCloseable {
     return loops;
   }
 
-  /** Returns the kind of listening channel that suits {@link #loops()}. */
-  public Class<? extends ServerSocketChannel> serverChannelType() {
-    return Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class;
+  /** Returns the start of a listening socket on {@link #loops()}. */
+  public ServerBootstrap newServerBootstrap() {
+    return new ServerBootstrap()
+        .group(loops)
+        .channel(
+            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+        .option(ChannelOption.SO_REUSEADDR, true)
+        .option(
+            ChannelOption.RECVBUF_ALLOCATOR,
+            new ServerChannelRecvByteBufAllocator()
+                .respectMaybeMoreData(false)
+                .maxMessagesPerRead(ACCEPTS_A_TURN));
   }
 
   /** Returns the kind of connecting channel that suits {@link #loops()}. */

@@ -2,7 +2,6 @@ package io.tailblame.lab.backend;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -10,7 +9,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.ArrayRedisMessage;
 import io.netty.handler.codec.redis.ErrorRedisMessage;
@@ -52,10 +50,8 @@ final class RedisPort extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   static void open(Network network, int port, String name, Table table, SimulatedBackend backend) {
-    new ServerBootstrap()
-        .group(network.loops())
-        .channel(network.serverChannelType())
-        .option(ChannelOption.SO_REUSEADDR, true)
+    network
+        .newServerBootstrap()
         .childHandler(
             new ChannelInitializer<>() {
               @Override

@@ -1,11 +1,9 @@
 package io.tailblame.server.net;
 
-import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.util.concurrent.ImmediateEventExecutor;
@@ -23,12 +21,6 @@ import java.util.function.ObjIntConsumer;
  * secret. Asking for the secret is up to the protocol. Any thread but an event loop may call it.
  */
 public final class Port {
-  /**
-   * Left to itself, Netty's epoll transport accepts one connection each turn of the loop. Slow
-   * pages make clients open more, just when turns are long, and they would wait for seconds.
-   */
-  private static final int ACCEPTS_A_TURN = 256;
-
   private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Channel channel;
   private final Address address;
@@ -39,15 +31,8 @@ public final class Port {
   public Port(Network network, Address address, ObjIntConsumer<Channel> setUp) {
     Tls tls = network.security().tls();
     ChannelFuture bound =
-        new ServerBootstrap()
-            .group(network.loops())
-            .channel(network.serverChannelType())
-            .option(ChannelOption.SO_REUSEADDR, true)
-            .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
-                new ServerChannelRecvByteBufAllocator()
-                    .respectMaybeMoreData(false)
-                    .maxMessagesPerRead(ACCEPTS_A_TURN))
+        network
+            .newServerBootstrap()
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childHandler(
                 new ChannelInitializer<>() {
