@@ -9,8 +9,9 @@ stale or wrong value.
 The scenario began at 10 pages a second for each server. Forty servers on two 4-core machines could not
 carry that: p99 was 670 ms, 2.3% of pages failed and 541 were past their deadline. The machines' network
 is a tunnel that costs much CPU for each packet, and a pooled page of 50 mostly cold lookups is many small
-packets. The scenario now has 2 pages a second for each server. So the curve measures what grows with the
-fleet (links, reports, feeds), and not what a server can carry.
+packets. Most runs below had 2 pages a second for each server, and the final curve had half a page, as fewer
+machines could be had for it. So the curve measures what grows with the fleet (links, reports, feeds), and not
+what a server can carry.
 
 ## A controller's memory came before its CPU
 
@@ -34,13 +35,18 @@ At `8304912`, with the controllers sharing their machines with a relay and 13 ba
 | --- | --- |
 | policy on 99% of servers | median 1.5 s over the scored minute; up to 22 s in the warm-up |
 | control links given up as silent | over 2,000 |
+| load | 101,000 lookups a second, 23 servers to a machine; 10.9 million reads checked |
 | controller | 0.73 cores |
 | p99, pages past their deadline | 161 ms, 5 |
 
 The controller was nowhere near its 2 cores, but its event loops took its lock for each report, and a round
 holds that lock. On a busy machine rounds took up most of each second, so the loops barely ran. The standby
 took over, as it should, and met the same fate. Event loops now leave each server's latest report in a map
-and never wait. The rerun also gave the controllers machines of their own, so it does not separate the two changes.
+and never wait. In the rerun all 1,000 were heard
+throughout and the leader never changed. But it also gave the controllers machines of their own and had a quarter
+of the load, so it does not show which change mattered.
+
+After this run the leader was frozen with SIGSTOP. The standby led 2.6 s later, and the old leader stood by on waking.
 
 The same run raised a false alarm. After a paused controller woke, it read a server's old link and its new
 one in turn, and took them for two servers with one name. It now goes by incarnations.
@@ -60,7 +66,9 @@ an answer that grows as it lags. Callers now share a poll, and repeats back off 
 | memory of each relay | 718 MB | 310 MB |
 | failed pages | 43% | 66% |
 
-So that was real, but it was not the cause. The second run was worse, and began to fail at a lower rate.
+So that was real, but mending it did not stop the collapse. The failed pages do not compare cleanly: between
+the two runs the engine began to refetch changed entries, which on this write-heavy scenario more than doubles
+the fetches. That came to light only later, from 1.28 fetches a lookup on four lightly loaded servers.
 
 **Feeds waited behind lookups.** They shared an event loop. Once that loop was seconds behind, leases ran
 out, every lookup became a miss, and a miss costs far more than a hit. Feeds and policies now have a thread
@@ -74,6 +82,7 @@ versions at once:
 | p99 | 3,500 ms | 1,520 ms |
 | failed pages | 97% | 93% |
 
-**What is left.** Fetches still double when a whole cell is late, probably because an asker gives up on its
-home and both fetch. Nothing sheds pages that are already past their deadline. Servers that are out of CPU
-still fail most pages, rather than only the excess.
+**What is left.** Servers that are out of CPU still fail most pages, rather than only the excess. The high fetch
+counts were first blamed on askers giving up on late homes, but refetching was on in both of these runs and may
+explain them. All of these runs also came before listeners accepted more than one connection a turn of the event
+loop, which is a likely cause of the handshakes that timed out and of some late pages. That was not run again at scale.

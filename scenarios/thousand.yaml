@@ -1,5 +1,5 @@
 # Room to grow: 1,000 servers and 100 backends under 20,000 writes a second. Caches, values and pages
-# a second are small, so that 40 servers fit on a machine. See docs/scale.md.
+# a second are small, so that 30 servers fit on a machine. See docs/scale.md.
 name: thousand
 seed: 1
 servers: 1000
@@ -7,9 +7,9 @@ cache: 16MB
 goal: 150ms
 deadline: 500ms
 window: 5s
-warmup: 1m
-duration: 1m
-pages_per_second: [[0s, 500], [30s, 2000]]
+warmup: 40s
+duration: 40s
+pages_per_second: [[0s, 500]]
 products: {count: 100000, zipf: 1.1}
 backends:
   - {name: b00, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 64B, writes_per_second: 200, workers: 250, service: 2ms}
@@ -113,4 +113,4 @@ backends:
   - {name: b98, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.2, value: 256B, writes_per_second: 200, workers: 250, service: 5ms}
   - {name: b99, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 512B, writes_per_second: 200, workers: 250, service: 6ms}
 events:
-  - {at: 60s, for: 15s, every: 20s, slowdown: 5, ramp: 5s, backends: [b03, b42, b81]}
+  - {at: 40s, for: 15s, every: 20s, slowdown: 5, ramp: 5s, backends: [b03, b42, b81]}
