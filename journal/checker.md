@@ -81,7 +81,9 @@ that a storm makes for a pooled server was not separated.
 
 Taking the event loop's lag out of deadlines did not end it: the 20 pooled seeds at 79e472f had 559 late pages in 7 runs,
 each first late around a storm. Many took 1.0 to 1.3 s, which fits a cause found meanwhile (0e494e0): the server accepted one
-connection for each turn of its loop, so a page could wait unread where no deadline was counting.
+connection for each turn of its loop, so a page could wait unread where no deadline was counting. With that
+mended (1b1b1f1), four of those seeds ran once more. Seed 2 went from 499 late pages to 36, seed 17 from 15 to 21, and seed 12
+from 4 to none; seed 1 had none, on a faster machine. In both late runs the driver also read over 2,400 pages too late to judge.
 
 With 40 servers at 250,000 lookups a second on 32 cores, one unpooled run had 315 late pages and nothing else in 15 million
 reads. A pooled run and one at 600,000 ran the driver out of its 20,000 files, since a proxy tripled the socket of each page
