@@ -42,6 +42,8 @@ final class Sale {
     double[] homes = Bid.sell(lots, 1 - Arrays.stream(copies).sum());
     shares = each(count, i -> homes[i] + copies[i]);
     makeWhole(claims);
+    // Space that nobody bid for is going nowhere, so it counts toward its holder's ideal.
+    approach(ideal, i -> Math.max(ideal[i], shares[i]));
   }
 
   /**
@@ -53,22 +55,22 @@ final class Sale {
     double[] before = claims.stream().mapToDouble(claim -> claim.home + claim.copy).toArray();
     double[] ceilings = claims.stream().mapToDouble(claim -> claim.rule.ceiling()).toArray();
     if (Arrays.stream(shares).sum() > 1) {
-      approach(i -> Math.min(shares[i], before[i]));
-      approach(i -> 0);
+      approach(shares, i -> Math.min(shares[i], before[i]));
+      approach(shares, i -> 0);
     } else {
-      approach(i -> Math.max(shares[i], Math.min(ceilings[i], before[i])));
-      approach(i -> Math.max(shares[i], Math.min(ceilings[i], ideal[i])));
-      approach(i -> Math.max(shares[i], ceilings[i]));
+      approach(shares, i -> Math.max(shares[i], Math.min(ceilings[i], before[i])));
+      approach(shares, i -> Math.max(shares[i], Math.min(ceilings[i], ideal[i])));
+      approach(shares, i -> Math.max(shares[i], ceilings[i]));
     }
   }
 
-  /** Moves every share the same fraction of the way to its goal, until they add up to the whole. */
-  private void approach(IntToDoubleFunction goal) {
-    double[] goals = each(shares.length, goal);
-    double sum = Arrays.stream(shares).sum();
+  /** Moves every part the same fraction of the way to its goal, until they add up to the whole. */
+  private static void approach(double[] parts, IntToDoubleFunction goal) {
+    double[] goals = each(parts.length, goal);
+    double sum = Arrays.stream(parts).sum();
     double gap = Arrays.stream(goals).sum() - sum;
     double fraction = gap == 0 ? 0 : Math.max(0, Math.min(1, (1 - sum) / gap));
-    Arrays.setAll(shares, i -> shares[i] + fraction * (goals[i] - shares[i]));
+    Arrays.setAll(parts, i -> parts[i] + fraction * (goals[i] - parts[i]));
   }
 
   private static double[] each(int count, IntToDoubleFunction value) {

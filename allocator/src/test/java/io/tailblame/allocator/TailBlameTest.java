@@ -147,6 +147,14 @@ class TailBlameTest {
   }
 
   @Test
+  void spaceThatNobodyBidsForIsHeadingNowhere() {
+    var alone = new ToyFleet(Allocators.TAIL_BLAME, SETTINGS, "reviews");
+    alone.backend("reviews").incurable = 1;
+
+    assertThat(alone.run(30).last.idealMillionths()).containsEntry("reviews", Share.WHOLE);
+  }
+
+  @Test
   void skipsTheHopWhereHomesNeverHitAndTriesItAgainLater() {
     ToyFleet pooled =
         fleet(SETTINGS.withPooling(true).withRule("stock", BackendRule.FREE.withPooled(false)));
