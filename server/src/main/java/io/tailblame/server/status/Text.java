@@ -51,7 +51,9 @@ final class Text {
 
   /** Says what a backend loses for want of a working feed. */
   void noteFeed(String backend, double ageSeconds, double hitRatio, double expiredRatio) {
-    if (ageSeconds < 0) {
+    if (ageSeconds < 0 && percent(hitRatio + expiredRatio).equals(percent(hitRatio))) {
+      line(backend + " has no feed, so nothing of it stays cached for 2 s.");
+    } else if (ageSeconds < 0) {
       line(
           "%s has no feed: %s of its lookups found an entry too old to serve. With one it would hit up to %s, not %s."
               .formatted(
