@@ -68,7 +68,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
             sidecar.lagOf(channel.eventLoop()),
             request,
             out,
-            outbox,
             reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);

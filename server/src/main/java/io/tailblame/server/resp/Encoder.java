@@ -157,14 +157,6 @@ final class Encoder implements ValueSink {
     sealed.clear();
   }
 
-  /** Starts again at the front of the chunk, if all that was written has been cut and released. */
-  void rewind() {
-    if (position == cutAt && chunk.refCnt() == 1) {
-      cutAt = 0;
-      position = 0;
-    }
-  }
-
   /** Returns how much memory this has taken since the last call. */
   long takeAllocatedBytes() {
     long bytes = allocatedBytes;

@@ -13,7 +13,6 @@ final class Lookups {
   private final Round round;
   private final int keys;
   private final boolean array;
-  private int sentKeys;
   private long freshUntilNanos;
   private long answeredNanos;
 
@@ -30,23 +29,16 @@ final class Lookups {
     freshUntilNanos = round.freshUntilNanos();
   }
 
-  /** Returns whether the first {@code count} elements are fresh, and if so counts them as sent. */
-  boolean mayLeaveAhead(int count, long nowNanos) {
-    boolean fresh = nowNanos < round.freshUntilNanos();
-    sentKeys = fresh ? count : sentKeys;
-    return fresh;
-  }
-
   boolean freshAt(long nowNanos) {
     return nowNanos < freshUntilNanos;
   }
 
-  /** Writes what to send instead of the rest of a reply that is no longer fresh. */
+  /** Writes what to send instead of a reply that is no longer fresh. */
   void writeLate(Encoder out) {
-    if (array && sentKeys == 0) {
+    if (array) {
       out.array(keys);
     }
-    for (int i = sentKeys; i < keys; i++) {
+    for (int i = 0; i < keys; i++) {
       out.error(LATE);
     }
   }

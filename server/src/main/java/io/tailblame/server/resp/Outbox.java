@@ -23,7 +23,6 @@ final class Outbox {
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private final Consumer<ByteBuf> writer = this::write;
   private @Nullable ByteBuf last;
-  private @Nullable ChannelFuture ahead;
   private long queuedBytes;
   private long sendingBytes;
   private int waiting;
@@ -87,19 +86,9 @@ final class Outbox {
       }
       reply.send(writer);
     }
-    return flush();
-  }
-
-  /** Returns whether the reply that is being written is next, and the kernel is keeping up. */
-  boolean canSendAhead() {
-    return replies.isEmpty() && (ahead == null || ahead.isSuccess());
-  }
-
-  /** Sends the start of the reply that is being written, given that it {@link #canSendAhead}. */
-  void sendAhead() {
-    out.cut(writer);
-    ahead = flush();
-    out.rewind();
+    ByteBuf end = last;
+    last = null;
+    return channel.writeAndFlush(end);
   }
 
   void sent() {
@@ -130,12 +119,6 @@ final class Outbox {
       sidecar.clients().pipelineWaitNanos.add(lookups.countWaitInLine(nowNanos));
     }
     lookups.finish();
-  }
-
-  private ChannelFuture flush() {
-    ByteBuf end = last;
-    last = null;
-    return channel.writeAndFlush(end);
   }
 
   /** Holds back the last buffer, so that only it needs a future. */

@@ -14,14 +14,10 @@ final class Pages {
   /** A key that points into a larger request is copied, as its fetch would keep it all alive. */
   private static final int MAX_SHARED_BYTES = 16 << 10;
 
-  /** A long run of hits leaves in pieces, each still in the processor's cache when it is sent. */
-  private static final int AHEAD_BYTES = Integer.getInteger("ahead", 192) << 10;
-
   private final Sidecar sidecar;
   private final LoopLag lag;
   private final RequestReader request;
   private final Encoder out;
-  private final Outbox outbox;
   private final Consumer<Reply> answered;
   private @Nullable Page open;
   private long openedNanos;
@@ -32,13 +28,11 @@ final class Pages {
       LoopLag lag,
       RequestReader request,
       Encoder out,
-      Outbox outbox,
       Consumer<Reply> answered) {
     this.sidecar = sidecar;
     this.lag = lag;
     this.request = request;
     this.out = out;
-    this.outbox = outbox;
     this.answered = answered;
   }
 
@@ -63,14 +57,7 @@ final class Pages {
     if (array) {
       out.array(targets.length);
     }
-    int roomWhenSent = out.room();
     for (int i = 0; i < targets.length; i++) {
-      if (roomWhenSent - out.room() >= AHEAD_BYTES && !reply.waiting()) {
-        roomWhenSent = out.room();
-        if (outbox.canSendAhead() && lookups.mayLeaveAhead(i, sidecar.now())) {
-          outbox.sendAhead();
-        }
-      }
       Target target = targets[i];
       if (target == null) {
         out.error(refusal(i + 1));

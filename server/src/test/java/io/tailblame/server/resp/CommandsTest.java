@@ -97,26 +97,6 @@ class CommandsTest {
   }
 
   @Test
-  void aPageThatRunsLateAfterItsStartHasLeftEndsInErrors() throws IOException {
-    String big = "v".repeat(600_000);
-    rig.reviews.put("big", big);
-    rig.time.advance(Duration.ofSeconds(1));
-    client.call("MGET", "reviews:big", "reviews:1");
-    rig.slow.hold();
-    client.send(frame("MGET", "reviews:big", "slow:1", "reviews:1") + frame("PING"));
-    await().until(() -> rig.slow.fetches.get() == 1);
-    rig.time.pause(Duration.ofSeconds(3));
-    rig.time.advance(Duration.ZERO);
-    assertThat(client.read())
-        .asInstanceOf(LIST)
-        .satisfiesExactly(
-            item -> assertThat(item).isEqualTo(big),
-            item -> assertThat(item).asString().startsWith("-TIMEOUT"),
-            item -> assertThat(item).asString().startsWith("-TIMEOUT"));
-    assertThat(client.read()).isEqualTo("+PONG");
-  }
-
-  @Test
   void pipelinedPagesRunTogetherReplyInOrderAndBlameNoBackendForTheWait() throws IOException {
     client.call("GET", "reviews:1");
     rig.slow.hold();
