@@ -24,11 +24,7 @@ final class Pages {
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
   Pages(
-      Sidecar sidecar,
-      LoopLag lag,
-      RequestReader request,
-      Encoder out,
-      Consumer<Reply> answered) {
+      Sidecar sidecar, LoopLag lag, RequestReader request, Encoder out, Consumer<Reply> answered) {
     this.sidecar = sidecar;
     this.lag = lag;
     this.request = request;
