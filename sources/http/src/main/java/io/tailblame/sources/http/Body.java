@@ -8,7 +8,8 @@ import java.util.Arrays;
 import java.util.concurrent.Semaphore;
 
 /**
- * Gathers one value at a time, in one copy if its length is known. For one thread at a time.
+ * Gathers one value or feed reply at a time, in one copy if its length is known. For one thread at
+ * a time.
  *
  * <p>Its memory comes out of the backend's allowance, so that a service that starts many large
  * replies and finishes none cannot exhaust the heap.
@@ -16,21 +17,38 @@ import java.util.concurrent.Semaphore;
 final class Body {
   private static final byte[] EMPTY = {};
 
+  /** What a body holds, and so how large it may be. */
+  enum Limit {
+    VALUE(Value.MAX_BYTES, Job.TOO_LARGE),
+    /** A full reply of the longest keys, with every byte escaped, is just over 24 MB. */
+    FEED_REPLY(32 << 20, "the feed's reply is over 32 MB; send fewer keys at a time");
+
+    private final int maxBytes;
+    private final String reason;
+
+    Limit(int maxBytes, String reason) {
+      this.maxBytes = maxBytes;
+      this.reason = reason;
+    }
+  }
+
   private final Semaphore allowanceBytes;
+  private final Limit limit;
   private byte[] bytes = EMPTY;
   private int length;
 
-  Body(Semaphore allowanceBytes) {
+  Body(Semaphore allowanceBytes, Limit limit) {
     this.allowanceBytes = allowanceBytes;
+    this.limit = limit;
   }
 
   /** Makes room for this many bytes in all. A negative number, for "unknown", does nothing. */
   void expect(long sizeBytes) throws Refusal {
-    if (sizeBytes > Value.MAX_BYTES) {
-      throw new Refusal(Job.TOO_LARGE);
+    if (sizeBytes > limit.maxBytes) {
+      throw new Refusal(limit.reason);
     }
     if (sizeBytes > bytes.length) {
-      int capacity = (int) Math.min(Value.MAX_BYTES, Math.max(sizeBytes, 2L * length));
+      int capacity = (int) Math.min(limit.maxBytes, Math.max(sizeBytes, 2L * length));
       if (!allowanceBytes.tryAcquire(capacity - bytes.length)) {
         throw new Refusal("too many large values are arriving at once");
       }

@@ -35,7 +35,10 @@ public final class ChangeEndpoint {
 
   /** Records a write or delete. Call it once reads see the write, or if its outcome is unknown. */
   public void changed(String key) {
-    log.append(Key.of(key));
+    Key bytes = Key.of(key);
+    if (bytes.length() <= Key.MAX_BYTES) { // No cache can hold a longer one.
+      log.append(bytes);
+    }
   }
 
   /** Returns the headers for a reply about one key, spelt as {@link #changed} would be told it. */

@@ -66,8 +66,8 @@ final class Client implements AutoCloseable {
             });
   }
 
-  Body newBody() {
-    return new Body(allowanceBytes);
+  Body newBody(Body.Limit limit) {
+    return new Body(allowanceBytes, limit);
   }
 
   @Override

@@ -19,8 +19,8 @@ abstract class Exchange {
   final Body body;
   private volatile boolean sent;
 
-  Exchange(Client client) {
-    body = client.newBody();
+  Exchange(Body body) {
+    this.body = body;
   }
 
   abstract void onHeaders(Response response) throws Refusal;

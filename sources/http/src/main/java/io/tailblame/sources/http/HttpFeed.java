@@ -93,7 +93,7 @@ final class HttpFeed implements OpenFeed {
     private final CompletableFuture<Changes> answer;
 
     Poll(@Nullable Position since, CompletableFuture<Changes> answer) {
-      super(client);
+      super(client.newBody(Body.Limit.FEED_REPLY));
       this.since = since;
       this.answer = answer;
     }

@@ -128,7 +128,7 @@ final class HttpSource implements OpenSource {
     boolean renewable = true;
 
     Part(Fetch fetch) {
-      super(client);
+      super(client.newBody(Body.Limit.VALUE));
       this.fetch = fetch;
     }
 

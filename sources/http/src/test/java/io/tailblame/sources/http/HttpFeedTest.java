@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.tailblame.data.Key;
+import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
@@ -52,6 +53,15 @@ class HttpFeedTest {
     assertThat(reader.catchUp()).hasSize(20_000);
     changes = new ChangeEndpoint();
     assertThat(reader.catchUp()).containsExactly(EVERYTHING);
+  }
+
+  @Test
+  void getsPastAFullReplyOfTheLongestKeys() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    String filler = "é".repeat(Key.MAX_BYTES / 2 - 2);
+    IntStream.range(0, Changes.MAX_KEYS).forEach(i -> changes.changed(i + filler));
+    changes.changed("too long to look up".repeat(1 << 20));
+    assertThat(reader.catchUp()).hasSize(Changes.MAX_KEYS);
   }
 
   @Test

@@ -90,7 +90,7 @@ class HttpFuzzTest {
     Map<String, Job.Item> items = new HashMap<>();
     Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
     Semaphore allowance = new Semaphore(ALLOWANCE_BYTES);
-    Body body = new Body(allowance);
+    Body body = new Body(allowance, Body.Limit.VALUE);
     BatchReader reader = new BatchReader(items, body);
     try {
       for (int at = 0; at < reply.length; at += pieceBytes) {
