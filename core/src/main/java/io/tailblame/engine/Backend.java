@@ -161,6 +161,7 @@ public final class Backend {
     Dispatch dispatch = new Dispatch();
     flights.close(dispatch);
     dispatch.run();
+    catchUp.release();
     partition.close();
     recorder.close();
   }

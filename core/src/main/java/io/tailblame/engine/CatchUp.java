@@ -57,17 +57,26 @@ final class CatchUp {
   }
 
   private void check() {
-    List<Waiter> released;
     FeedState feed = backend.freshness.feed();
     synchronized (this) {
-      boolean caughtUp = feed.evidenceNanos() >= held.get(held.size() - 1).oldestNanos;
+      boolean caughtUp =
+          held.isEmpty() || feed.evidenceNanos() >= held.get(held.size() - 1).oldestNanos;
       if (!caughtUp && backend.scheduler.nanos() < endsNanos) {
         backend.scheduler.schedule(CHECK_NANOS, this::check);
         return;
       }
+    }
+    release();
+  }
+
+  /** Answers the held lookups that the feed has revived, and hands the rest to the flight table. */
+  void release() {
+    List<Waiter> released;
+    synchronized (this) {
       released = held;
       held = new ArrayList<>();
     }
+    FeedState feed = backend.freshness.feed();
     Dispatch dispatch = new Dispatch();
     HeapSink sink = new HeapSink();
     for (Waiter waiter : released) {

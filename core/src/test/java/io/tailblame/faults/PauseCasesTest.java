@@ -37,7 +37,22 @@ class PauseCasesTest {
     assertThat(reads.subList(1, KEYS.length)).allMatch(read -> read.content.equals("v0"));
   }
 
+  @Test
+  void closingFailsTheBacklogWithNoHelpFromATimer() {
+    List<Read> reads = wakeToABacklog(() -> server.feedReplies.hold());
+
+    server.engine.close();
+
+    assertThat(reads).allMatch(read -> read.content.equals(Read.FAILED));
+  }
+
   private List<Read> pauseWithABacklog(Runnable meanwhile) {
+    List<Read> reads = wakeToABacklog(meanwhile);
+    time.pass(500 * MS);
+    return reads;
+  }
+
+  private List<Read> wakeToABacklog(Runnable meanwhile) {
     time.pass(SECOND);
     server.send(origin, KEYS);
     time.pass(SECOND);
@@ -47,7 +62,6 @@ class PauseCasesTest {
     time.pass(5 * SECOND);
     List<Read> reads = server.send(origin, KEYS);
     server.host.resume(new Random(1));
-    time.pass(500 * MS);
     return reads;
   }
 }
