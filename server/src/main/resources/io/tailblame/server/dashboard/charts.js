@@ -87,7 +87,7 @@ export class Chart {
 
   /** Finds the place where a band is thickest over the whole width of its name. */
   roomForLabel(name, floor, roof) {
-    const reach = Math.ceil((name.length * 3.5 * floor.length) / this.width);
+    const reach = Math.max(1, Math.ceil((name.length * 3.5 * floor.length) / this.width));
     let best = null;
     for (let i = reach; i < floor.length - reach; i += Math.ceil(reach / 2)) {
       const near = (points) => points.slice(i - reach, i + reach + 1).map(([, value]) => value);

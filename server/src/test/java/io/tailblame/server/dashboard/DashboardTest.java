@@ -67,6 +67,16 @@ class DashboardTest {
   }
 
   @Test
+  void chartsWithNoRoomDoNotHangThePage() throws IOException {
+    Dashboard report = Dashboard.report("hidden");
+    report.add(0, status(0.1));
+    String html = report.html() + "<style>svg { display: none !important }</style>";
+    Path file = Files.writeString(folder.resolve("hidden.html"), html);
+
+    assertThat(render(file.toUri().toString())).contains("<td>no feed</td>");
+  }
+
+  @Test
   void aLivePageFollowsTheController() throws Exception {
     Dashboard live = Dashboard.live("c1");
     live.add(1, status(0.1));
