@@ -24,7 +24,7 @@ I first counted only encoded replies. But a fetched value sits on the heap until
 so one page of 1,024 misses of 1 MB would fill a 1 GB heap. Values are now taken from the engine and charged as they
 arrive. Six such clients at once, against real Redis and HTTP backends, got errors or were closed, and the process
 peaked under 1 GB. The same test killed a server whose source answers inside `fetch`, as the engine then held every
-answer until it had sent every batch. What no budget covers is values still inside a source's own client.
+answer until it had sent every batch; that too is mended. What no budget covers is values still inside a source's own client.
 
 ## Errors inside an array
 
