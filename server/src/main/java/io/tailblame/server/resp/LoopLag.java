@@ -12,13 +12,14 @@ import java.util.concurrent.Executor;
  * read and one to reply. So pages start a short timer, and how late it runs is the length of a
  * turn. An idle loop has no timer.
  *
- * <p>One late timer is a pause, which costs only the requests that sat through it. Two in a row are
- * overload, which will delay the reply too, and is remembered for a moment.
+ * <p>Two late timers in a row are overload, which will delay the reply too, and is remembered for a
+ * moment. One may be a pause or the start of overload, so it counts only briefly, and only so far.
  */
 final class LoopLag {
   static final long PROBE_NANOS = MILLISECONDS.toNanos(10);
 
   private static final long MEMORY_NANOS = MILLISECONDS.toNanos(500);
+  private static final long SUSPICION_NANOS = MILLISECONDS.toNanos(75);
   private static final long IDLE = Long.MAX_VALUE;
 
   private final Clock clock;
@@ -41,7 +42,10 @@ final class LoopLag {
       afterProbeTime.execute(this::measure);
     }
     long turnNanos = sustained(nowNanos);
-    return Math.max(nowNanos - dueNanos, turnNanos) + 2 * turnNanos;
+    long waitedNanos = Math.max(nowNanos - dueNanos, turnNanos);
+    long justNanos = nowNanos - measuredAtNanos < SUSPICION_NANOS ? lastNanos : 0;
+    long suspectedNanos = Math.min(Math.max(waitedNanos, justNanos), SUSPICION_NANOS);
+    return waitedNanos + 2 * Math.max(turnNanos, suspectedNanos);
   }
 
   private void measure() {

@@ -33,11 +33,13 @@ class LoopLagTest {
   }
 
   @Test
-  void aPauseCostsOnlyThePagesThatSatThroughIt() {
+  void aPauseCostsLittleMoreThanItselfAndOnlyBriefly() {
     lostMillis();
     nanos += LoopLag.PROBE_NANOS + 200 * MILLI;
-    assertThat(lostMillis()).isEqualTo(200);
+    assertThat(lostMillis()).isEqualTo(350);
     timers.remove().run();
+    assertThat(lostMillis()).isEqualTo(150);
+    turn(0);
     assertThat(lostMillis()).isZero();
   }
 
@@ -57,6 +59,7 @@ class LoopLagTest {
     turn(300);
     nanos += 5000 * MILLI;
     turn(300);
+    turn(0);
     assertThat(lostMillis()).isZero();
   }
 }
