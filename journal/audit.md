@@ -1,7 +1,7 @@
 # The audit
 
-**Problem.** `bench`'s checker was written by people who knew the engine, and runs against simulated backends over a
-protocol of their own. Whatever they did not think of, it cannot see. So a second check was written from the manual alone,
+**Problem.** `bench`'s checker was written with knowledge of the engine, and runs against simulated backends over a
+protocol of their own. Whatever was not thought of then, it cannot see. So a second check was written from the manual alone,
 before reading any code. [docs/audit.md](../docs/audit.md) says what it does.
 
 ## Why not `up`
@@ -15,7 +15,7 @@ A key is written about every 5 s. Faster looks harsher but is weaker: the next c
 ## What it found
 
 Killing, pausing and cutting gave no wrong or stale value in any run. The bugs below were in what an operator does on a calm
-day, and came from following the manual by hand. Each fix was retried. The runs found one more.
+day, and came from following the manual step by step. Each fix was retried. The runs found one more.
 
 | found | evidence | now |
 | --- | --- | --- |
@@ -47,7 +47,7 @@ AMD EPYC, and Java 17. No run broke any line but the two shown.
 
 - **Seed 5 showed a real fault.** With both relays dead, an HTTP service began a new epoch. Its answers no longer covered the
   position that servers had last heard, so its lookups failed while the relays stayed away. No answer was wrong, but a dead
-  relay should cost only hits.
+  relay should cost only hits. This has since been mended (7dad04a): such answers are served on their own lease, and never renewed.
 - The other samples were timeouts, and pages of up to 670 ms, in the first 3 s of load on a cold fleet, with the cores full.
   That looks like starvation, but it was not proved.
 - `--readers` was added after the runs below, for machines too small for the full load. The default did not change.
