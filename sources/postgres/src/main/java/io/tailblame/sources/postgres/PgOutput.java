@@ -76,8 +76,9 @@ final class PgOutput {
     int columns = message.getShort();
     for (int column = 0; column < columns; column++) {
       boolean identifiesRow = (message.get() & 1) == 1;
-      if (readString(message).equals(keyColumns.get(table)) && identifiesRow) {
-        keyIndexes.put(table, column);
+      boolean isKey = readString(message).equals(keyColumns.get(table)) && identifiesRow;
+      if (isKey && keyIndexes.put(table, column) != null) {
+        throw new IllegalArgumentException("the replication stream names a key column twice");
       }
       skip(message, 2 * Integer.BYTES); // The type and its modifier.
     }

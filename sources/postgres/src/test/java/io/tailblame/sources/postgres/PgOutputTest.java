@@ -24,6 +24,7 @@ class PgOutputTest {
   private static final String INSERT = "I" + TABLE + "N\0\2t\0\0\0\1at\0\0\0\2hi";
   private static final String KEY_CHANGE = "U" + TABLE + "K\0\2t\0\0\0\1anN\0\2t\0\0\0\1bu";
   private static final String DELETE = "D" + TABLE + "K\0\2t\0\0\0\1cn";
+  private static final String DELETE_EITHER = "D" + TABLE + "O\0\2t\0\0\0\1ct\0\0\0\1c";
   private static final String TRUNCATE = "T\0\0\0\1\0" + TABLE;
   private static final String MARKER = "M\1" + LSN + "marker\0\0\0\0\0";
 
@@ -63,6 +64,12 @@ class PgOutputTest {
   }
 
   @Test
+  void refusesATableWithItsKeyInTwoPlaces() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> transaction(RELATION.replace("\0body", "\1id")));
+  }
+
+  @Test
   void aDamagedMessageIsReadOrRefused() {
     Fuzzer.ofText(BEGIN, COMMIT, RELATION, INSERT, KEY_CHANGE, DELETE, TRUNCATE, MARKER)
         .splicing("t", "n", "u", "\0", "\377\377\377\363", "\177\377\377\377")
@@ -72,7 +79,9 @@ class PgOutputTest {
         .run(
             input -> {
               String message = new String(input, ISO_8859_1);
-              Commit commit = transaction(message, DELETE);
+              // A damaged relation can be a well-formed one whose key is the other column.
+              Commit commit =
+                  transaction(message, message.startsWith("R") ? DELETE_EITHER : DELETE);
               assertThat(commit.everything() || commit.keys().contains(Key.of("c"))).isTrue();
             });
   }
