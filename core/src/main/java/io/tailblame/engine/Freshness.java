@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The invariant: an entry that the current {@link FeedState} renews reflects every change up to
  * that state's position. A change takes renewal from its entry before the state that covers it is
  * published, and an arriving value is made renewable only if no change to its key has gone by since
- * the position at which it was good. One lock orders the two.
+ * the position at which it was good. One lock orders the two: a value is stored either before a
+ * batch of changes is noted, and is then found by it, or after, and is then checked against it. The
+ * slow part of a batch runs outside that lock, or a write storm would hold up every arriving value.
  *
  * <p>Readers take no lock. They read {@link #feed()} first and the entry second, so whoever sees a
  * newer state also sees the entries that it changed. Any thread may call any method.
@@ -29,6 +31,8 @@ final class Freshness {
   private final Clock clock;
   private final RecentKeys changedAtOffset = new RecentKeys();
   private final RecentKeys droppedAtNanos = new RecentKeys();
+  private final Object applying = new Object();
+  private long notedOffset;
   private volatile FeedState feed = FeedState.NONE;
   private volatile long lastDropNanos = Long.MIN_VALUE;
 
@@ -62,13 +66,11 @@ final class Freshness {
   private boolean missedNoChange(Key key, Evidenced arrival) {
     Position goodAt = arrival.goodAt();
     Position first = feed.first();
-    Position position = feed.position();
     return goodAt != null
         && first != null
-        && position != null
         && arrival.evidenceNanos() > feed.firstNanos()
         && goodAt.covers(first)
-        && (goodAt.covers(position) || changedAtOffset.latest(key) <= goodAt.offset());
+        && (goodAt.offset() >= notedOffset || changedAtOffset.latest(key) <= goodAt.offset());
   }
 
   /** What an answer from the feed did. */
@@ -80,36 +82,52 @@ final class Freshness {
   }
 
   /** Applies the answer to a request for the changes after {@code asked}. */
-  synchronized Outcome apply(@Nullable Position asked, long sentNanos, Changes changes) {
-    FeedState before = feed;
-    if (!Objects.equals(asked, before.position())) {
-      return Outcome.IGNORED;
-    }
-    if (asked == null || !asked.equals(changes.from()) || !changes.to().covers(asked)) {
-      changedAtOffset.clear();
-      feed = FeedState.startingAt(changes.to(), clock.nanos());
-      if (asked != null) {
-        recorder.count(Counter.FEED_RESETS);
+  Outcome apply(@Nullable Position asked, long sentNanos, Changes changes) {
+    synchronized (applying) {
+      FeedState before = feed;
+      if (!Objects.equals(asked, before.position())) {
+        return Outcome.IGNORED;
       }
-      return Outcome.RESTARTED;
+      if (asked == null || !asked.equals(changes.from()) || !changes.to().covers(asked)) {
+        restartAt(changes.to());
+        if (asked != null) {
+          recorder.count(Counter.FEED_RESETS);
+        }
+        return Outcome.RESTARTED;
+      }
+      note(changes);
+      for (Key key : changes.keys()) {
+        partition.restamp(
+            key,
+            stamp -> {
+              refetcher.changed(key);
+              return Lease.stamp(before.evidenceFor(stamp), 0);
+            });
+        recorder.changed(key.hash());
+      }
+      feed = before.advancedTo(changes.to(), sentNanos - changes.ageNanos());
+      return Outcome.APPLIED;
     }
-    for (Key key : changes.keys()) {
-      changedAtOffset.mark(key, changes.to().offset());
-      partition.restamp(
-          key,
-          stamp -> {
-            refetcher.changed(key);
-            return Lease.stamp(before.evidenceFor(stamp), 0);
-          });
-      recorder.changed(key.hash());
-    }
-    feed = before.advancedTo(changes.to(), sentNanos - changes.ageNanos());
-    return Outcome.APPLIED;
+  }
+
+  private synchronized void restartAt(Position first) {
+    changedAtOffset.clear();
+    notedOffset = first.offset();
+    feed = FeedState.startingAt(first, clock.nanos());
+  }
+
+  private synchronized void note(Changes changes) {
+    notedOffset = changes.to().offset();
+    changes.keys().forEach(key -> changedAtOffset.mark(key, notedOffset));
   }
 
   /** Ends the renewal of every entry, as when the feed is replaced. */
-  synchronized void forgetFeed() {
-    feed = FeedState.NONE;
+  void forgetFeed() {
+    synchronized (applying) {
+      synchronized (this) {
+        feed = FeedState.NONE;
+      }
+    }
   }
 
   /** Removes the key's entry, and bars any value whose evidence is from before now. */

@@ -1,0 +1,72 @@
+package io.tailblame.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.attribution.BackendRecorder;
+import io.tailblame.attribution.Recorder;
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.store.ArenaStore;
+import io.tailblame.store.Partition;
+import io.tailblame.store.Tier;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class FreshnessTest {
+  private static final Position BEFORE = new Position(1, 10);
+  private static final Position AFTER = new Position(1, 12);
+  private static final Key FIRST = Key.of("first");
+  private static final Key LAST = Key.of("last");
+  private static final Key UNCHANGED = Key.of("unchanged");
+
+  private final Partition partition = new ArenaStore(1 << 20).open("stock");
+  private final BackendRecorder recorder = new Recorder(1).open("stock");
+  private final Freshness freshness =
+      new Freshness(interruptedAtTheLastChange(), recorder, new Refetcher(recorder), () -> 0);
+
+  @Test
+  void valuesArriveInTheMiddleOfABatchOfChangesAndAreJudgedByIt() {
+    freshness.apply(null, 0, Changes.startAt(BEFORE));
+
+    freshness.apply(BEFORE, 5000, new Changes(BEFORE, AFTER, List.of(FIRST, LAST), 0, false));
+
+    assertThat(isRenewed(FIRST)).isFalse();
+    assertThat(isRenewed(LAST)).isFalse();
+    assertThat(isRenewed(UNCHANGED)).isTrue();
+  }
+
+  /**
+   * Returns the partition, with old values arriving on another thread as the batch nears its end.
+   */
+  private Partition interruptedAtTheLastChange() {
+    return (Partition)
+        Proxy.newProxyInstance(
+            Partition.class.getClassLoader(),
+            new Class<?>[] {Partition.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("restamp") && arguments[0].equals(LAST)) {
+                CompletableFuture.runAsync(this::admitOldValues).get(30, TimeUnit.SECONDS);
+              }
+              return method.invoke(partition, arguments);
+            });
+  }
+
+  private void admitOldValues() {
+    for (Key key : List.of(FIRST, LAST, UNCHANGED)) {
+      Evidenced old = new Evidenced(Value.wrap(new byte[1]), 1000, BEFORE);
+      freshness.admit(key, old, Lease.FOREVER, Tier.HOME);
+    }
+  }
+
+  private boolean isRenewed(Key key) {
+    long stamp = partition.read(key, new HeapSink());
+    assertThat(stamp).isNotEqualTo(Partition.ABSENT);
+    return freshness.feed().renews(stamp);
+  }
+}
