@@ -52,3 +52,20 @@ version. Review found five faults of another kind, all under trouble that lasts,
 | In the newest-first queue, a hot key kept its first place, sank, and failed every lookup. | A new waiter moves it to the top. |
 | A source that answers inside `fetch` recursed through the queue until the stack overflowed. | Such answers add to the dispatch that is running. |
 | A home cut off from its backend, and a slow peer that flapped. | See [pool.md](pool.md). |
+
+## What the independent check found
+
+**A name is not a meaning.** Peers and relays knew a backend only by its name. While a new URL was rolled out, an edited server took
+old values from a peer that was not yet edited, and its feed renewed them for ever: 13 of 40 keys were still wrong 15 s after both
+were edited. Every rule above had been kept, since no *write* had been missed. Asks and relayed feeds now carry a hash of the settings
+that decide the values, and an app that changes its loader gives a `version`.
+
+**A drop has no allowance for drift.** A peer measures an age on its own clock. The lease's 10 ms margin covered that, but "nothing
+from before this drop" did not, in 2 seeds of 1,000. A peer's age is now lengthened by 1%.
+
+## A lock held for a whole batch
+
+Changes were applied under the lock that every arriving value needs. In a write storm batches of 8,192 keys follow each other, so an
+event loop could wait for one batch for each value. Late pages in chaos runs clustered around storms, which is why we looked; we did
+not catch the stall in a profile. Now only the marking of the 4,096 slots is under that lock, and entries are restamped outside it.
+[Promises](../docs/promises.md) has the runs since.

@@ -1,0 +1,27 @@
+# Journal
+
+One file for each design decision: the problem, what was tried, what failed, and why we chose. The figures here are from the
+time of each decision. Current ones are in [the manual](../README.md#documents).
+
+| area | file | the question |
+| --- | --- | --- |
+| The score | [allocation](allocation.md) | What is a byte worth to each backend? |
+| | [attribution](attribution.md) | How is blame counted, and what more space would do? |
+| | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
+| | [pool](pool.md) | Who fetches, and when is a peer given up on? |
+| | [first version](first-version.md) | The commit that later ones are measured against. |
+| The store | [eviction](eviction.md) | Which entries are kept? |
+| | [store layout](store-layout.md) | How do entries lie in the arena? |
+| | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
+| Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
+| | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
+| | [backend clients](backend-clients.md) | Which library does each source use? |
+| The fleet | [controllers](controllers.md) | How do they manage with no disk and no quorum? |
+| | [links](links.md) | Why one kind of link? |
+| | [scale](scale.md) | What broke on the way to 1,000 servers? |
+| | [fleet file](fleet-file.md) | How is it read, and what may an edit change? |
+| The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
+| | [clients](sidecar-clients.md) | What can a client do to it? |
+| The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
+| | [real processes](real-processes.md) | How do forty servers run on one machine? |
+| | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
