@@ -114,6 +114,9 @@ final class Claim {
       return standing + "more space will not help, since its misses are of new or changed keys";
     }
     double other = fetchRatio(Math.max(0, held + (to > from ? 0.01 : -0.01)));
+    if (other > 2 * now) {
+      return standing + "1% less of the cache would more than double its fetches";
+    }
     String effect = to > from ? "more of the cache cuts" : "less of the cache raises";
     return standing
         + String.format(

@@ -5,10 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.tailblame.Codec;
 import io.tailblame.Tailblame;
+import io.tailblame.cluster.feed.FeedServer;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 
+@Timeout(60)
 class TailblameAutoConfigurationTest {
   private final ApplicationContextRunner app =
       new ApplicationContextRunner()
@@ -43,6 +52,25 @@ class TailblameAutoConfigurationTest {
   static class Reviews {
     Reviews(Tailblame cache) {
       cache.backend("reviews", Codec.utf8()).build(key -> key);
+    }
+  }
+
+  @Test
+  void readsAFeedFromTheRelays() {
+    ChangeLog log = ChangeLog.origin(7, 1 << 10);
+    try (Network network = new Network(Security.NONE, 1);
+        FeedServer relay = new FeedServer(network, Address.loopback(0))) {
+      relay.offer("reviews", log);
+      app.withPropertyValues("tailblame.name=a", "tailblame.relays=" + relay.address())
+          .run(
+              context -> {
+                ChangeFeed feed = context.getBean(Fleet.class).relayedFeed("reviews");
+                Changes first = null;
+                while (first == null) {
+                  first = feed.changesSince(null).exceptionally(notLinkedYet -> null).join();
+                }
+                assertThat(first.to()).isEqualTo(log.head());
+              });
     }
   }
 

@@ -87,6 +87,9 @@ function pick(name) {
   }
 }
 
+/** A move too small to show is left out, but not a reason for making none. */
+const isWorthARow = (move) => move.from === move.to || percent(move.from) !== percent(move.to);
+
 function drawTables(data, colours) {
   const backends = Object.entries(data.status.backends).sort(
     ([, a], [, b]) => b.blame - a.blame || b.share - a.share,
@@ -111,14 +114,16 @@ function drawTables(data, colours) {
   fillTable(
     "moves",
     colours,
-    data.moves.map((move) => [
-      move.backend,
-      formatTime(data, move.start_seconds),
-      `${Math.round(move.end_seconds - move.start_seconds) + 1} s`,
-      percent(move.from),
-      percent(move.to),
-      move.reason,
-    ]),
+    data.moves
+      .filter(isWorthARow)
+      .map((move) => [
+        move.backend,
+        formatTime(data, move.start_seconds),
+        `${Math.round(move.end_seconds - move.start_seconds) + 1} s`,
+        percent(move.from),
+        percent(move.to),
+        move.reason,
+      ]),
   );
 }
 
