@@ -148,3 +148,15 @@ The last is weak: a restarted server usually hears from a controller before it i
 The simulation ran 1,000 seeds on the engine that had those last five bugs, and passed. None breaks a promise within half a
 minute: they cost memory, hits or errors, and errors are always lawful. Checkers of safety say nothing about that, which is
 why the simulation ends by requiring a cell as good as new, and chaos ends with calm windows.
+
+## The campaigns before the last
+
+| `scripts/chaos`, seeds 1 to 20 | checked reads | faults | `past_deadline` | with `pages_behind_backlog` added | `pages_read_late` | the other five kinds |
+| --- | --- | --- | --- | --- | --- | --- |
+| Pooling off and on, at 52394da | 181 million | 3,158 | not yet counted apart | 80 pages, in 7 runs of 40 | not yet counted | 0 |
+| Pooling on, at 79e472f | 95 million | 1,592 | 559 pages, in 7 runs of 20 | 652 pages, in 10 runs | 11,193 | 0 |
+
+Between the second and the last came two mends: accepting many connections in one turn of an event loop, and applying changes
+outside the lock that arriving values need. Pooled runs with late pages fell from 7 in 20 to 3 in 20, but the worst run got worse, and
+three unpooled runs had 3 to 8. On machines whose speed varies twofold, that shows little. What is left is to run the storm's writer and
+the backends on another machine, so that a late page can only be the server's.
