@@ -41,7 +41,8 @@ pages. I did not isolate the cause by experiment. `crowded` was run only with ou
   allocator would have been credited with the store's gain.
 
 When refetching landed, it helped those baselines too, and their true-size runs were suddenly out of date. Only the best
-of them could be run again in time, so the results page marks the rest.
+of them could be run again in time, so the results page marks the rest. That run changed the verdict: one shared cache
+went on down to 1.19%, so `tail-blame`'s 1.03% is 0.86 of it, where the stale figure had said 0.40.
 
 ## The best fixed split
 
@@ -51,7 +52,7 @@ either overloaded or not, so it is dynamic programming and not a greedy walk. Mi
 rather than derived, because at true size they depend on how far the cache has filled. With 9 measured sizes, the shares of
 the four largest backends all stuck at one of them (0.17), so it now measures 15.
 
-On `larkspur-quick` that split did about as well as `tail-blame` (0.037% slow pages, before refetching). So what
+On `larkspur-quick` that split did a little better than `tail-blame` (0.035% slow pages against 0.037%). So what
 `tail-blame` earns there is finding the split without hindsight, and not moving faster than a fixed one.
 
 ## Generated scenarios say less than I hoped
