@@ -55,7 +55,26 @@ each tried twice with ten servers on 8 busy cores:
 | phase the hop to peers in over 6 s | 140, 362 |
 | pool off | 51, 0 |
 
-The scenario and the checker's limits were left as they are.
+**Shedding work did not help either, which was the clue.** I took the event loop's lag out of each
+page's deadline (`LoopLag`), so that a server far behind fails its misses at once. However hard it
+shed, up to 65% of pages, about 1,850 were still late. So they were waiting where the server could not
+see them: in the kernel's queue of connections. Netty's epoll listener accepts one connection for each
+turn of the loop. Slow pages make clients open more connections, just when turns take 50 ms. `Port`
+now accepts 256 a turn. With 14 servers on 8 quiet cores:
+
+| | pages past their deadline | failed pages |
+| --- | --- | --- |
+| before | 1,534, 1,662, 1,413 | 4 to 9% |
+| accepting in bulk alone | 183, 182 | 0 to 2% |
+| and three turns' lag taken off, after two long turns in a row | 519, 370, 179 | 9 to 18% |
+| seven turns' lag | 251, 81 | 17 to 20% |
+| five turns' lag, three of them after one long turn | 19, 74 | 15 to 26% |
+
+Accepting in bulk is nearly all of the gain. Waiting for a second long turn bought nothing and failed
+more pages. What ships is a milder form of the last row, capped so that a short pause sheds nothing; it
+was not run in this table. On the 32-vCPU machine it left 4 late pages, against 1 to 28 for the third
+row, so its worth is not proven, and the fault is small but not gone. The scenario and the deadline's
+slack were left as they are.
 
 ## Several machines
 
@@ -65,3 +84,8 @@ no agent and no remote shell. The price is that `bench` cannot kill or pause a p
 The first try put all 20 backends on one 8-core machine, and collapsed at 250,000 lookups a second.
 That network was a tunnel with one thread for each machine, which was at 100% while half the cores
 were idle. Packets, not bytes or cores, decide how widely the backends must be spread.
+
+Spread over nine machines, the backends coped, but the network still added about 30 ms to a page. Pushed
+to collapse, the load ran out of file descriptors and never finished: Netty reports that failure on a
+thread of its own, where my retry raced with the event loop. That is the likely cause, read from the
+code; I could not reproduce the hang. Such pages now count as the load's own failure.
