@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.sun.management.OperatingSystemMXBean;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.fleet.Layout;
+import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Ports;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Setup;
@@ -123,15 +124,17 @@ final class FleetFlags {
             ? onLoopback(scenario, counts)
             : spread(scenario, counts);
     Setup setup = new Setup(layout, host, policy, pooled, List.copyOf(javaOptions));
-    checkMemory(setup);
+    if (layout.isSpread()) {
+      checkMemory(scenario, setup.localNodes());
+    }
     return setup;
   }
 
   /** A server takes its whole cache at once, so too many would set off the kernel's killer. */
-  private static void checkMemory(Setup setup) {
-    long cacheBytes = setup.layout().scenario().cacheBytes();
-    long servers = setup.localNodes().stream().filter(node -> node.role() == Role.SERVER).count();
-    long neededBytes = servers * cacheBytes + setup.localNodes().size() * LEAST_JVM_BYTES;
+  private static void checkMemory(Scenario scenario, List<Node> nodes) {
+    long cacheBytes = scenario.cacheBytes();
+    long servers = nodes.stream().filter(node -> node.role() == Role.SERVER).count();
+    long neededBytes = servers * cacheBytes + nodes.size() * LEAST_JVM_BYTES;
     long memoryBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     if (neededBytes > memoryBytes) {
@@ -156,6 +159,8 @@ final class FleetFlags {
   }
 
   private Layout onLoopback(Scenario scenario, Map<Role, Integer> counts) {
+    Layout unplaced = new Layout(scenario, counts, Map.of(), 0, 0);
+    checkMemory(scenario, unplaced.nodes());
     int clients = scenario.servers();
     int first = port == null ? Ports.findFree(clients, other -> false) : firstPort(clients);
     Ports.firstTaken(first, clients)
@@ -165,7 +170,7 @@ final class FleetFlags {
                   "--port: %d is in use; the servers need %d free ports in a row"
                       .formatted(taken, clients));
             });
-    int others = new Layout(scenario, counts, Map.of(), 0, 0).otherPorts();
+    int others = unplaced.otherPorts();
     int other = Ports.findFree(others, each -> each >= first && each < first + clients);
     return new Layout(scenario, counts, Map.of(), first, other);
   }
