@@ -29,7 +29,7 @@ day, and came from following the manual step by step. Each fix was retried. The 
 
 Nothing varied the configuration *between* processes before, which is why no other test saw the first two.
 
-## Runs
+## Earlier runs
 
 Each had 120 s of faults, at d071004's audit and 0696a3d's product, on an otherwise idle virtual machine with 8 cores of an
 AMD EPYC, and Java 17. No run broke any line but the two shown.
@@ -55,6 +55,24 @@ AMD EPYC, and Java 17. No run broke any line but the two shown.
 Seven earlier runs gave no wrong or stale value either. Six of them broke `DEADLINE` (1 to 96 pages) and five `CONTAINED`
 (16 to 722 lookups). Five were on a machine with more work than cores. In the other two the audit itself stalled for
 0.4 and 0.7 s; since it takes its heap at the start, it has stalled for 32 ms at most.
+
+An earlier `examples/three-backends/run check 2`, on a busy shared machine, checked 1.47 million reads against 14,481 writes.
+None was wrong or stale, the oldest had been replaced 1.48 s before, 2% of lookups failed, and every feed was current within
+a second of the end of each fault.
+
+## The repeat on the final code
+
+The check was run unchanged at c7c18d2; [the figures](../docs/audit.md#results) are in the manual. Neither failing run was repeated.
+
+- Seed 5 with pooling, which had given 6,406 `CONTAINED` violations, gave none. The machine had 32 cores rather than 8, so
+  the mend is not the only difference.
+- Seed 4 with pooling failed four lookups of one page, 7.0 s into the run and 1.6 s before the first fault. The error named a
+  500 ms deadline but came after 333 ms. The usual margin is 50 ms, so the rest is probably the loop's lag, which 2d3343d takes
+  out of each deadline. That trades late pages for early failures when the cores are full, and the message does not say so.
+- Seed 5 without pooling lost one page to a closed connection. `readOwnWrites` holds a connection to each server and picks one
+  at random, so one can lie unused from before a kill until after the restart, and the judge excuses only pages that overlap
+  the fault. That fits, since the restarted process lived on, but the record does not say when the connection was opened. A
+  page would have to carry that time to settle it.
 
 ## The audit's own mistakes
 
