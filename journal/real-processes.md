@@ -89,3 +89,10 @@ Spread over nine machines, the backends coped, but the network still added about
 to collapse, the load ran out of file descriptors and never finished: Netty reports that failure on a
 thread of its own, where my retry raced with the event loop. That is the likely cause, read from the
 code; I could not reproduce the hang. Such pages now count as the load's own failure.
+
+## Losing servers, twice
+
+The first run of `lost-servers` shared its machine with other work, and was overloaded before the first fault. Every window was over
+the goal and 35,770 pages were past their deadline, though none of 123 million reads was wrong or stale. The second, on the same
+machine when idle, had no violation and no window over the goal for healthy servers. The gap between the two is the open problem:
+a pooled cell that runs short of processor time does not degrade gently.
