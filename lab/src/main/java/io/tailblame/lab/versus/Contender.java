@@ -18,8 +18,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One server under test, as a process held to the first few cores. Each is set up as its manual
- * advises for speed, and each gets huge pages, as the sidecar does.
+ * One server under test, as a process held to a few cores. Each is set up as its manual advises for
+ * speed, and each gets huge pages, as the sidecar does.
  */
 final class Contender implements AutoCloseable {
   private static final Pattern VERSION = Pattern.compile("\\d+\\.\\d+\\.\\d+");
@@ -48,7 +48,7 @@ final class Contender implements AutoCloseable {
       String name,
       Kind kind,
       Data data,
-      int cores,
+      Cores cores,
       Map<String, String> environment,
       IntFunction<String> arguments,
       List<String> program)
@@ -59,7 +59,7 @@ final class Contender implements AutoCloseable {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       this.port = free.getLocalPort();
     }
-    List<String> command = new ArrayList<>(List.of("taskset", "-c", "0-" + (cores - 1)));
+    List<String> command = new ArrayList<>(List.of("taskset", "-c", cores.list()));
     command.addAll(program);
     command.addAll(List.of(arguments.apply(port).split(" ")));
     this.log = Files.createTempFile("versus-", ".log");
@@ -73,7 +73,7 @@ final class Contender implements AutoCloseable {
     this.startNanos = System.nanoTime() - launchedNanos;
   }
 
-  static Contender tailblame(String javaOptions, Data data, int cores, long cacheBytes)
+  static Contender tailblame(String javaOptions, Data data, Cores cores, long cacheBytes)
       throws IOException, InterruptedException {
     StringBuilder yaml = new StringBuilder("cache: " + cacheBytes + "B\nbackends:\n");
     for (int i = 0; i < Data.BACKENDS; i++) {
@@ -94,7 +94,7 @@ final class Contender implements AutoCloseable {
         List.of(launcher.toString(), "server", file.toString()));
   }
 
-  static Contender redis(String program, int ioThreads, Data data, int cores)
+  static Contender redis(String program, int ioThreads, Data data, Cores cores)
       throws IOException, InterruptedException {
     String kind = Path.of(program).getFileName().toString().replace("-server", "");
     return new Contender(
@@ -109,7 +109,7 @@ final class Contender implements AutoCloseable {
         List.of(program, "--save", ""));
   }
 
-  static Contender memcached(String program, Data data, int cores, long cacheBytes)
+  static Contender memcached(String program, Data data, Cores cores, long cacheBytes)
       throws IOException, InterruptedException {
     return new Contender(
         "memcached " + version(program),
@@ -117,7 +117,8 @@ final class Contender implements AutoCloseable {
         data,
         cores,
         Map.of(),
-        port -> "-l 127.0.0.1 -p %d -t %d -m %d -L".formatted(port, cores, cacheBytes >> 20),
+        port ->
+            "-l 127.0.0.1 -p %d -t %d -m %d -L".formatted(port, cores.count(), cacheBytes >> 20),
         List.of(program, "-u", System.getProperty("user.name")));
   }
 

@@ -60,19 +60,10 @@ public final class VersusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int available = Runtime.getRuntime().availableProcessors();
-    if (cores < 1 || threads < 1 || cores + threads > available) {
-      throw new ConfigException(
-          "--cores and --threads must fit in the " + available + " cores here");
-    }
-    String self = String.valueOf(ProcessHandle.current().pid());
-    new ProcessBuilder("taskset", "-acp", cores + "-" + (available - 1), self)
-        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .start()
-        .waitFor();
+    Cores serverCores = Cores.setAside(cores, threads);
     try {
       for (String value : values) {
-        compare(new Data(Math.toIntExact(Units.sizeBytes(value))));
+        compare(new Data(Math.toIntExact(Units.sizeBytes(value))), serverCores);
       }
     } catch (IllegalArgumentException e) {
       throw new ConfigException(String.valueOf(e.getMessage()));
@@ -80,7 +71,7 @@ public final class VersusCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void compare(Data data) throws IOException, InterruptedException {
+  private void compare(Data data, Cores cores) throws IOException, InterruptedException {
     long keys = Units.sizeBytes(dataSize) / data.valueBytes;
     long cacheBytes = keys * (data.valueBytes + 100) * 3 / 2 + (64 << 20);
     Load load = new Load(keys, skew, threads);
@@ -94,7 +85,7 @@ public final class VersusCommand implements Callable<Integer> {
       enter(Contender.tailblame(javaOptions, data, cores, cacheBytes), load);
     }
     for (String program : redises) {
-      running.add(best(program, data, load));
+      running.add(best(program, data, cores, load));
     }
     if (memcached != null) {
       enter(Contender.memcached(memcached, data, cores, cacheBytes), load);
@@ -121,11 +112,11 @@ public final class VersusCommand implements Callable<Integer> {
     return load.fill(contender);
   }
 
-  private Contender best(String program, Data data, Load load)
+  private Contender best(String program, Data data, Cores cores, Load load)
       throws IOException, InterruptedException {
     List<Contender> tried = new ArrayList<>();
     List<Long> rates = new ArrayList<>();
-    for (int ioThreads = 1; ioThreads <= cores; ioThreads++) {
+    for (int ioThreads = 1; ioThreads <= cores.count(); ioThreads++) {
       Contender contender = Contender.redis(program, ioThreads, data, cores);
       tried.add(contender);
       load.fill(contender);

@@ -16,6 +16,7 @@ public final class Clients {
   final LongAdder refused = new LongAdder();
   final LongAdder dropped = new LongAdder();
   final LongAdder lateReplies = new LongAdder();
+  final LongAdder shedPages = new LongAdder();
   final LongAdder pipelineWaitNanos = new LongAdder();
 
   private final Limits limits;
@@ -49,6 +50,11 @@ public final class Clients {
   /** Returns how many replies were replaced by errors, having waited until their lease ran out. */
   public long lateReplies() {
     return lateReplies.sum();
+  }
+
+  /** Returns how many pages were given only their hits, or nothing, for want of processor time. */
+  public long shedPages() {
+    return shedPages.sum();
   }
 
   /** Returns the time that finished pages have spent behind slower ones on their connection. */

@@ -21,15 +21,13 @@ import org.slf4j.LoggerFactory;
  * #drain} are for any thread.
  *
  * <p>Everything that can happen to it (input, an answered page, a finished write) leads to {@link
- * #pump}, which starts commands while the {@link Outbox} has room and sends what is ready. When
- * there is no room it stops reading, and TCP pushes back on the client.
+ * #pump}, which sends what is ready and, if there are commands to start and the {@link Outbox} has
+ * room, joins the loop's {@link Line}. When there is no room it stops reading, and TCP pushes back
+ * on the client.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class Connection extends ChannelInboundHandlerAdapter {
+final class Connection extends ChannelInboundHandlerAdapter implements Line.Member {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
-
-  /** After this many batches, the loop's other connections get a turn. */
-  private static final int BATCHES_A_TURN = 4;
 
   private static final int READ_AHEAD_BYTES = 64 << 10;
 
@@ -38,6 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Sidecar sidecar;
   private final Channel channel;
+  private final Line line;
   private final RequestReader request = new RequestReader();
   private final Encoder out;
   private final Outbox outbox;
@@ -47,8 +46,13 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final AtomicLong heldBytes = new AtomicLong();
   private final LongConsumer charge = this::charge;
 
-  /** A batch is with Netty, or another turn is already queued. */
+  /** A batch is with Netty. */
   private boolean suspended;
+
+  /** Every command that has arrived whole has been started. */
+  private boolean starved = true;
+
+  private boolean inLine;
 
   /** No more input will be taken; what has been taken is still answered. */
   private boolean ending;
@@ -60,15 +64,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(Sidecar sidecar, Channel channel) {
     this.sidecar = sidecar;
     this.channel = channel;
+    this.line = sidecar.lineOf(channel.eventLoop());
     this.out = new Encoder(channel.alloc());
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
         new Pages(
-            sidecar,
-            sidecar.lagOf(channel.eventLoop()),
-            request,
-            out,
-            reply -> channel.eventLoop().execute(() -> fill(reply)));
+            sidecar, line, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);
   }
@@ -101,11 +102,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
     try {
       if (!ending) {
         request.add(bytes);
+        starved = false;
       }
     } finally {
       bytes.release();
     }
     pump();
+  }
+
+  @Override
+  public void takeTurn() {
+    inLine = false;
+    guarded(this::startCommands);
   }
 
   @Override
@@ -180,18 +188,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (closed) {
       return;
     }
-    boolean starved = false;
-    for (int batches = 0; !suspended; batches++) {
-      if (batches == BATCHES_A_TURN) {
-        suspended = true;
-        channel.eventLoop().schedule(this::resume, 0, MILLISECONDS);
-        break;
-      }
-      starved = startCommands();
-      if (!outbox.canSend()) {
-        break;
-      }
+    while (!suspended && outbox.canSend()) {
       send();
+    }
+    if (!starved && !inLine && mayStart()) {
+      inLine = true;
+      line.join(this);
     }
     if (!outbox.anyWaiting()) {
       out.rest();
@@ -201,36 +203,46 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (read != channel.config().isAutoRead()) {
       channel.config().setAutoRead(read);
     }
-    if (ending && !suspended && outbox.isEmpty()) {
+    if (ending && starved && !suspended && outbox.isEmpty()) {
       closed = true;
       channel.eventLoop().schedule(this::close, refusing ? LINGER_MILLIS : 0, MILLISECONDS);
     }
   }
 
-  /** Returns whether it stopped for want of input. The rounds of one page run one at a time. */
-  private boolean startCommands() {
-    while (outbox.hasRoom() && !(pages.inPage() && outbox.anyWaiting())) {
+  /** The rounds of one page run one at a time. */
+  private boolean mayStart() {
+    return !closed && !suspended && outbox.hasRoom() && !(pages.inPage() && outbox.anyWaiting());
+  }
+
+  private void startCommands() {
+    for (boolean first = true; !starved && mayStart() && (first || line.hasTime()); first = false) {
       try {
-        if (!request.next(
-            session.authenticated() ? Limits.REQUEST_BYTES : Limits.SMALL_REQUEST_BYTES)) {
-          return true;
-        }
-        Reply reply = new Reply(out.protocol(), charge);
-        try {
-          commands.run(reply);
-        } finally {
-          outbox.add(reply);
-        }
+        starved = !startCommand() || request.unparsedBytes() == 0;
       } catch (ProtocolException e) {
         sidecar.clients().dropped.increment();
         refuse("ERR Protocol error: " + e.getMessage());
       }
-      if (session.quitting()) {
-        ending = true;
+      ending |= session.quitting();
+      if (session.quitting() || request.unparsedBytes() == 0) {
         request.clear();
       }
     }
-    return false;
+    pump();
+  }
+
+  /** Returns false if the next command has not all arrived. */
+  private boolean startCommand() throws ProtocolException {
+    if (!request.next(
+        session.authenticated() ? Limits.REQUEST_BYTES : Limits.SMALL_REQUEST_BYTES)) {
+      return false;
+    }
+    Reply reply = new Reply(out.protocol(), charge);
+    try {
+      commands.run(reply);
+    } finally {
+      outbox.add(reply);
+    }
+    return true;
   }
 
   private void send() {

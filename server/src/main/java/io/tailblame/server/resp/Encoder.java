@@ -120,7 +120,21 @@ final class Encoder implements ValueSink {
 
   /** Writes an error. It may quote a client or a backend, so it is kept to one line. */
   void error(String text) {
-    line("-" + text.replace('\r', ' ').replace('\n', ' '));
+    line(errorLine(text));
+  }
+
+  static byte[] errorLine(String text) {
+    return ("-" + text.replace('\r', ' ').replace('\n', ' ')).getBytes(UTF_8);
+  }
+
+  /** Writes a reply in which every key has the same {@link #errorLine}. */
+  void errors(byte[] errorLine, int keys, boolean array) {
+    if (array) {
+      array(keys);
+    }
+    for (int i = 0; i < keys; i++) {
+      line(errorLine);
+    }
   }
 
   void integer(long number) {

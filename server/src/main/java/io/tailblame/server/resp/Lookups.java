@@ -5,8 +5,9 @@ import io.tailblame.engine.Round;
 
 /** The round behind one reply, and what must be checked and counted when that reply is sent. */
 final class Lookups {
-  private static final String LATE =
-      "TIMEOUT the reply was held up until this value might have been stale; ask again";
+  private static final byte[] LATE =
+      Encoder.errorLine(
+          "TIMEOUT the reply was held up until this value might have been stale; ask again");
 
   private final Page page;
   private final boolean ownsPage;
@@ -35,12 +36,7 @@ final class Lookups {
 
   /** Writes what to send instead of a reply that is no longer fresh. */
   void writeLate(Encoder out) {
-    if (array) {
-      out.array(keys);
-    }
-    for (int i = 0; i < keys; i++) {
-      out.error(LATE);
-    }
+    out.errors(LATE, keys, array);
   }
 
   /** Blames the time since the answer on no backend, and returns it. */

@@ -2,6 +2,7 @@ package io.tailblame.server.resp;
 
 import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
@@ -14,8 +15,14 @@ final class Pages {
   /** A key that points into a larger request is copied, as its fetch would keep it all alive. */
   private static final int MAX_SHARED_BYTES = 16 << 10;
 
+  /** A shorter wait in the line is no sign of overload, and not worth recording. */
+  private static final long NOTABLE_WAIT_NANOS = 1_000_000;
+
+  private static final byte[] NOT_LOOKED_UP =
+      Encoder.errorLine("OVERLOADED this server is too far behind to look it up");
+
   private final Sidecar sidecar;
-  private final LoopLag lag;
+  private final Line line;
   private final RequestReader request;
   private final Encoder out;
   private final Consumer<Reply> answered;
@@ -23,10 +30,9 @@ final class Pages {
   private long openedNanos;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
-  Pages(
-      Sidecar sidecar, LoopLag lag, RequestReader request, Encoder out, Consumer<Reply> answered) {
+  Pages(Sidecar sidecar, Line line, RequestReader request, Encoder out, Consumer<Reply> answered) {
     this.sidecar = sidecar;
-    this.lag = lag;
+    this.line = line;
     this.request = request;
     this.out = out;
     this.answered = answered;
@@ -37,6 +43,13 @@ final class Pages {
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, boolean array, boolean skipCache) {
+    if (line.service() != Line.Service.FULL) {
+      sidecar.clients().shedPages.increment();
+    }
+    if (line.service() == Line.Service.NONE) {
+      out.errors(NOT_LOOKED_UP, request.count() - 1, array);
+      return;
+    }
     @Nullable Target[] targets = targets();
     if (targets.length > 1 && !skipCache) {
       warm(targets);
@@ -46,7 +59,15 @@ final class Pages {
     }
     Page page = open == null ? sidecar.engine().openPage() : open;
     Round round = page.round();
-    round.shortenDeadlines(lag.lostNanos(round.beganNanos()));
+    long waitedNanos = round.beganNanos() - line.joinedNanos();
+    if (waitedNanos > NOTABLE_WAIT_NANOS) {
+      round.shortenDeadlines(waitedNanos);
+      page.addOutsideWait(waitedNanos);
+    }
+    if (line.service() == Line.Service.HITS) {
+      // With no time left, each miss is refused.
+      round.shortenDeadlines(BackendSettings.MAX_DEADLINE_NANOS);
+    }
     Lookups lookups = new Lookups(page, open == null, round, targets.length, array);
     reply.lookups = lookups;
     out.setRoom(sidecar.limits().replyBytes());

@@ -16,7 +16,7 @@ final class Sidecar {
   private final Limits limits;
   private final Clients clients;
   private final Function<Clients, String> info;
-  private final Map<EventLoop, LoopLag> lags = new ConcurrentHashMap<>();
+  private final Map<EventLoop, Line> lines = new ConcurrentHashMap<>();
   private volatile BackendTable backends;
 
   Sidecar(Engine engine, Security security, Limits limits, Function<Clients, String> info) {
@@ -37,13 +37,10 @@ final class Sidecar {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-  LoopLag lagOf(EventLoop loop) {
-    return lags.computeIfAbsent(
+  Line lineOf(EventLoop loop) {
+    return lines.computeIfAbsent(
         loop,
-        unused ->
-            new LoopLag(
-                engine.scheduler(),
-                probe -> loop.schedule(probe, LoopLag.PROBE_NANOS, NANOSECONDS)));
+        unused -> new Line(engine.scheduler(), loop, turn -> loop.schedule(turn, 0, NANOSECONDS)));
   }
 
   Security security() {

@@ -29,6 +29,7 @@ public record ServerStatus(
       long refused,
       long dropped,
       long lateReplies,
+      long shedPages,
       double pipelineWaitSeconds) {}
 
   /** One backend. Its feed's age is negative if it has none. */
@@ -87,6 +88,7 @@ public record ServerStatus(
             clients.refused(),
             clients.dropped(),
             clients.lateReplies(),
+            clients.shedPages(),
             clients.pipelineWaitNanos() / 1e9),
         backends);
   }
@@ -100,6 +102,7 @@ public record ServerStatus(
         .counter("tailblame.clients.refused", clients.refused())
         .counter("tailblame.clients.dropped", clients.dropped())
         .counter("tailblame.late.replies", clients.lateReplies())
+        .counter("tailblame.shed.pages", clients.shedPages())
         .counter("tailblame.pipeline.wait.seconds", clients.pipelineWaitSeconds());
   }
 
@@ -109,6 +112,7 @@ public record ServerStatus(
     out.append("\r\n# Tailblame\r\nid:").append(id);
     out.append("\r\nconnected_clients:").append(clients.connections());
     out.append("\r\npages:").append(pages).append("\r\nfailed_pages:").append(failedPages);
+    out.append("\r\nshed_pages:").append(clients.shedPages());
     out.append("\r\npipeline_wait_ms:").append((long) (1e3 * clients.pipelineWaitSeconds()));
     out.append("\r\npeer_bytes_sent:").append(peerBytesSent);
     out.append("\r\npolicy_version:").append(policy.counter());
@@ -136,10 +140,11 @@ public record ServerStatus(
                     : "policy " + policy.counter() + " from " + policy.controller(),
                 clients.connections()));
     text.line(
-        "since it started: %s pages, %s failed, %s lost behind slower pages on shared connections"
+        "since it started: %s pages, %s failed, %s shed under overload, %s lost behind slower pages on shared connections"
             .formatted(
                 Text.count(pages),
                 Text.count(failedPages),
+                Text.count(clients.shedPages()),
                 Text.duration(clients.pipelineWaitSeconds())));
     text.line("").row("backend", "target", "held", "lookups", "hits", "failed", "feed age");
     backends.forEach(

@@ -1,0 +1,128 @@
+package io.tailblame.server.resp;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.concurrent.Executor;
+
+/**
+ * The connections of one event loop that have commands to start, oldest first. For that loop only.
+ *
+ * <p>A loop that started each page as it read it would, when short of processor time, leave its
+ * backlog in the kernel, where it has no age and cannot be refused. So reading only joins this
+ * line, and each turn of the loop starts pages for one short slice. Answers for pages in progress
+ * then come before new pages, turns stay short, and the backlog is here, with its age known.
+ *
+ * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
+ * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
+ * sheds nothing, since those who sat through it get a slice first.
+ */
+final class Line {
+  static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
+  static final long BURST_NANOS = MILLISECONDS.toNanos(150);
+  static final long STANDING_NANOS = MILLISECONDS.toNanos(30);
+  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(250);
+
+  /** What a page may be given. */
+  enum Service {
+    FULL,
+    HITS,
+    NONE
+  }
+
+  /** A connection. It has at most one place in the line, which bounds the line. */
+  @FunctionalInterface
+  interface Member {
+    /** Starts a command, and more while {@link #hasTime}. It must not throw. */
+    void takeTurn();
+  }
+
+  private record Place(Member member, long joinedNanos) {}
+
+  private final Clock clock;
+  private final Executor thisTurn;
+  private final Executor nextTurn;
+  private final ArrayDeque<Place> places = new ArrayDeque<>();
+  private final Runnable turn = this::turn;
+  private boolean scheduled;
+  private long sliceEndNanos;
+  private long overloadedUntilNanos;
+  private Service service = Service.FULL;
+  private long joinedNanos;
+
+  /**
+   * @param thisTurn runs a task once the loop has read the sockets that it knows to be ready
+   * @param nextTurn runs a task once it has polled them again
+   */
+  Line(Clock clock, Executor thisTurn, Executor nextTurn) {
+    this.clock = clock;
+    this.thisTurn = thisTurn;
+    this.nextTurn = nextTurn;
+  }
+
+  void join(Member member) {
+    places.add(new Place(member, clock.nanos()));
+    if (!scheduled) {
+      scheduled = true;
+      thisTurn.execute(turn);
+    }
+  }
+
+  /** Returns what the member whose turn it is may be given. */
+  Service service() {
+    return service;
+  }
+
+  /** Returns when the member whose turn it is joined. */
+  long joinedNanos() {
+    return joinedNanos;
+  }
+
+  /** Returns whether it may start another command. */
+  boolean hasTime() {
+    return clock.nanos() < sliceEndNanos;
+  }
+
+  private void turn() {
+    long nowNanos = clock.nanos();
+    beginSlice(Service.FULL, nowNanos);
+    do {
+      serveFirst();
+    } while (!places.isEmpty() && hasTime());
+
+    long limitNanos = nowNanos < overloadedUntilNanos ? STANDING_NANOS : BURST_NANOS;
+    if (firstJoinedBefore(nowNanos - limitNanos)) {
+      overloadedUntilNanos = nowNanos + BURST_NANOS;
+      beginSlice(Service.HITS, clock.nanos());
+      do {
+        serveFirst();
+      } while (firstJoinedBefore(nowNanos - limitNanos) && hasTime());
+      beginSlice(Service.NONE, clock.nanos());
+      while (firstJoinedBefore(nowNanos - HOPELESS_NANOS)) {
+        serveFirst();
+      }
+    }
+
+    scheduled = !places.isEmpty();
+    if (scheduled) {
+      nextTurn.execute(turn);
+    }
+  }
+
+  private void beginSlice(Service next, long nowNanos) {
+    service = next;
+    sliceEndNanos = nowNanos + SLICE_NANOS;
+  }
+
+  private boolean firstJoinedBefore(long nanos) {
+    Place first = places.peek();
+    return first != null && first.joinedNanos() < nanos;
+  }
+
+  private void serveFirst() {
+    Place first = places.remove();
+    joinedNanos = first.joinedNanos();
+    first.member().takeTurn();
+  }
+}

@@ -1,0 +1,107 @@
+package io.tailblame.server.resp;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.server.resp.Line.Service;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Runs a line on a model of an event loop, in which serving a page moves the clock. */
+class LineTest {
+  private static final Map<Service, Long> COST_MICROS =
+      Map.of(Service.FULL, 1000L, Service.HITS, 50L, Service.NONE, 5L);
+
+  private record Served(Service service, long arrivedNanos, long waitedNanos) {}
+
+  private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
+  private final List<Served> served = new ArrayList<>();
+  private long nowNanos = SECONDS.toNanos(1);
+  private final Line line = new Line(() -> nowNanos, tasks::add, tasks::add);
+
+  @Test
+  void nothingIsShedJustBelowCapacity() {
+    offer(950, 5);
+    assertThat(count(Service.FULL)).isEqualTo(served.size()).isEqualTo(4750);
+  }
+
+  @Test
+  void aBurstThatCanBeWorkedOffIsServedInFull() {
+    for (int i = 0; i < 140; i++) {
+      arrive(nowNanos);
+    }
+    drain();
+    assertThat(count(Service.FULL)).isEqualTo(140);
+  }
+
+  @Test
+  void aPauseAloneShedsNothing() {
+    line.join(() -> nowNanos += MILLISECONDS.toNanos(400));
+    arrive(nowNanos);
+    arrive(nowNanos);
+    drain();
+    assertThat(served).extracting(Served::service).containsExactly(Service.FULL, Service.FULL);
+    assertThat(served.get(0).waitedNanos()).isEqualTo(MILLISECONDS.toNanos(400));
+  }
+
+  @Test
+  void atThreeTimesCapacityTheExcessSoonGetsItsHitsAndTheRestAreServedAsBefore() {
+    offer(3000, 5);
+    assertThat(count(Service.FULL)).isGreaterThan(4400);
+    assertThat(count(Service.NONE)).isZero();
+    assertThat(served.stream().filter(page -> page.arrivedNanos() > SECONDS.toNanos(2)))
+        .allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(40));
+  }
+
+  @Test
+  void pagesAreRefusedInTimeEvenWhenHitsAloneAreTooMany() {
+    offer(40_000, 2);
+    assertThat(count(Service.NONE)).isPositive();
+    assertThat(count(Service.FULL)).isGreaterThan(700);
+    assertThat(served).allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(275));
+  }
+
+  @Test
+  void sheddingEndsWithTheOverload() {
+    offer(3000, 2);
+    served.clear();
+    offer(900, 1);
+    assertThat(count(Service.FULL)).isEqualTo(served.size());
+  }
+
+  private void offer(int pagesPerSecond, int seconds) {
+    long startNanos = nowNanos;
+    for (long i = 0; i < (long) pagesPerSecond * seconds; i++) {
+      long dueNanos = startNanos + SECONDS.toNanos(i) / pagesPerSecond;
+      while (nowNanos < dueNanos && !tasks.isEmpty()) {
+        tasks.remove().run();
+      }
+      nowNanos = Math.max(nowNanos, dueNanos);
+      arrive(dueNanos);
+    }
+    drain();
+  }
+
+  private void arrive(long arrivedNanos) {
+    line.join(
+        () -> {
+          served.add(new Served(line.service(), arrivedNanos, nowNanos - arrivedNanos));
+          nowNanos += MICROSECONDS.toNanos(COST_MICROS.get(line.service()));
+        });
+  }
+
+  private void drain() {
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+    }
+  }
+
+  private long count(Service service) {
+    return served.stream().filter(page -> page.service() == service).count();
+  }
+}
