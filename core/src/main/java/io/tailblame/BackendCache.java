@@ -26,7 +26,7 @@ import java.util.function.Function;
 public final class BackendCache<V> {
   final Tailblame cache;
   final Backend backend;
-  private final Codec<V> codec;
+  final Codec<V> codec;
 
   BackendCache(Tailblame cache, Backend backend, Codec<V> codec) {
     this.cache = cache;
@@ -79,7 +79,9 @@ public final class BackendCache<V> {
   /** Decodes the value of a miss that has ended, or throws its failure. */
   Optional<V> decode(Miss miss) {
     Value shared = miss.valueOrThrow();
-    return decode(shared.found() ? Value.wrap(shared.bytes().clone()) : shared);
+    return shared.found()
+        ? Optional.of(codec.decodeBorrowed(shared.bytes(), shared.bytes().length))
+        : Optional.empty();
   }
 
   private <T> CompletableFuture<T> inPage(Function<Page, CompletableFuture<T>> lookup) {

@@ -35,7 +35,8 @@ final class BulkLookup<V> {
   }
 
   /** Makes the lookups, and returns those that missed. */
-  List<Miss> start(Round round, HeapSink sink) {
+  List<Miss> start(Round round) {
+    HeapSink sink = new HeapSink();
     Backend[] backends = new Backend[keys.length];
     Arrays.fill(backends, from.backend);
     from.cache.engine().warm(backends, keys, keys.length);

@@ -1,10 +1,6 @@
 package io.tailblame;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
-import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
@@ -31,7 +27,6 @@ import org.jspecify.annotations.Nullable;
  * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}.
  */
 public final class Page implements AutoCloseable {
-  private static final long GATHER_NANOS = MILLISECONDS.toNanos(1);
   private static final long NO_ROUND = Long.MAX_VALUE;
 
   private final Tailblame cache;
@@ -39,10 +34,12 @@ public final class Page implements AutoCloseable {
   private final io.tailblame.engine.Page trace;
 
   // Guarded by this.
-  private final HeapSink sink = new HeapSink();
   private @Nullable Round round;
   private volatile long roundDueNanos = NO_ROUND;
-  private Scheduler.@Nullable Timer sendTimer;
+  private boolean timed;
+
+  /** The thread that is sending misses in order to wait for one. Others may see any old value. */
+  private @Nullable Thread waiter;
 
   Page(Tailblame cache) {
     this.cache = cache;
@@ -55,16 +52,20 @@ public final class Page implements AutoCloseable {
     checkOwn(from);
     Key bytes = TextKeys.toKey(key);
     sendIfAged();
-    Value hit;
-    synchronized (this) {
-      Round current = round();
-      Miss miss = current.lookup(from.backend, bytes, sink);
-      if (miss != null) {
-        return after(List.of(miss), from, current, () -> from.decode(miss));
+    try (HitBuffer hit = HitBuffer.take()) {
+      synchronized (this) {
+        Round current = round();
+        Miss miss = current.lookup(from.backend, bytes, hit);
+        if (miss != null) {
+          return after(List.of(miss), from, current, () -> from.decode(miss));
+        }
       }
-      hit = sink.value();
+      try {
+        return CompletableFuture.completedFuture(hit.decode(from.codec));
+      } catch (RuntimeException | Error e) {
+        return CompletableFuture.failedFuture(e);
+      }
     }
-    return complete(new CompletableFuture<>(), () -> from.decode(hit));
   }
 
   /**
@@ -78,7 +79,7 @@ public final class Page implements AutoCloseable {
     sendIfAged();
     synchronized (this) {
       Round current = round();
-      List<Miss> misses = lookup.start(current, sink);
+      List<Miss> misses = lookup.start(current);
       if (!misses.isEmpty()) {
         return after(misses, from, current, lookup::values);
       }
@@ -111,6 +112,16 @@ public final class Page implements AutoCloseable {
   /** Sends the misses gathered so far. */
   public void send() {
     send(takeRound());
+  }
+
+  /** Sends them for a caller that is about to wait. */
+  void sendToWait() {
+    waiter = Thread.currentThread();
+    try {
+      send();
+    } finally {
+      waiter = null;
+    }
   }
 
   /** Runs with no lock held, since it may call loaders and other pages' callbacks. */
@@ -147,7 +158,7 @@ public final class Page implements AutoCloseable {
   }
 
   /** A round judges leases from when it began, so it takes new lookups for a moment only. */
-  private void sendIfAged() {
+  void sendIfAged() {
     long dueNanos = roundDueNanos;
     if (dueNanos != NO_ROUND && scheduler.nanos() > dueNanos) {
       send();
@@ -157,7 +168,7 @@ public final class Page implements AutoCloseable {
   private Round round() {
     if (round == null) {
       round = trace.round();
-      roundDueNanos = round.beganNanos() + GATHER_NANOS;
+      roundDueNanos = round.beganNanos() + SendTimer.GATHER_NANOS;
     }
     return round;
   }
@@ -166,9 +177,9 @@ public final class Page implements AutoCloseable {
     Round gathered = round;
     round = null;
     roundDueNanos = NO_ROUND;
-    if (sendTimer != null) {
-      sendTimer.cancel();
-      sendTimer = null;
+    if (gathered != null && timed) {
+      cache.sendTimer.remove(gathered);
+      timed = false;
     }
     return gathered;
   }
@@ -176,8 +187,9 @@ public final class Page implements AutoCloseable {
   /** Returns a future that the cache's executor completes once the misses have ended. */
   private <T> CompletableFuture<T> after(
       List<Miss> misses, BackendCache<?> from, Round current, Supplier<T> result) {
-    if (sendTimer == null) {
-      sendTimer = scheduler.schedule(GATHER_NANOS, this::send);
+    if (!timed) {
+      timed = true;
+      cache.sendTimer.add(current, this);
     }
     CompletableFuture<T> future = new SendingFuture<>(this);
     Supplier<T> resultIfFresh =
@@ -190,18 +202,30 @@ public final class Page implements AutoCloseable {
     Runnable ended =
         () -> {
           if (waiting.decrementAndGet() == 0) {
-            try {
-              cache.executor.execute(
-                  () -> {
-                    var unused = complete(future, resultIfFresh);
-                  });
-            } catch (RejectedExecutionException e) {
-              future.completeExceptionally(e);
-            }
+            completeLater(future, resultIfFresh);
           }
         };
     misses.forEach(miss -> miss.whenEnded(ended));
     return future;
+  }
+
+  /**
+   * An answer that comes at once to a waiting caller, and has no callbacks, needs no other thread.
+   */
+  private <T> void completeLater(CompletableFuture<T> future, Supplier<T> result) {
+    Runnable completion =
+        () -> {
+          var unused = complete(future, result);
+        };
+    if (Thread.currentThread().equals(waiter) && future.getNumberOfDependents() == 0) {
+      completion.run();
+      return;
+    }
+    try {
+      cache.executor.execute(completion);
+    } catch (RejectedExecutionException e) {
+      future.completeExceptionally(e);
+    }
   }
 
   private static <T> CompletableFuture<T> complete(

@@ -20,20 +20,20 @@ final class SendingFuture<T> extends CompletableFuture<T> {
 
   @Override
   public T join() {
-    page.send();
+    page.sendToWait();
     return super.join();
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    page.send();
+    page.sendToWait();
     return super.get();
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    page.send();
+    page.sendToWait();
     return super.get(timeout, unit);
   }
 }

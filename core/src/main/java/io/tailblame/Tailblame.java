@@ -34,6 +34,7 @@ public final class Tailblame implements AutoCloseable {
   final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
 
   final Executor executor;
+  final SendTimer sendTimer;
 
   private final SystemScheduler scheduler;
   private final Engine engine;
@@ -41,6 +42,7 @@ public final class Tailblame implements AutoCloseable {
   private Tailblame(ArenaStore store, Executor executor) {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
+    this.sendTimer = new SendTimer(scheduler);
     this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
   }
 

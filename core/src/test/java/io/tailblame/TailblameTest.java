@@ -1,5 +1,6 @@
 package io.tailblame;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -180,6 +182,62 @@ class TailblameTest {
     first.join().orElseThrow()[0] = 0;
 
     assertThat(second.join().orElseThrow()).containsExactly(7);
+  }
+
+  @Test
+  void hitsOfAnyLengthKeepTheirOwnBytes() {
+    BackendCache<byte[]> blobs =
+        cache
+            .backend("blobs", Codec.bytes())
+            .deadline(Duration.ofSeconds(1))
+            .build(TailblameTest::blob);
+    List<String> lengths = List.of("10", "70000", "0", "65536", "3", "65537", "10");
+    blobs.getAll(lengths);
+
+    List<byte[]> hits = lengths.stream().map(key -> blobs.get(key).orElseThrow()).toList();
+
+    assertThat(hits).containsExactlyElementsOf(lengths.stream().map(TailblameTest::blob).toList());
+  }
+
+  private static byte[] blob(String length) {
+    byte[] bytes = new byte[Integer.parseInt(length)];
+    new Random(bytes.length).nextBytes(bytes);
+    return bytes;
+  }
+
+  @Test
+  void aCodecThatLooksUpAnotherKeyKeepsTheBytesThatItWasLent() {
+    BackendCache<String> table = table();
+    Codec<String> joining =
+        Codec.borrowing(
+            text -> text.getBytes(UTF_8),
+            (buffer, length) ->
+                table.get("a").orElseThrow() + new String(buffer, 0, length, UTF_8));
+    BackendCache<String> joined =
+        cache.backend("joined", joining).deadline(Duration.ofSeconds(1)).build(key -> key);
+
+    assertThat(List.of(joined.get("x"), joined.get("x"))).containsOnly(Optional.of("1x"));
+  }
+
+  @Test
+  void anAnswerThatComesAtOnceUsesTheExecutorOnlyForCallbacks() {
+    List<Runnable> tasks = new CopyOnWriteArrayList<>();
+    try (Tailblame own = Tailblame.builder().capacityBytes(1 << 20).executor(tasks::add).build()) {
+      BackendCache<String> echo =
+          own.backend("echo", Codec.utf8())
+              .deadline(Duration.ofSeconds(1))
+              .buildAsync(keys -> CompletableFuture.completedFuture(rows));
+      // The timer can send a page first, if this thread is held up. Its answers take the executor.
+      for (boolean sentByCaller = false; !sentByCaller; tasks.clear()) {
+        try (Page page = own.openPage()) {
+          var plain = page.getFresh(echo, "a");
+          var withCallback = page.getFresh(echo, "b").thenApply(Optional::orElseThrow);
+          page.sendToWait();
+          sentByCaller = plain.isDone();
+          assertThat(withCallback).isNotDone();
+        }
+      }
+    }
   }
 
   @Test

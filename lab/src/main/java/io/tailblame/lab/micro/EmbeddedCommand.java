@@ -1,11 +1,7 @@
 package io.tailblame.lab.micro;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.PageTrace;
-import io.tailblame.attribution.Recorder;
 import io.tailblame.lab.micro.Contender.Session;
 import io.tailblame.lab.traffic.Zipf;
-import io.tailblame.store.Tier;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -21,7 +17,6 @@ import picocli.CommandLine.Spec;
 
 /**
  * Pages of skewed lookups through the engine and through Caffeine, in alternating turns of one run.
- * Attribution cannot be switched off, so its cost is measured by doing it twice.
  */
 @Command(name = "embedded", description = "Compares embedded lookups with Caffeine's.")
 @SuppressWarnings("NullAway.Init") // picocli sets the fields.
@@ -30,6 +25,7 @@ final class EmbeddedCommand implements Runnable {
   private static final int PAGE_KEYS = 50;
   private static final int DRAWS_PER_THREAD = 1 << 23;
   private static final int TURNS = 5;
+  private static final int WARMING_TURNS = 2;
   private static final double ZIPF = 0.99;
 
   @Spec CommandSpec command;
@@ -53,6 +49,17 @@ final class EmbeddedCommand implements Runnable {
   private final AtomicLong nextNewId = new AtomicLong(1L << 40);
   private int[][] draws;
 
+  /** What one lookup in ten is. The rest are skewed hits. */
+  private enum Tenth {
+    HIT,
+    /** A key that was dropped just before, so that its value has to be fetched and stored. */
+    REWRITTEN,
+    /** A key that is never used again. */
+    NEW
+  }
+
+  private record Side(Contender contender, Supplier<Session> sessions) {}
+
   private record Rate(double lookupsPerSecond, double missRatio) {}
 
   @Override
@@ -72,15 +79,20 @@ final class EmbeddedCommand implements Runnable {
       preload(engine);
       preload(caffeine);
       System.gc();
-      compare(out, "hits", 0, "tailblame", engine::session, "caffeine", caffeine::session);
-      compare(
-          out, "typed hits", 0, "tailblame", engine::typedSession, "caffeine", caffeine::session);
-      Recorder recorder = new Recorder(1);
-      BackendRecorder[] backends = new BackendRecorder[BACKENDS];
-      Arrays.setAll(backends, i -> recorder.open("backend" + i));
-      Supplier<Session> twice = () -> attributing(engine.session(), recorder, backends, values);
-      compare(out, "attribution", 0, "once", engine::session, "twice", twice);
-      compare(out, "10% new keys", 10, "tailblame", engine::session, "caffeine", caffeine::session);
+      Side bytes = new Side(engine, engine::session);
+      Side typed = new Side(engine, () -> engine.typedSession(false));
+      Side arrays = new Side(engine, () -> engine.typedSession(true));
+      Side rival = new Side(caffeine, caffeine::session);
+      compare(out, "hits", Tenth.HIT, bytes, rival);
+      timeAttribution(out, engine, values);
+      compare(out, "typed hits", Tenth.HIT, typed, rival);
+      compare(out, "typed hits, arrays", Tenth.HIT, arrays, rival);
+      compare(out, "10% rewritten", Tenth.REWRITTEN, bytes, rival);
+      compare(out, "10% new, at first", Tenth.NEW, bytes, rival);
+      settle(bytes);
+      settle(rival);
+      compare(out, "10% new keys", Tenth.NEW, bytes, rival);
+      compare(out, "typed, 10% new keys", Tenth.NEW, typed, rival);
     }
   }
 
@@ -105,37 +117,40 @@ final class EmbeddedCommand implements Runnable {
         });
   }
 
-  private static Session attributing(
-      Session session, Recorder recorder, BackendRecorder[] backends, Values values) {
-    return ids -> {
-      PageTrace trace = recorder.startPage();
-      for (long id : ids) {
-        long hash = (((id * 0x9E3779B97F4A7C15L) >>> 29) ^ id) * 0xBF58476D1CE4E5B9L;
-        trace.lookup(
-            backends[Contender.backendOf(id, BACKENDS)], hash, Tier.HOME, values.sizeBytes(id));
-      }
-      trace.endRound();
-      trace.finish(10_000, false);
-      return session.page(ids);
-    };
+  /** Goes on until the cache has been full for a while, and has seen what new keys are worth. */
+  private void settle(Side side) {
+    for (double missed = 0; missed < entries / 2.0; ) {
+      missed += turn(side, Tenth.NEW).lookupsPerSecond() * turnSeconds / 10;
+    }
   }
 
-  private void compare(
-      PrintWriter out,
-      String title,
-      int newKeyPercent,
-      String oneName,
-      Supplier<Session> one,
-      String otherName,
-      Supplier<Session> other) {
+  private void timeAttribution(PrintWriter out, Contender engine, Values values) {
+    AttributionTimer timer = new AttributionTimer(BACKENDS, values);
+    double[] percents = new double[TURNS];
+    for (int turn = -WARMING_TURNS; turn < TURNS; turn++) {
+      var unused =
+          turn(new Side(engine, () -> timer.around(engine.session(), PAGE_KEYS)), Tenth.HIT);
+      percents[Math.max(turn, 0)] = timer.takePercent();
+    }
+    Arrays.sort(percents);
+    out.printf(
+        Locale.ROOT,
+        "%-19s  %.1f (%.1f-%.1f)%% of a page of hits%n",
+        "attribution",
+        percents[TURNS / 2],
+        percents[0],
+        percents[TURNS - 1]);
+  }
+
+  private void compare(PrintWriter out, String title, Tenth tenth, Side ours, Side rival) {
     Rate[] ones = new Rate[TURNS];
     Rate[] others = new Rate[TURNS];
-    for (int turn = -2; turn < TURNS; turn++) { // The first two warm up.
-      ones[Math.max(turn, 0)] = turn(one, newKeyPercent);
-      others[Math.max(turn, 0)] = turn(other, newKeyPercent);
+    for (int turn = -WARMING_TURNS; turn < TURNS; turn++) {
+      ones[Math.max(turn, 0)] = turn(ours, tenth);
+      others[Math.max(turn, 0)] = turn(rival, tenth);
     }
-    out.printf("%-13s", title);
-    double ratio = print(out, oneName, ones) / print(out, otherName, others);
+    out.printf("%-19s", title);
+    double ratio = print(out, "tailblame", ones) / print(out, "caffeine", others);
     out.printf(Locale.ROOT, "  ratio %.2f%n", ratio);
   }
 
@@ -153,18 +168,18 @@ final class EmbeddedCommand implements Runnable {
     return millions[TURNS / 2];
   }
 
-  private Rate turn(Supplier<Session> sessions, int newKeyPercent) {
-    List<Rate> rates = Threads.run(threads, i -> pages(sessions.get(), draws[i], newKeyPercent));
+  private Rate turn(Side side, Tenth tenth) {
+    List<Rate> rates = Threads.run(threads, i -> pages(side, draws[i], tenth));
     return new Rate(
         rates.stream().mapToDouble(Rate::lookupsPerSecond).sum(),
         rates.stream().mapToDouble(Rate::missRatio).average().orElseThrow());
   }
 
-  private Rate pages(Session session, int[] ranks, int newKeyPercent) {
+  private Rate pages(Side side, int[] ranks, Tenth tenth) {
+    Session session = side.sessions().get();
     long newId = nextNewId.getAndAdd(1L << 32);
     SplittableRandom random = new SplittableRandom(newId);
     int next = random.nextInt(ranks.length);
-    int newKeys = PAGE_KEYS * newKeyPercent / 100;
     long[] ids = new long[PAGE_KEYS];
     long pages = 0;
     long missed = 0;
@@ -174,9 +189,14 @@ final class EmbeddedCommand implements Runnable {
       for (int i = 0; i < PAGE_KEYS; i++) {
         ids[i] = ranks[next++ & (DRAWS_PER_THREAD - 1)];
       }
-      for (int i = 0; i < newKeys; i++) {
-        newId += 1 + random.nextInt(BACKENDS);
-        ids[i * (PAGE_KEYS / newKeys)] = newId;
+      for (int i = 0; tenth != Tenth.HIT && i < PAGE_KEYS; i += 10) {
+        if (tenth == Tenth.NEW) {
+          newId += 1 + random.nextInt(BACKENDS);
+          ids[i] = newId;
+        } else {
+          ids[i] = 1L + random.nextInt(entries);
+          side.contender().drop(ids[i]);
+        }
       }
       missed += session.page(ids);
       pages++;

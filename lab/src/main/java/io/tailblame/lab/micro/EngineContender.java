@@ -11,6 +11,7 @@ import io.tailblame.engine.Engine;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import io.tailblame.lab.micro.Values.Digest;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
@@ -35,18 +36,24 @@ final class EngineContender implements Contender {
   private static final int MAX_PAGE_KEYS = 256;
 
   private final Tailblame cache;
-  private final List<BackendCache<byte[]>> typed = new ArrayList<>();
+  private final List<BackendCache<Object>> typed = new ArrayList<>();
   private final Values values;
   private final Engine engine;
   private final Backend[] backends;
+  private volatile boolean keepingArrays;
 
   EngineContender(long capacityBytes, int backendCount, Values values) {
     this.values = values;
     cache = Tailblame.builder().capacityBytes(capacityBytes).build();
     engine = cache.engine();
+    Codec<Object> codec =
+        Codec.borrowing(
+            value -> (byte[]) value,
+            (buffer, length) ->
+                keepingArrays ? Arrays.copyOf(buffer, length) : Digest.of(buffer, length));
     for (int i = 0; i < backendCount; i++) {
       ChangeLog feed = ChangeLog.origin(1, 1 << 20);
-      typed.add(cache.backend("backend" + i, Codec.bytes()).feed(feed).buildOn(this::fetch));
+      typed.add(cache.backend("backend" + i, codec).feed(feed).buildOn(this::fetch));
     }
     backends = engine.backends().toArray(Backend[]::new);
     double[] equal = new double[backendCount];
@@ -70,13 +77,17 @@ final class EngineContender implements Contender {
   }
 
   /**
-   * Returns a session that uses the typed API key by key: text in, a future and a new array out.
+   * Returns a session that uses the typed API key by key: text in, and a future out.
+   *
+   * @param arrays whether the codec of every session now gives a new array, as {@link Codec#bytes}
+   *     does, or reads the bytes that it is lent, as a parser would
    */
-  Session typedSession() {
+  Session typedSession(boolean arrays) {
+    keepingArrays = arrays;
     return ids -> {
       int missed = 0;
       try (var page = cache.openPage()) {
-        List<CompletableFuture<Optional<byte[]>>> answers = new ArrayList<>(ids.length);
+        List<CompletableFuture<Optional<Object>>> answers = new ArrayList<>(ids.length);
         for (long id : ids) {
           var answer =
               page.get(typed.get(Contender.backendOf(id, backends.length)), Values.text(id));
@@ -84,8 +95,9 @@ final class EngineContender implements Contender {
           answers.add(answer);
         }
         for (int i = 0; i < ids.length; i++) {
-          byte[] value = answers.get(i).join().orElseThrow();
-          values.check(ids[i], value, value.length);
+          Object value = answers.get(i).join().orElseThrow();
+          values.check(
+              ids[i], value instanceof byte[] all ? Digest.of(all, all.length) : (Digest) value);
         }
       }
       return missed;

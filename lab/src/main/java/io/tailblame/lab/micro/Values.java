@@ -63,13 +63,25 @@ record Values(int meanBytes) {
 
   /** Reads every byte, as a caller would, and throws unless they are this id's. */
   void check(long id, byte[] bytes, int length) {
-    int words = length / Long.BYTES;
-    long sum = 0;
-    for (int i = 0; i < words; i++) {
-      sum += (long) LONGS.get(bytes, i * Long.BYTES);
-    }
-    if (length != sizeBytes(id) || sum != words * (id + 4L * (words - 1))) {
+    check(id, Digest.of(bytes, length));
+  }
+
+  void check(long id, Digest digest) {
+    int words = digest.length / Long.BYTES;
+    if (digest.length != sizeBytes(id) || digest.sum != words * (id + 4L * (words - 1))) {
       throw new IllegalStateException("wrong value for key " + id);
+    }
+  }
+
+  /** What a caller makes of a value by reading all of it. */
+  record Digest(long sum, int length) {
+    static Digest of(byte[] bytes, int length) {
+      int words = length / Long.BYTES;
+      long sum = 0;
+      for (int i = 0; i < words; i++) {
+        sum += (long) LONGS.get(bytes, i * Long.BYTES);
+      }
+      return new Digest(sum, length);
     }
   }
 }

@@ -1,0 +1,76 @@
+package io.tailblame;
+
+import io.tailblame.data.ValueSink;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/**
+ * Holds a hit between the store and its codec. Each thread reuses one, which stays in the
+ * processor's cache, where a new array for each hit would have to come from memory.
+ */
+final class HitBuffer implements ValueSink, AutoCloseable {
+  /** What a thread may keep. A longer value gets an array of its own. */
+  private static final int MAX_KEPT_BYTES = 64 << 10;
+
+  private static final ThreadLocal<HitBuffer> OF_THREAD = ThreadLocal.withInitial(HitBuffer::new);
+
+  private byte[] kept = new byte[0];
+  private byte[] bytes = kept;
+  private int filledBytes;
+  private boolean found;
+  private boolean taken;
+
+  /** Returns the calling thread's buffer, or a new one if a codec has called back into a cache. */
+  static HitBuffer take() {
+    HitBuffer own = OF_THREAD.get();
+    HitBuffer buffer = own.taken ? new HitBuffer() : own;
+    buffer.taken = true;
+    return buffer;
+  }
+
+  @Override
+  public void begin(int lengthBytes, int sizeBytes) {
+    if (lengthBytes > MAX_KEPT_BYTES) {
+      bytes = new byte[lengthBytes];
+    } else if (lengthBytes > kept.length) {
+      kept = new byte[Math.min(MAX_KEPT_BYTES, Math.max(lengthBytes, 2 * kept.length))];
+      bytes = kept;
+    } else {
+      dropLongValue();
+    }
+    filledBytes = 0;
+    found = true;
+  }
+
+  @Override
+  public void append(ByteBuffer source, int offset, int length) {
+    source.get(offset, bytes, filledBytes, length);
+    filledBytes += length;
+  }
+
+  @Override
+  public void notFound() {
+    found = false;
+  }
+
+  /** Decodes the value of the last hit. */
+  <V> Optional<V> decode(Codec<V> codec) {
+    if (!found) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        bytes == kept ? codec.decodeBorrowed(bytes, filledBytes) : codec.decode(bytes));
+  }
+
+  @Override
+  public void close() {
+    dropLongValue();
+    taken = false;
+  }
+
+  private void dropLongValue() {
+    if (bytes != kept) { // Storing a reference is not free, under most collectors.
+      bytes = kept;
+    }
+  }
+}
