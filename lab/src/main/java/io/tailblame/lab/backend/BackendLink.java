@@ -7,6 +7,7 @@ import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Wire;
+import io.tailblame.time.Clock;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,11 +16,9 @@ import org.jspecify.annotations.Nullable;
  * backend cannot be reached is dropped.
  */
 public final class BackendLink implements AutoCloseable {
-  private static final int MESSAGE_BYTES = 9;
-
   /** Takes what the backend says, on the link's thread. */
   public interface Listener {
-    void acknowledged(long id, long version);
+    void acknowledged(long id, long version, long arrivedNanos);
 
     /** Gives the work done since the last tick. */
     void fetched(long keys, long bytes);
@@ -45,7 +44,10 @@ public final class BackendLink implements AutoCloseable {
               @Override
               public void received(Link from, ByteBuf frame) {
                 if (frame.readByte() == Messages.WRITE) {
-                  listener.acknowledged(frame.readLong(), frame.readLong());
+                  long arrivedNanos = Clock.SYSTEM.nanos();
+                  while (frame.isReadable()) {
+                    listener.acknowledged(frame.readLong(), frame.readLong(), arrivedNanos);
+                  }
                 } else {
                   listener.fetched(frame.readLong(), frame.readLong());
                   Wire.readList(frame, Integer.MAX_VALUE, Wire::readText)
@@ -55,9 +57,9 @@ public final class BackendLink implements AutoCloseable {
             });
   }
 
-  /** Asks for a new version of a key. */
-  public void write(long id) {
-    send(Messages.WRITE, id);
+  /** Asks for a new version of each key, in order. */
+  public void write(long... ids) {
+    send(Messages.WRITE, ids);
   }
 
   /** Tells the backend how far the run has come, and asks what it has done. */
@@ -65,10 +67,17 @@ public final class BackendLink implements AutoCloseable {
     send(Messages.TICK, runNanos);
   }
 
-  private void send(byte type, long number) {
+  private void send(byte type, long... numbers) {
     Link current = link;
     if (current != null) {
-      current.send(MESSAGE_BYTES, out -> out.writeByte(type).writeLong(number));
+      current.send(
+          1 + Long.BYTES * numbers.length,
+          out -> {
+            out.writeByte(type);
+            for (long number : numbers) {
+              out.writeLong(number);
+            }
+          });
     }
   }
 

@@ -9,12 +9,12 @@ import io.tailblame.data.Value;
  * <pre>
  * FETCH   sender, sentNanos, lifetimeNanos, batch, keys   one answer for each key, as it is ready:
  *                                                         FOUND, ABSENT or OVERDUE, batch, index, value
- * WRITE   id                                              WRITE id, version
+ * WRITE   ids                                             WRITE id and version of each
  * TICK    nanos since the run began                       TICK fetches, bytes, duplicate fetches
  * </pre>
  */
 final class Messages {
-  static final Protocol PROTOCOL = new Protocol("simulated backend", 1, Value.MAX_BYTES + 64);
+  static final Protocol PROTOCOL = new Protocol("simulated backend", 2, Value.MAX_BYTES + 64);
 
   static final byte FETCH = 1;
   static final byte FOUND = 2;

@@ -4,8 +4,11 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
@@ -16,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys of one backend that have been written. For one thread at a time.
  *
- * <p>Each write is appended to a file before it returns, so a killed process loses none. The file
- * is not synced: it need not outlive the machine.
+ * <p>Writes are appended to a file by {@link #save}, after which a killed process loses none. The
+ * file is not synced: it need not outlive the machine.
  */
 final class Rows implements Closeable {
   enum Kind {
@@ -36,12 +39,14 @@ final class Rows implements Closeable {
   private static final int HEADING_BYTES = 2 * Long.BYTES + 1 + Integer.BYTES;
 
   private final Map<Long, Row> rows = new HashMap<>();
+  private final ByteBuf unsaved = Unpooled.buffer();
   private final FileChannel file;
 
   Rows(Path path) throws IOException {
     file = FileChannel.open(path, CREATE, READ, WRITE);
     if (file.size() == 0) {
-      append(ByteBuffer.allocate(Integer.BYTES).putInt(FORMAT));
+      unsaved.writeInt(FORMAT);
+      save();
       return;
     }
     ByteBuffer saved = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size());
@@ -64,20 +69,26 @@ final class Rows implements Closeable {
     return rows.get(key);
   }
 
-  /** Saves the key's next version, and returns its number. */
+  /** Makes the key's next version, and returns its number. */
   @SuppressWarnings("EnumOrdinal") // The format version covers their order.
-  long put(long key, Kind kind, byte[] given) throws IOException {
+  long put(long key, Kind kind, byte[] given) {
     Row old = rows.get(key);
     Row row = new Row(old == null ? 1 : old.version() + 1, kind, given);
-    append(
-        ByteBuffer.allocate(HEADING_BYTES + given.length)
-            .putLong(key)
-            .putLong(row.version())
-            .put((byte) kind.ordinal())
-            .putInt(given.length)
-            .put(given));
+    unsaved.writeLong(key).writeLong(row.version()).writeByte(kind.ordinal());
+    unsaved.writeInt(given.length).writeBytes(given);
     rows.put(key, row);
     return row.version();
+  }
+
+  void save() {
+    try {
+      while (unsaved.isReadable()) {
+        unsaved.readBytes(file, unsaved.readableBytes());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    unsaved.clear();
   }
 
   @Override
@@ -89,12 +100,5 @@ final class Rows implements Closeable {
     int bodyBytes = saved.remaining() - HEADING_BYTES;
     return bodyBytes >= 0
         && bodyBytes >= saved.getInt(saved.position() + HEADING_BYTES - Integer.BYTES);
-  }
-
-  private void append(ByteBuffer bytes) throws IOException {
-    bytes.flip();
-    while (bytes.hasRemaining()) {
-      file.write(bytes);
-    }
   }
 }

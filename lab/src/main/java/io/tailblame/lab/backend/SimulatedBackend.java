@@ -24,6 +24,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -96,7 +97,7 @@ final class SimulatedBackend implements Closeable {
     byte type = frame.readByte();
     switch (type) {
       case Messages.FETCH -> fetch(link, frame);
-      case Messages.WRITE -> write(link, Wire.readNonNegative(frame));
+      case Messages.WRITE -> write(link, frame);
       case Messages.TICK -> tick(link, frame.readLong());
       default -> throw new IllegalArgumentException("no message has type " + type);
     }
@@ -158,12 +159,21 @@ final class SimulatedBackend implements Closeable {
             });
   }
 
-  private void write(Link link, long id) {
-    if (!isDown()) {
-      long version = table.write(id, Kind.MADE, Rows.NOTHING);
-      link.send(
-          HEADING_BYTES, out -> out.writeByte(Messages.WRITE).writeLong(id).writeLong(version));
+  private void write(Link link, ByteBuf frame) {
+    if (isDown()) {
+      return;
     }
+    long[] ids = new long[frame.readableBytes() / Long.BYTES];
+    Arrays.setAll(ids, unused -> Wire.readNonNegative(frame));
+    long[] versions = table.writeAll(ids);
+    link.send(
+        1 + 2 * Long.BYTES * ids.length,
+        out -> {
+          out.writeByte(Messages.WRITE);
+          for (int i = 0; i < ids.length; i++) {
+            out.writeLong(ids[i]).writeLong(versions[i]);
+          }
+        });
   }
 
   /** A tick can only be late, so the one that puts the start earliest is nearest the truth. */

@@ -6,9 +6,8 @@ import io.tailblame.lab.backend.Rows.Kind;
 import io.tailblame.lab.backend.Rows.Row;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.source.ChangeLog;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.security.SecureRandom;
+import java.util.Arrays;
 import java.util.BitSet;
 
 /**
@@ -75,17 +74,26 @@ final class Table {
 
   /** Saves and publishes a write, and returns the new version. */
   long write(long id, Kind kind, byte[] given) {
-    long version;
-    try {
-      version = rows.put(id, kind, given);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    long version = rows.put(id, kind, given);
+    rows.save();
+    publish(id);
+    return version;
+  }
+
+  /** Writes a new version of each key, at the price of one system call, and returns them. */
+  long[] writeAll(long[] ids) {
+    long[] versions = new long[ids.length];
+    Arrays.setAll(versions, i -> rows.put(ids[i], Kind.MADE, Rows.NOTHING));
+    rows.save();
+    Arrays.stream(ids).forEach(this::publish);
+    return versions;
+  }
+
+  private void publish(long id) {
     Key key = Keyspace.key(id);
     log.append(key);
-    paddedWidths.stream()
-        .filter(width -> width > key.length())
-        .forEach(width -> log.append(Key.of("0".repeat(width - key.length()) + key)));
-    return version;
+    for (int width = key.length(); (width = paddedWidths.nextSetBit(width + 1)) >= 0; ) {
+      log.append(Key.of("0".repeat(width - key.length()) + key));
+    }
   }
 }

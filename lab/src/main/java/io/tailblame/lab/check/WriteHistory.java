@@ -1,40 +1,73 @@
 package io.tailblame.lab.check;
 
+import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend's acknowledged writes. Any thread may call it, and readers take no lock.
+ * One backend's acknowledged writes, recorded in any order. Any thread may call it.
  *
- * <p>Each written key has a list of its writes, the last recorded first. Acknowledgements may be
- * recorded out of order, so each write also holds the highest version from it to the end of the
- * list. A read of the current version, which is nearly every read, stops at the first write.
+ * <p>A write matters only if no higher version was acknowledged as early. Those that matter rise in
+ * both version and time, so a read is judged by a binary search, even when a storm has left its key
+ * thousands of versions behind. A read of the current version takes no lock.
  */
 final class WriteHistory {
-  record Write(long version, long acknowledgedNanos, long highest, @Nullable Write earlier) {}
+  record Write(long version, long acknowledgedNanos) {}
 
-  private final ConcurrentHashMap<Long, Write> byKey = new ConcurrentHashMap<>();
+  private final ConcurrentHashMap<Long, Steps> byKey = new ConcurrentHashMap<>();
 
   void add(long key, long version, long acknowledgedNanos) {
-    byKey.compute(
-        key,
-        (unused, last) ->
-            new Write(
-                version,
-                acknowledgedNanos,
-                last == null ? version : Math.max(version, last.highest()),
-                last));
+    byKey.computeIfAbsent(key, unused -> new Steps()).add(version, acknowledgedNanos);
   }
 
   /** Returns the first write to be acknowledged that is newer than {@code version}, if any. */
   @Nullable Write replacing(long key, long version) {
-    Write first = null;
-    for (Write at = byKey.get(key); at != null && at.highest() > version; at = at.earlier()) {
-      if (at.version() > version
-          && (first == null || at.acknowledgedNanos() < first.acknowledgedNanos())) {
-        first = at;
+    Steps steps = byKey.get(key);
+    return steps == null || steps.highest <= version ? null : steps.firstAbove(version);
+  }
+
+  /** The writes of one key that matter, as pairs of version and time. */
+  private static final class Steps {
+    volatile long highest = Long.MIN_VALUE;
+    private long[] pairs = new long[2];
+    private int end;
+
+    synchronized void add(long version, long nanos) {
+      int above = version > highest ? end : placeAbove(version);
+      if (above < end && pairs[above + 1] <= nanos) {
+        return;
       }
+      int at = above;
+      while (at > 0 && pairs[at - 1] >= nanos) {
+        at -= 2;
+      }
+      if (end == pairs.length && at == above) {
+        pairs = Arrays.copyOf(pairs, 2 * end);
+      }
+      System.arraycopy(pairs, above, pairs, at + 2, end - above);
+      end += at + 2 - above;
+      pairs[at] = version;
+      pairs[at + 1] = nanos;
+      highest = pairs[end - 2];
     }
-    return first;
+
+    synchronized Write firstAbove(long version) {
+      int at = placeAbove(version);
+      return new Write(pairs[at], pairs[at + 1]);
+    }
+
+    private int placeAbove(long version) {
+      int low = 0;
+      int high = end / 2;
+      while (low < high) {
+        int middle = (low + high) >>> 1;
+        if (pairs[2 * middle] <= version) {
+          low = middle + 1;
+        } else {
+          high = middle;
+        }
+      }
+      return 2 * low;
+    }
   }
 }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.LongStream;
 
 /**
  * Drives the backends: keeps their clocks, sends their writes, and records what they report. It
@@ -73,10 +74,17 @@ public final class Writes implements AutoCloseable {
   }
 
   private void storm() {
-    for (long left = extraPerSecond * STORM_STEP_MILLIS / 1000; left > 0; left--) {
-      Target target = targets.get(random.nextInt(targets.size()));
-      target.link.write(target.keyspace.idOf(target.lookups.draw(random), run.elapsedNanos()));
+    long count = extraPerSecond * STORM_STEP_MILLIS / 1000;
+    if (count == 0) {
+      return;
     }
+    long nanos = run.elapsedNanos();
+    List<LongStream.Builder> ids = targets.stream().map(target -> LongStream.builder()).toList();
+    for (; count > 0; count--) {
+      Target target = targets.get(random.nextInt(targets.size()));
+      ids.get(target.backend).add(target.keyspace.idOf(target.lookups.draw(random), nanos));
+    }
+    targets.forEach(target -> target.link.write(ids.get(target.backend).build().toArray()));
   }
 
   @Override
@@ -119,9 +127,9 @@ public final class Writes implements AutoCloseable {
     }
 
     @Override
-    public void acknowledged(long id, long version) {
+    public void acknowledged(long id, long version, long arrivedNanos) {
       acknowledged.increment();
-      run.checker().acknowledged(backend, id, version, Clock.SYSTEM.nanos());
+      run.checker().acknowledged(backend, id, version, arrivedNanos);
     }
 
     @Override

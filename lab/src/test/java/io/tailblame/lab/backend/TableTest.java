@@ -46,10 +46,9 @@ class TableTest {
     Position before;
     try (Rows rows = rows()) {
       Table table = table(rows);
-      table.write(1, Kind.MADE, Rows.NOTHING);
-      table.write(1, Kind.MADE, Rows.NOTHING);
       table.write(2, Kind.DELETED, Rows.NOTHING);
       table.write(0, Kind.GIVEN, "hello".getBytes(UTF_8));
+      assertThat(table.writeAll(new long[] {1, 3, 1})).containsExactly(1, 1, 2);
       before = table.log().head();
     }
     Files.write(directory.resolve("rows"), new byte[7], APPEND);
