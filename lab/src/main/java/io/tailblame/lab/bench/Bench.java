@@ -130,8 +130,6 @@ final class Bench {
         extras.put("server_deaths", outages.count());
       }
       extras.putAll(disturbance.end());
-      extras.put("pages_behind_backlog", run.checker().pagesBehindBacklog());
-      extras.put("pages_read_late", run.checker().pagesReadLate());
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);
       addSubset("undisturbed", run.undisturbed().summary(verdict), summary);

@@ -37,8 +37,6 @@ public final class Checker {
   private final Map<Integer, Long> diskLostNanos = new ConcurrentHashMap<>();
   private final FaultLog faults = new FaultLog();
   private final Findings findings = new Findings();
-  private final LongAdder pagesReadLate = new LongAdder();
-  private final LongAdder pagesBehindBacklog = new LongAdder();
   private final LongAdder checkedReads = new LongAdder();
   private final LongAccumulator maxStalenessNanos = new LongAccumulator(Math::max, 0);
 
@@ -115,13 +113,7 @@ public final class Checker {
    * @param sentNanos when it was written to a connection that had no other page in flight
    */
   public void pageEnded(int server, long sentNanos, long endedNanos) {
-    faults.pageEnded(server, sentNanos, endedNanos, deadlineNanos);
-    if (!isLate(server, sentNanos, endedNanos)) {
-      return;
-    }
-    if (endedNanos - faults.afterBacklog(server, sentNanos) <= deadlineNanos + slackNanos) {
-      pagesBehindBacklog.increment();
-    } else {
+    if (isLate(sentNanos, endedNanos) && !faults.wasHit(server, sentNanos, endedNanos)) {
       findings.add(
           Violation.PAST_DEADLINE,
           () ->
@@ -134,27 +126,9 @@ public final class Checker {
     }
   }
 
-  /** Judges a page that ended at some unknown time between two looks by its client. */
-  public void pageEndedBetween(int server, long sentNanos, long unansweredNanos, long readNanos) {
-    pageEnded(server, sentNanos, unansweredNanos);
-    if (isLate(server, sentNanos, readNanos) && !isLate(server, sentNanos, unansweredNanos)) {
-      pagesReadLate.increment();
-    }
-  }
-
-  /** Returns how many pages may have been late, but were read too late to tell. */
-  public long pagesReadLate() {
-    return pagesReadLate.sum();
-  }
-
-  /** Returns how many pages were in time only when counted from the end of a fault's backlog. */
-  public long pagesBehindBacklog() {
-    return pagesBehindBacklog.sum();
-  }
-
-  private boolean isLate(int server, long sentNanos, long endedNanos) {
-    return endedNanos - sentNanos > deadlineNanos + slackNanos
-        && !faults.wasHit(server, sentNanos, endedNanos);
+  /** Returns whether a page took longer than its deadline and the slack. */
+  public boolean isLate(long sentNanos, long endedNanos) {
+    return endedNanos - sentNanos > deadlineNanos + slackNanos;
   }
 
   /** Counts what a backend's {@link FetchWatch} found. */

@@ -4,7 +4,6 @@ import static io.tailblame.lab.check.Findings.seconds;
 
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -23,9 +22,6 @@ public final class FaultLog {
     private final int server;
     private final long fromNanos;
     private volatile long toNanos = Long.MAX_VALUE;
-
-    /** When the last page that it held up ended. */
-    private final AtomicLong drainedNanos = new AtomicLong(Long.MIN_VALUE);
 
     private Entry(String what, int server, long fromNanos) {
       this.what = what;
@@ -69,29 +65,12 @@ public final class FaultLog {
 
   /** Returns whether a fault hit the server at any time in a span. */
   public boolean wasHit(int server, long fromNanos, long toNanos) {
-    return entries.stream()
-        .anyMatch(entry -> entry.server == server && entry.overlaps(fromNanos, toNanos));
-  }
-
-  /**
-   * Notes a page's end, which is part of the backlog of any fault that held it up, for at most
-   * {@code limitNanos}.
-   */
-  void pageEnded(int server, long sentNanos, long endedNanos, long limitNanos) {
     for (Entry entry : entries) {
-      long toNanos = entry.toNanos;
-      if (entry.server == server && sentNanos <= toNanos && endedNanos > toNanos) {
-        entry.drainedNanos.accumulateAndGet(Math.min(endedNanos, toNanos + limitNanos), Math::max);
+      if (entry.server == server && entry.overlaps(fromNanos, toNanos)) {
+        return true;
       }
     }
-  }
-
-  /** Returns {@code nanos}, or if the server was then working off a backlog, when that was done. */
-  long afterBacklog(int server, long nanos) {
-    return entries.stream()
-        .filter(entry -> entry.server == server && entry.toNanos < nanos)
-        .mapToLong(entry -> entry.drainedNanos.get())
-        .reduce(nanos, Math::max);
+    return false;
   }
 
   /** Lists the faults during a span or shortly before it, one to a line. */

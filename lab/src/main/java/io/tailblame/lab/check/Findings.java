@@ -7,32 +7,53 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
-/** Counts violations, and keeps an account of the first few of each kind. For any thread. */
+/** Counts violations, and keeps an account of a few of each kind. For any thread. */
 final class Findings {
   private static final int ACCOUNTS_PER_KIND = 10;
 
-  private final Map<Violation, Long> counts = new EnumMap<>(Violation.class);
-  private final List<String> evidence = new ArrayList<>();
+  /** Keeps every n-th account, and doubles n when it has too many, so they span the whole run. */
+  private static final class Tally {
+    long count;
+    long stride = 1;
+    List<String> accounts = new ArrayList<>();
 
-  Findings() {
-    for (Violation kind : Violation.values()) {
-      counts.put(kind, 0L);
+    void add(Supplier<String> account) {
+      if (count++ % stride != 0) {
+        return;
+      }
+      accounts.add(account.get());
+      if (accounts.size() > ACCOUNTS_PER_KIND) {
+        stride *= 2;
+        IntStream even = IntStream.iterate(0, at -> at <= ACCOUNTS_PER_KIND, at -> at + 2);
+        accounts = new ArrayList<>(even.mapToObj(accounts::get).toList());
+      }
     }
   }
 
+  private final Map<Violation, Tally> tallies = new EnumMap<>(Violation.class);
+
   synchronized void add(Violation kind, Supplier<String> account) {
-    if (counts.merge(kind, 1L, Long::sum) <= ACCOUNTS_PER_KIND) {
-      evidence.add(kind.label() + ": " + account.get());
-    }
+    tally(kind).add(() -> kind.label() + ": " + account.get());
   }
 
   synchronized Verdict verdict(long checkedReads, long maxStalenessNanos) {
+    Map<Violation, Long> counts = new EnumMap<>(Violation.class);
+    List<String> evidence = new ArrayList<>();
+    for (Violation kind : Violation.values()) {
+      counts.put(kind, tally(kind).count);
+      evidence.addAll(tally(kind).accounts);
+    }
     return new Verdict(
         checkedReads,
         maxStalenessNanos,
-        Collections.unmodifiableMap(new EnumMap<>(counts)),
+        Collections.unmodifiableMap(counts),
         List.copyOf(evidence));
+  }
+
+  private Tally tally(Violation kind) {
+    return tallies.computeIfAbsent(kind, unused -> new Tally());
   }
 
   static String seconds(long nanos) {

@@ -9,7 +9,7 @@ import java.util.Map;
  * @param checkedReads how many values were checked
  * @param maxStalenessNanos the longest that a replaced value was still served
  * @param violations a count for every kind, in the order of {@link Violation}
- * @param evidence an account of the first few violations of each kind
+ * @param evidence an account of a few violations of each kind, the first among them
  */
 public record Verdict(
     long checkedReads,

@@ -63,10 +63,8 @@ final class Judge {
   }
 
   /** Ends a page that was sent, whether it was answered, cut off or given up on. */
-  void ended(Flight flight, int failedLookups, long unansweredAtNanos) {
-    run.checker()
-        .pageEndedBetween(
-            flight.server(), flight.sentNanos(), unansweredAtNanos, Clock.SYSTEM.nanos());
+  void ended(Flight flight, int failedLookups, long endedNanos) {
+    run.checker().pageEnded(flight.server(), flight.sentNanos(), endedNanos);
     score(flight.page(), flight.server(), failedLookups);
   }
 

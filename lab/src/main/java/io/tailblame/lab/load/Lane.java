@@ -6,7 +6,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Network;
-import io.tailblame.lab.check.Pulse;
 import io.tailblame.lab.traffic.PageRequest;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
@@ -30,7 +29,6 @@ final class Lane {
   private static final int USUAL_VALUE_BYTES = 1 << 16;
 
   private final EventLoop loop;
-  private final Pulse pulse;
   private final Bootstrap bootstrap;
   private final List<InetSocketAddress> servers;
   private final @Nullable String secret;
@@ -50,7 +48,6 @@ final class Lane {
       ObjIntConsumer<Channel> connected) {
     this.connected = connected;
     this.loop = loop;
-    this.pulse = new Pulse(loop);
     this.bootstrap =
         new Bootstrap()
             .group(loop)
@@ -99,8 +96,8 @@ final class Lane {
         });
   }
 
-  void ended(Flight flight, int failedLookups) {
-    judge.ended(flight, failedLookups, pulse.notBeforeNanos());
+  void ended(Flight flight, int failedLookups, long endedNanos) {
+    judge.ended(flight, failedLookups, endedNanos);
     pageEnded.run();
   }
 

@@ -94,6 +94,8 @@ final class PageConnection extends ByteToMessageDecoder {
         return;
       }
       if (lookup == current.page().lookups()) {
+        boolean seemsLate = judge.run().checker().isLate(current.sentNanos(), arrivedNanos);
+        score(seemsLate ? Arrival.ofLastBytes(channel.channel(), arrivedNanos) : arrivedNanos);
         end();
         if (!lane.keep(this, server)) {
           channel.close();
@@ -153,20 +155,20 @@ final class PageConnection extends ByteToMessageDecoder {
   }
 
   private void giveUp() {
-    score();
+    score(Clock.SYSTEM.nanos());
     ChannelHandlerContext channel = requireNonNull(context);
     timer = channel.executor().schedule(() -> channel.close(), HANG_UP_NANOS, NANOSECONDS);
   }
 
-  private void score() {
+  private void score(long endedNanos) {
     if (flight != null && !scored) {
       scored = true;
-      lane.ended(flight, flight.page().lookups() - answered);
+      lane.ended(flight, flight.page().lookups() - answered, endedNanos);
     }
   }
 
   private void end() {
-    score();
+    score(Clock.SYSTEM.nanos());
     flight = null;
     if (timer != null) {
       timer.cancel(false);

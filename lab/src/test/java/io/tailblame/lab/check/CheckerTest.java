@@ -79,26 +79,24 @@ class CheckerTest {
   }
 
   @Test
-  void aPageThatWasReadTooLateToTellIsCountedApart() {
-    checker.pageEndedBetween(0, 0, 596 * MS, 600 * MS);
-    checker.pageEndedBetween(0, 0, 300 * MS, 900 * MS);
-    checker.pageEndedBetween(0, 0, 601 * MS, 900 * MS);
-    assertThat(checker.pagesReadLate()).isEqualTo(1);
+  void theBacklogOfAFaultExcusesNoLaterPage() {
+    checker.faults().hit(0, "cut", 1000 * MS).end(2000 * MS);
+    checker.pageEnded(0, 1500 * MS, 5000 * MS);
+    checker.pageEnded(0, 2001 * MS, 2601 * MS);
+    assertThat(checker.verdict().clean()).isTrue();
+
+    checker.pageEnded(0, 2001 * MS, 2601 * MS + 1);
     assertThat(count(Violation.PAST_DEADLINE)).isEqualTo(1);
   }
 
   @Test
-  void aBacklogPutsOffTheDeadlineByAtMostAnother() {
-    checker.faults().hit(0, "cut", 1000 * MS).end(2000 * MS);
-    checker.faults().hit(1, "cut", 1000 * MS).end(2000 * MS);
-    checker.pageEnded(0, 1500 * MS, 5000 * MS);
-    checker.pageEnded(0, 2001 * MS, 3100 * MS);
-    assertThat(checker.pagesBehindBacklog()).isEqualTo(1);
-    assertThat(checker.verdict().clean()).isTrue();
-
-    checker.pageEnded(0, 2001 * MS, 3101 * MS);
-    checker.pageEnded(1, 2001 * MS, 2602 * MS);
-    assertThat(count(Violation.PAST_DEADLINE)).isEqualTo(2);
+  void accountsComeFromTheWholeRun() {
+    for (long second = 1; second <= 1000; second++) {
+      checker.pageEnded(0, second * 1000 * MS, (second + 1) * 1000 * MS);
+    }
+    assertThat(checker.verdict().evidence()).hasSizeBetween(5, 10);
+    assertThat(checker.verdict().evidence()).first().asString().endsWith("sent at 1.0000 s");
+    assertThat(checker.verdict().evidence()).last().asString().endsWith("sent at 897.0000 s");
   }
 
   @Test
