@@ -49,7 +49,7 @@ public enum Counter {
   /** Those of {@link #PEER_ASKS} that the home answered from memory. */
   PEER_HITS,
 
-  /** Keys fetched directly because their home was silent. */
+  /** Keys fetched directly because their home was silent, or the cell too busy to ask. */
   PEER_BYPASSES,
 
   FAILED_LOOKUPS,

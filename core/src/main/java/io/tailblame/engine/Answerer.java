@@ -43,7 +43,7 @@ final class Answerer {
       Key key = ask.wanted().get(index).key();
       if (backend == null
           || !backend.settings.pooled()
-          || !sameDataset(backend, index)
+          || backend.dataset != ask.wanted().get(index).dataset()
           || key.length() > Key.MAX_BYTES
           || replyBytes > MAX_REPLY_BYTES) {
         results.add(new Declined(index));
@@ -70,10 +70,6 @@ final class Answerer {
     dispatch.run();
   }
 
-  private boolean sameDataset(Backend backend, int index) {
-    return backend.dataset == ask.wanted().get(index).dataset();
-  }
-
   private Found found(int index, Evidenced answer) {
     return new Found(index, answer.value(), arrivedNanos - answer.evidenceNanos(), answer.goodAt());
   }
@@ -93,7 +89,7 @@ final class Answerer {
 
     @Override
     void answer(Evidenced answer, boolean onPeer) {
-      reply(sameDataset(backend, index) ? found(index, answer) : new Declined(index));
+      reply(found(index, answer));
     }
 
     @Override

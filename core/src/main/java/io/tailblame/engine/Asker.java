@@ -32,14 +32,14 @@ import org.jspecify.annotations.Nullable;
 final class Asker {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
 
-  /** How many times its patience an ask may go unacknowledged while other replies are arriving. */
+  /** How many times its patience a peer gets when it has just shown that it is at work. */
   private static final int BUSY_PEER_FACTOR = 3;
 
   private final Engine engine;
   private final Scheduler scheduler;
   private final String self;
   private final PeerNetwork network;
-  private final Patience patience = new Patience();
+  private final RoundTrips roundTrips = new RoundTrips();
   private final Map<Long, OpenAsk> open = new LinkedHashMap<>();
   private Map<String, Peer> peers = Map.of();
   private long nextId;
@@ -59,6 +59,10 @@ final class Asker {
 
   Homes homes() {
     return homes;
+  }
+
+  long queueingNanos() {
+    return roundTrips.queueingNanos();
   }
 
   synchronized int promptPeers() {
@@ -97,7 +101,7 @@ final class Asker {
     synchronized (this) {
       id = nextId++;
       long nowNanos = scheduler.nanos();
-      open.put(id, new OpenAsk(peer, flights, wanted, nowNanos));
+      open.put(id, new OpenAsk(peer, flights, nowNanos));
       if (!watching) {
         scheduleWatch(nowNanos);
       }
@@ -110,6 +114,7 @@ final class Asker {
     @Nullable Flight[] flights = new Flight[results.size()];
     long nowNanos = scheduler.nanos();
     OpenAsk ask;
+    boolean first;
     boolean onPeer;
     synchronized (this) {
       ask = open.get(reply.id());
@@ -118,9 +123,10 @@ final class Asker {
       }
       ask.peer.heardNanos = nowNanos;
       ask.peer.pingedNanos = Peer.NO_PING;
-      if (!ask.acknowledged()) {
+      first = !ask.acknowledged();
+      if (first) {
         ask.acknowledge(nowNanos);
-        patience.addRoundTrip(nowNanos - ask.sentNanos);
+        roundTrips.addAsk(nowNanos - ask.sentNanos);
       }
       onPeer = ask.mostlyOnPeer(nowNanos);
       for (int i = 0; i < flights.length; i++) {
@@ -137,8 +143,8 @@ final class Asker {
         continue;
       }
       Backend backend = flight.backend;
-      if (results.get(i) instanceof Found found
-          && ask.wanted.get(found.index()).dataset() == backend.dataset) {
+      if (results.get(i) instanceof Found found) {
+        backend.hop.asked(first);
         long evidenceNanos = Math.min(nowNanos, ask.sentNanos - onOwnClock(found.ageNanos()));
         Evidenced arrival = new Evidenced(found.value(), evidenceNanos, found.goodAt());
         if (onPeer) {
@@ -174,8 +180,8 @@ final class Asker {
     if (peer.prompt || pingedNanos == Peer.NO_PING) {
       return;
     }
-    boolean prompt = nowNanos - pingedNanos <= patience.nanos();
-    patience.addRoundTrip(nowNanos - pingedNanos);
+    boolean prompt = nowNanos - pingedNanos <= roundTrips.patienceNanos();
+    roundTrips.addPing(nowNanos - pingedNanos);
     if (prompt) {
       setPrompt(peer, true);
     } else {
@@ -197,8 +203,10 @@ final class Asker {
 
   private void scheduleWatch(long nowNanos) {
     watching = true;
-    watchDueNanos = nowNanos + WATCH_NANOS;
-    scheduler.schedule(WATCH_NANOS, this::watch);
+    // No ask can be overdue before the oldest has used up the peer's patience.
+    long dueNanos = open.values().iterator().next().sentNanos + roundTrips.patienceNanos() + 1;
+    watchDueNanos = Math.max(dueNanos, nowNanos + WATCH_NANOS);
+    scheduler.schedule(watchDueNanos - nowNanos, this::watch);
   }
 
   private void watch() {
@@ -227,7 +235,7 @@ final class Asker {
   /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */
   private boolean seemsSilent(OpenAsk ask, long nowNanos) {
     Peer peer = ask.peer;
-    long patienceNanos = patience.nanos();
+    long patienceNanos = roundTrips.patienceNanos();
     if (!ask.acknowledged()) {
       long waitedNanos = nowNanos - Math.max(ask.sentNanos, stalledNanos);
       return waitedNanos > patienceNanos * BUSY_PEER_FACTOR
@@ -236,7 +244,7 @@ final class Asker {
     if (peer.pingedNanos != Peer.NO_PING) {
       return nowNanos - Math.max(peer.pingedNanos, stalledNanos) > patienceNanos;
     }
-    if (nowNanos - peer.heardNanos > patienceNanos) {
+    if (nowNanos - peer.heardNanos > patienceNanos * BUSY_PEER_FACTOR) {
       ping(peer, nowNanos);
     }
     return false;

@@ -1,6 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.attribution.BackendRecorder;
+import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.store.Partition;
@@ -14,7 +15,7 @@ public final class Backend {
   volatile BackendSettings settings;
 
   /** A hash of the source's dataset. */
-  volatile long dataset;
+  final long dataset;
 
   final Partition partition;
   final BackendRecorder recorder;
@@ -22,10 +23,11 @@ public final class Backend {
   final FlightTable flights;
   final CatchUp catchUp;
   final Scheduler scheduler;
+  final Hop hop = new Hop();
 
   private final Refetcher refetcher;
   private final long addedNanos;
-  private volatile @Nullable FeedFollower follower;
+  private final @Nullable FeedFollower follower;
   private volatile @Nullable Pool pool;
 
   Backend(
@@ -34,7 +36,7 @@ public final class Backend {
       BackendRecorder recorder,
       Scheduler scheduler) {
     this.settings = settings;
-    this.dataset = datasetOf(settings);
+    this.dataset = Key.of(settings.source().dataset()).hash();
     this.partition = partition;
     this.recorder = recorder;
     this.scheduler = scheduler;
@@ -43,35 +45,19 @@ public final class Backend {
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
     this.catchUp = new CatchUp(this, addedNanos);
-    this.follower = follow(settings.feed());
-  }
-
-  private @Nullable FeedFollower follow(@Nullable ChangeFeed feed) {
-    return feed == null ? null : new FeedFollower(name(), feed, freshness, scheduler);
+    ChangeFeed feed = settings.feed();
+    this.follower =
+        feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
   }
 
   /** See {@link Engine#changeBackend}. */
   void change(BackendSettings next) {
-    BackendSettings before = settings;
+    if (!next.source().equals(settings.source()) || !Objects.equals(next.feed(), settings.feed())) {
+      throw new IllegalArgumentException(
+          "backend " + name() + ": to change its source or feed, remove it and add it again");
+    }
     settings = next;
     flights.change(next);
-    if (!next.source().equals(before.source()) || !Objects.equals(next.feed(), before.feed())) {
-      stopFollowing();
-      freshness.forgetFeed();
-      follower = follow(next.feed());
-    }
-    dataset = datasetOf(next);
-  }
-
-  private static long datasetOf(BackendSettings settings) {
-    return Key.of(settings.source().dataset()).hash();
-  }
-
-  private void stopFollowing() {
-    FeedFollower current = follower;
-    if (current != null) {
-      current.close();
-    }
   }
 
   public String name() {
@@ -107,7 +93,25 @@ public final class Backend {
     this.pool = settings.pooled() ? pool : null;
   }
 
-  /** Returns the server to ask for this key, or null if this one should fetch it. */
+  /** Returns whether a miss that has already queued so long should leave its key's home out. */
+  boolean skipsHop(Key key, long queuedNanos) {
+    Peer home = homeOf(key);
+    if (home == null || hop.pays(key, queuedNanos + home.asker.queueingNanos())) {
+      return false;
+    }
+    recorder.count(Counter.PEER_BYPASSES);
+    return true;
+  }
+
+  /** Notes that a fetch has been answered, or has failed. */
+  void fetchEnded(long tookNanos, boolean failed) {
+    recorder.fetchEnded(tookNanos, failed);
+    if (pool != null) {
+      hop.fetched(tookNanos);
+    }
+  }
+
+  /** Returns the key's home, or null if that is this server. */
   @Nullable Peer homeOf(Key key) {
     Pool current = pool;
     return current == null ? null : current.homeOf(key);
@@ -143,11 +147,10 @@ public final class Backend {
   }
 
   void tick() {
-    FeedFollower current = follower;
-    if (current != null) {
+    if (follower != null) {
       catchUp.tick(scheduler.nanos());
-      current.noteAge(feedAgeNanos());
-      current.poll();
+      follower.noteAge(feedAgeNanos());
+      follower.poll();
     }
     Dispatch dispatch = new Dispatch();
     flights.sweep(dispatch);
@@ -157,7 +160,9 @@ public final class Backend {
   }
 
   void close() {
-    stopFollowing();
+    if (follower != null) {
+      follower.close();
+    }
     Dispatch dispatch = new Dispatch();
     flights.close(dispatch);
     dispatch.run();

@@ -76,9 +76,8 @@ public final class Engine implements AutoCloseable {
   }
 
   /**
-   * Replaces the settings of the backend of that name. Its waiting lookups and its fetches go on,
-   * so keep the old source open for a fetch's lifetime. With another source or feed, the entries
-   * that it holds last no more than 2 s.
+   * Replaces the settings of the backend of that name. Its entries, waiting lookups and fetches go
+   * on. Its source and feed must stay the same.
    */
   public void changeBackend(BackendSettings settings) {
     Backend backend;

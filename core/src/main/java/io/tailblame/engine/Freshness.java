@@ -121,15 +121,6 @@ final class Freshness {
     changes.keys().forEach(key -> changedAtOffset.mark(key, notedOffset));
   }
 
-  /** Ends the renewal of every entry, as when the feed is replaced. */
-  void forgetFeed() {
-    synchronized (applying) {
-      synchronized (this) {
-        feed = FeedState.NONE;
-      }
-    }
-  }
-
   /** Removes the key's entry, and bars any value whose evidence is from before now. */
   synchronized void drop(Key key) {
     long nowNanos = clock.nanos();

@@ -1,6 +1,5 @@
 package io.tailblame.engine;
 
-import io.tailblame.engine.PeerMessage.Wanted;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,6 @@ final class OpenAsk {
   private static final long NOT_YET = Long.MIN_VALUE;
 
   final Peer peer;
-  final List<Wanted> wanted;
   final long sentNanos;
 
   /** When to ask again. That leaves over half of the shortest deadline for a second try. */
@@ -20,8 +18,7 @@ final class OpenAsk {
   private int unanswered;
   private long acknowledgedNanos = NOT_YET;
 
-  OpenAsk(Peer peer, List<Flight> flights, List<Wanted> wanted, long sentNanos) {
-    this.wanted = wanted;
+  OpenAsk(Peer peer, List<Flight> flights, long sentNanos) {
     this.peer = peer;
     this.sentNanos = sentNanos;
     this.flights = flights.toArray(new Flight[0]);

@@ -110,7 +110,8 @@ public final class Round {
     long deadlineNanos = backend.settings.deadlineNanos();
     long expiresNanos =
         beganNanos - lostNanos + deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
-    Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, neededNanos > oldestNanos);
+    boolean direct = neededNanos > oldestNanos || backend.skipsHop(key, lostNanos);
+    Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, direct);
     misses.add(miss);
     unanswered++;
     return miss;

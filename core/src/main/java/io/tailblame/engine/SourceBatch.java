@@ -201,7 +201,7 @@ final class SourceBatch implements Batch {
 
   private long recordEnd(boolean failed) {
     long tookNanos = clock.nanos() - beganNanos;
-    backend.recorder.fetchEnded(tookNanos, failed);
+    backend.fetchEnded(tookNanos, failed);
     return tookNanos;
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.faults;
 import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
@@ -27,8 +28,7 @@ class ChangeCasesTest {
     Read before = server.send(origin, "k").get(0);
     time.pass(50 * MS);
 
-    server.engine.changeBackend(
-        settings.withMaxFetches(8).withSource(batch -> settings.source().fetch(batch)));
+    server.engine.changeBackend(settings.withMaxFetches(8));
     Read after = server.send(origin, "k").get(0);
     time.pass(200 * MS);
 
@@ -38,19 +38,21 @@ class ChangeCasesTest {
   }
 
   @Test
-  void entriesOutliveNewLimitsButNotTheirFeed() {
+  void entriesOutliveNewLimits() {
     time.pass(SECOND);
     server.read(origin, "k");
     server.engine.changeBackend(settings.withMaxFetches(8));
     time.pass(5 * SECOND);
     server.read(origin, "k");
     assertThat(server.fetches).isEqualTo(1);
+  }
 
-    server.engine.changeBackend(settings.withFeed(null));
-    origin.write("k");
-    time.pass(1500 * MS);
-
-    assertThat(server.read(origin, "k").content).isEqualTo("v1");
+  @Test
+  void anEditCannotSwapTheSourceOrTheFeed() {
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> server.engine.changeBackend(settings.withFeed(null)));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> server.engine.changeBackend(settings.withSource(batch -> {})));
   }
 
   @Test
@@ -60,7 +62,8 @@ class ChangeCasesTest {
     cell.join();
     home.read(origin, key);
 
-    server.engine.changeBackend(settings.withSource(settings.source().withDatasetPart("v2")));
+    server.engine.removeBackend(origin.name);
+    server.engine.addBackend(settings.withSource(settings.source().withDatasetPart("v2")));
     time.pass(SECOND);
 
     assertThat(server.read(origin, key).content).isEqualTo("v0");
