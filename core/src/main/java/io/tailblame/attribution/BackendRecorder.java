@@ -3,9 +3,6 @@ package io.tailblame.attribution;
 import io.tailblame.store.Tier;
 import io.tailblame.store.Usage;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
 
 /** Counts what happens to one backend, apart from pages' lookups. Any thread may call it. */
 public final class BackendRecorder {
@@ -25,11 +22,10 @@ public final class BackendRecorder {
 
   private final Recorder recorder;
   private final long opening;
-  private final LongAdder[] counters =
-      Stream.generate(LongAdder::new).limit(Counter.values().length).toArray(LongAdder[]::new);
-  private final AtomicLongArray blocked = new AtomicLongArray(LatencyScale.BUCKETS);
-  private final AtomicLongArray alsoBlocked = new AtomicLongArray(LatencyScale.BUCKETS);
-  private final AtomicLongArray fetchLatency = new AtomicLongArray(LatencyScale.BUCKETS);
+  private final StripedCounts counters = new StripedCounts(Counter.values().length);
+  private final StripedCounts blocked = new StripedCounts(LatencyScale.BUCKETS);
+  private final StripedCounts alsoBlocked = new StripedCounts(LatencyScale.BUCKETS);
+  private final StripedCounts fetchLatency = new StripedCounts(LatencyScale.BUCKETS);
   private volatile long feedAgeNanos = -1;
 
   /** Guarded by the recorder. */
@@ -77,7 +73,7 @@ public final class BackendRecorder {
       count(Counter.FETCH_FAILURES);
     } else {
       add(Counter.FETCH_MICROS, latencyNanos / 1000);
-      fetchLatency.incrementAndGet(LatencyScale.bucket(latencyNanos));
+      fetchLatency.add(LatencyScale.bucket(latencyNanos), 1);
     }
   }
 
@@ -97,17 +93,17 @@ public final class BackendRecorder {
   }
 
   void add(Counter counter, long amount) {
-    counters[counter.index()].add(amount);
+    counters.add(counter.index(), amount);
   }
 
   /** Returns a count. Those of pages' lookups are as of the last measurement. */
   public long total(Counter counter) {
-    return counters[counter.index()].sum();
+    return counters.sum(counter.index());
   }
 
   void heldUp(long nanos, boolean longest) {
 
-    (longest ? blocked : alsoBlocked).incrementAndGet(LatencyScale.bucket(nanos));
+    (longest ? blocked : alsoBlocked).add(LatencyScale.bucket(nanos), 1);
   }
 
   BackendMeasurements measure(Usage usage, long capacityBytes, long nowNanos) {
@@ -116,9 +112,9 @@ public final class BackendRecorder {
     copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
     List<Counts> series =
         List.of(
-            Counts.of(Counts.read(blocked)),
-            Counts.of(Counts.read(alsoBlocked)),
-            Counts.of(Counts.read(fetchLatency)),
+            blocked.sums(),
+            alsoBlocked.sums(),
+            fetchLatency.sums(),
             homeKeys.usesByHeat(),
             copyKeys.usesByHeat(),
             homeKeys.bytesByHeat(),
@@ -128,11 +124,6 @@ public final class BackendRecorder {
       homeKeys.expireAll();
       copyKeys.expireAll();
     }
-    return new BackendMeasurements(
-        opening,
-        Counts.of(Stream.of(counters).mapToLong(LongAdder::sum).toArray()),
-        series,
-        usage,
-        feedAgeNanos);
+    return new BackendMeasurements(opening, counters.sums(), series, usage, feedAgeNanos);
   }
 }

@@ -1,7 +1,6 @@
 package io.tailblame.attribution;
 
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable row of counts that spends no memory on the zeros at either end. */
@@ -26,12 +25,6 @@ public final class Counts {
       from++;
     }
     return from == to ? NONE : new Counts(from, Arrays.copyOfRange(all, from, to));
-  }
-
-  static long[] read(AtomicLongArray live) {
-    long[] all = new long[live.length()];
-    Arrays.setAll(all, live::get);
-    return all;
   }
 
   /** Returns the first index whose count may not be zero. */

@@ -124,9 +124,9 @@ public final class PageTrace {
       }
     }
     if (culprit == null) {
-      recorder.blockedOutside.incrementAndGet(LatencyScale.bucket(latencyNanos));
+      recorder.blockedOutside.add(LatencyScale.bucket(latencyNanos), 1);
     } else if (culprit.backend == null) {
-      recorder.blockedByPeers.incrementAndGet(LatencyScale.bucket(latencyNanos));
+      recorder.blockedByPeers.add(LatencyScale.bucket(latencyNanos), 1);
     }
     for (Wait wait = waits; wait != null; wait = wait.next) {
       if (wait.backend != null) {

@@ -10,7 +10,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Keeps one server's counts. Any thread may call any method. */
@@ -20,8 +19,8 @@ public final class Recorder {
       Integer.highestOneBit(4 * Runtime.getRuntime().availableProcessors() - 1);
 
   final LongAdder failedPages = new LongAdder();
-  final AtomicLongArray blockedByPeers = new AtomicLongArray(LatencyScale.BUCKETS);
-  final AtomicLongArray blockedOutside = new AtomicLongArray(LatencyScale.BUCKETS);
+  final StripedCounts blockedByPeers = new StripedCounts(LatencyScale.BUCKETS);
+  final StripedCounts blockedOutside = new StripedCounts(LatencyScale.BUCKETS);
 
   private final Stripe[] stripes = new Stripe[STRIPES];
   private final SplittableRandom salts;
@@ -80,14 +79,18 @@ public final class Recorder {
         store.capacityBytes(),
         Counts.of(pages),
         failedPages.sum(),
-        Counts.of(Counts.read(blockedByPeers)),
-        Counts.of(Counts.read(blockedOutside)),
+        blockedByPeers.sums(),
+        blockedOutside.sums(),
         measured);
   }
 
-  @SuppressWarnings("deprecation") // Its replacement, threadId(), is not in Java 17.
   Stripe stripe() {
-    return stripes[(int) Thread.currentThread().getId() & (STRIPES - 1)];
+    return stripes[threadNumber() & (STRIPES - 1)];
+  }
+
+  @SuppressWarnings("deprecation") // Its replacement, threadId(), is not in Java 17.
+  static int threadNumber() {
+    return (int) Thread.currentThread().getId();
   }
 
   synchronized void close(BackendRecorder backend) {

@@ -36,6 +36,10 @@ final class Refetcher {
 
   private final BackendRecorder recorder;
   private final Set<Key> waiting = new LinkedHashSet<>();
+
+  /** False only if nothing waits. Every miss asks, and can then leave the lock alone. */
+  private volatile boolean mayBeWaiting;
+
   private double spentLookups;
   private double spentHits;
   private double ration;
@@ -51,18 +55,27 @@ final class Refetcher {
 
   /** Notes that a key's entry has changed. When too many wait, the oldest is passed over. */
   synchronized void changed(Key key) {
+    mayBeWaiting = true;
     if (waiting.add(key) && waiting.size() > MAX_WAITING) {
       removeOldest();
     }
   }
 
   /** Notes that a key needs no refetch after all. */
-  synchronized void forget(Key key) {
-    waiting.remove(key);
+  void forget(Key key) {
+    if (mayBeWaiting) {
+      synchronized (this) {
+        waiting.remove(key);
+      }
+    }
   }
 
   /** Returns the next key to fetch, or null if there is none or the ration is spent. */
-  synchronized @Nullable Key take(Predicate<Key> wanted) {
+  @Nullable Key take(Predicate<Key> wanted) {
+    return mayBeWaiting ? takeOldest(wanted) : null;
+  }
+
+  private synchronized @Nullable Key takeOldest(Predicate<Key> wanted) {
     while (ration >= 1 && !waiting.isEmpty()) {
       Key key = removeOldest();
       if (wanted.test(key)) {
@@ -77,6 +90,7 @@ final class Refetcher {
    * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
    */
   synchronized void tick() {
+    mayBeWaiting = !waiting.isEmpty();
     judgeSpeed();
     long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
     double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;

@@ -29,7 +29,6 @@ final class ArenaPartition implements Partition {
   private final Reader reader;
 
   private boolean closed;
-  private int writes;
 
   ArenaPartition(String backend, Memory memory, Ledger ledger, Upkeep upkeep, boolean standIns) {
     this.backend = backend;
@@ -79,7 +78,7 @@ final class ArenaPartition implements Partition {
       table.resize();
       table.ranking.sweep();
       outcome = table.offer(key, value, stamp, number(tier), sizeClass, price);
-      batchEnded = ++writes % WRITES_PER_UPKEEP == 0;
+      batchEnded = table.countWrite() % WRITES_PER_UPKEEP == 0;
     }
     long freedBytes = 0;
     for (int attempt = 0; outcome == Outcome.NO_SPACE; attempt++) {

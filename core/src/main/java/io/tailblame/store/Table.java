@@ -31,6 +31,7 @@ final class Table {
   private final long[] victimSlots = new long[2];
   private int targetBuckets;
   private long evictions;
+  private int writes;
 
   Table(Memory memory, Ledger ledger, Account[] accounts, boolean standIns, DoubleSupplier rounds) {
     this.ledger = ledger;
@@ -259,6 +260,11 @@ final class Table {
     index.clear();
     ledger.shrink(accounts[0], indexBytes, 0);
     slabs.clear();
+  }
+
+  /** Returns the writes so far. The count is here to be off the cache lines that readers need. */
+  int countWrite() {
+    return ++writes;
   }
 
   long evictions() {
