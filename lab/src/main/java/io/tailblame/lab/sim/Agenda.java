@@ -1,72 +1,103 @@
 package io.tailblame.lab.sim;
 
-import java.util.PriorityQueue;
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A virtual clock with its tasks, which run in order of time. For one thread at a time.
+ * One machine's virtual clock and its tasks, which run in order of time. Any thread may {@link
+ * #post}; the rest is for one thread at a time.
  *
- * <p>Tasks go onto a wheel of unsorted lists, and reach a small heap only when their tick comes. A
- * cancelled timer, which is most timers, never does. A task beyond the wheel's reach just goes
- * round again.
+ * <p>The heap keeps the times in an array of their own, so that ordering tasks does not load them.
  */
 final class Agenda {
-  private static final int TICK_SHIFT = 17;
-  private static final int SLOT_MASK = (1 << 13) - 1;
-
-  private final @Nullable Task[] wheel = new Task[SLOT_MASK + 1];
-  private final PriorityQueue<Task> due = new PriorityQueue<>((a, b) -> a.isBefore(b) ? -1 : 1);
-  private long openedTick;
+  private final AtomicReference<@Nullable Task> inbox = new AtomicReference<>();
+  private long[] times = new long[64];
+  private Task[] tasks = new Task[64];
+  private int size;
+  private long firstNanos = Long.MAX_VALUE;
   private long nowNanos;
 
   long nanos() {
     return nowNanos;
   }
 
+  /** Takes a task from another machine. It must not be due before the end of the present run. */
+  void post(Task task) {
+    task.next = inbox.get();
+    while (!inbox.compareAndSet(task.next, task)) {
+      task.next = inbox.get();
+    }
+  }
+
   void add(Task task) {
     if (task.atNanos < nowNanos) {
       throw new IllegalStateException("a task arrived after its time");
     }
-    long tick = task.atNanos >> TICK_SHIFT;
-    if (tick <= openedTick) {
-      due.add(task);
-    } else {
-      int slot = (int) tick & SLOT_MASK;
-      task.next = wheel[slot];
-      wheel[slot] = task;
+    if (size == times.length) {
+      times = Arrays.copyOf(times, 2 * size);
+      tasks = Arrays.copyOf(tasks, 2 * size);
     }
+    int slot = size++;
+    while (slot > 0 && !precedes((slot - 1) / 2, task.atNanos, task)) {
+      slot = moveInto(slot, (slot - 1) / 2);
+    }
+    place(slot, task.atNanos, task);
   }
 
   /** Runs every task due before a time, and leaves the clock there. */
   void runBefore(long nanos) {
-    while (true) {
-      while (due.isEmpty() && openedTick < nanos >> TICK_SHIFT) {
-        openNextTick();
-      }
-      Task task = due.peek();
-      if (task == null || task.atNanos >= nanos) {
-        nowNanos = nanos;
-        return;
-      }
-      due.remove();
-      nowNanos = task.atNanos;
-      task.host.execute(task);
-    }
-  }
-
-  private void openNextTick() {
-    int slot = (int) ++openedTick & SLOT_MASK;
-    Task task = wheel[slot];
-    if (task != null) {
-      wheel[slot] = null;
-    }
-    while (task != null) {
+    for (Task task = inbox.get() == null ? null : inbox.getAndSet(null); task != null; ) {
       Task following = task.next;
       task.next = null;
-      if (!task.cancelled) {
-        add(task);
-      }
+      add(task);
       task = following;
     }
+    while (firstNanos < nanos) {
+      nowNanos = firstNanos;
+      Task task = removeFirst();
+      task.host.execute(task);
+    }
+    nowNanos = nanos;
+  }
+
+  @SuppressWarnings("NullAway") // Slots past the size are never read.
+  private Task removeFirst() {
+    Task first = tasks[0];
+    long lastNanos = times[--size];
+    Task last = tasks[size];
+    tasks[size] = null;
+    if (size == 0) {
+      firstNanos = Long.MAX_VALUE;
+      return first;
+    }
+    int slot = 0;
+    for (int child = 1; child < size; child = 2 * slot + 1) {
+      if (child + 1 < size && precedes(child + 1, times[child], tasks[child])) {
+        child++;
+      }
+      if (!precedes(child, lastNanos, last)) {
+        break;
+      }
+      slot = moveInto(slot, child);
+    }
+    place(slot, lastNanos, last);
+    return first;
+  }
+
+  private boolean precedes(int slot, long nanos, Task task) {
+    return times[slot] < nanos || (times[slot] == nanos && tasks[slot].order < task.order);
+  }
+
+  private int moveInto(int slot, int from) {
+    times[slot] = times[from];
+    tasks[slot] = tasks[from];
+    return from;
+  }
+
+  private void place(int slot, long nanos, Task task) {
+    times[slot] = nanos;
+    tasks[slot] = task;
+    firstNanos = times[0];
   }
 }

@@ -1,121 +1,118 @@
 package io.tailblame.lab.sim;
 
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Threads that do numbered jobs together, millions of times. One thread may call it, and does job 0
- * itself.
+ * Threads that do numbered jobs together, millions of times. Only the thread that made it may call
+ * it, and that thread works too.
  *
- * <p>A turn lasts microseconds, less than waking a thread, so they spin. Each job stays with its
- * own thread, whose processor has its data cached. But the caller takes any job that has not been
- * started promptly, so with fewer free cores than threads it slows to the speed of one thread
- * rather than to that of the operating system's scheduler.
+ * <p>Each thread starts on the same jobs every turn, since its processor may still hold their data,
+ * and then takes what the others have not begun. So nobody waits for a thread that is asleep or has
+ * no core. A turn can be shorter than a wake-up, so an idle thread spins briefly before it sleeps.
  */
 final class Crew implements AutoCloseable {
-  /** Longs between two counters, so that no two share a cache line. */
-  private static final int SPACING = 16;
+  /** Ints between two counters, so that no two share a cache line. */
+  private static final int SPACING = 32;
 
-  private static final int TURN = SPACING;
-  private static final long CLOSED = -1;
-  private static final int SPINS_BEFORE_TAKING = 100;
-  private static final int SPINS_BEFORE_YIELDING = 5_000;
-  private static final int SPINS_BEFORE_SLEEPING = SPINS_BEFORE_YIELDING + 50_000;
+  private static final long SPIN_NANOS = 300_000;
 
-  private final int jobs;
-  private final IntConsumer work;
-  private final IntPredicate spare;
+  /** Counts the jobs that are done, and then for each thread those of its own that have begun. */
+  private record Turn(int jobs, IntConsumer work, AtomicIntegerArray counters) {}
 
-  /** The turn; then for each job twice the last turn that it ended, less one while it runs. */
-  private final AtomicLongArray counters;
-
+  private final Thread[] threads;
+  private volatile Turn turn = new Turn(0, job -> {}, new AtomicIntegerArray(0));
+  private volatile boolean closed;
   private volatile @Nullable Throwable failure;
 
-  /** Starts the threads. One that is waiting calls {@code spare} until that returns false. */
-  Crew(int jobs, IntConsumer work, IntPredicate spare) {
-    this.spare = spare;
-    this.jobs = jobs;
-    this.work = work;
-    counters = new AtomicLongArray((jobs + 2) * SPACING);
-    for (int job = 1; job < jobs; job++) {
-      int own = job;
-      Thread thread = new Thread(() -> help(own), "simulation-" + job);
-      thread.setDaemon(true);
-      thread.start();
+  Crew(int size) {
+    threads = new Thread[size];
+    threads[0] = Thread.currentThread();
+    Turn none = turn;
+    for (int index = 1; index < size; index++) {
+      int own = index;
+      threads[own] = new Thread(() -> help(own, none), "simulation-" + own);
+      threads[own].setDaemon(true);
+      threads[own].start();
     }
   }
 
-  /** Does every job once, and returns when all are done. */
-  void runAll() {
-    long turn = counters.getPlain(TURN) + 1;
-    counters.setRelease(TURN, turn);
-    work.accept(0);
-    int spins = 0;
-    for (int job = 1; job < jobs; job++) {
-      while (counters.get(stateOf(job)) != 2 * turn) {
-        if (spins < SPINS_BEFORE_TAKING || !tryToDo(job, turn)) {
-          spins = pause(0, spins);
-        }
+  /** Does every job from 0 up to {@code jobs} once, and returns when all are done. */
+  void runAll(int jobs, IntConsumer work) {
+    if (threads.length == 1) {
+      for (int job = 0; job < jobs; job++) {
+        work.accept(job);
       }
+      return;
+    }
+    Turn next = new Turn(jobs, work, new AtomicIntegerArray((threads.length + 1) * SPACING));
+    turn = next;
+    wakeHelpers();
+    join(next, 0);
+    for (long since = System.nanoTime(); next.counters.get(0) < jobs; ) {
+      pause(since);
     }
     if (failure != null) {
       throw new IllegalStateException("the simulation failed", failure);
     }
   }
 
-  private void help(int job) {
-    long done = 0;
-    int spins = 0;
-    for (long turn = 0; turn != CLOSED; turn = counters.get(TURN)) {
-      if (turn == done) {
-        spins = pause(job, spins);
+  private void help(int own, Turn none) {
+    Turn done = none;
+    long since = System.nanoTime();
+    while (!closed) {
+      Turn current = turn;
+      if (current.counters == done.counters) {
+        pause(since);
       } else {
-        tryToDo(job, turn);
-        done = turn;
-        spins = 0;
+        join(current, own);
+        done = current;
+        since = System.nanoTime();
       }
     }
   }
 
-  private boolean tryToDo(int job, long turn) {
-    if (counters.get(stateOf(job)) != 2 * turn - 2
-        || !counters.compareAndSet(stateOf(job), 2 * turn - 2, 2 * turn - 1)) {
-      return false;
+  private void join(Turn current, int own) {
+    int done = 0;
+    for (int i = 0; i < threads.length; i++) {
+      int owner = (own + i) % threads.length;
+      for (int job = claim(current, owner); job < current.jobs; job = claim(current, owner)) {
+        try {
+          current.work.accept(job);
+        } catch (RuntimeException | Error e) {
+          failure = e;
+        }
+        done++;
+      }
     }
-    try {
-      work.accept(job);
-    } catch (RuntimeException | Error e) {
-      failure = e;
+    if (done > 0 && current.counters.addAndGet(0, done) == current.jobs && own != 0) {
+      LockSupport.unpark(threads[0]);
     }
-    counters.setRelease(stateOf(job), 2 * turn);
-    return true;
   }
 
-  private static int stateOf(int job) {
-    return (job + 1) * SPACING;
+  private int claim(Turn current, int owner) {
+    return owner + threads.length * current.counters.getAndIncrement((owner + 1) * SPACING);
   }
 
-  /** Waits a moment, and returns the new count of spins. */
-  @SuppressWarnings("ThreadPriorityCheck") // Yielding lets a thread that holds a job run sooner.
-  private int pause(int job, int spins) {
-    if (spins == 0 && spare.test(job)) {
-      return 0;
-    }
-    if (spins < SPINS_BEFORE_YIELDING) {
+  private static void pause(long sinceNanos) {
+    if (System.nanoTime() - sinceNanos < SPIN_NANOS) {
       Thread.onSpinWait();
-    } else if (spins < SPINS_BEFORE_SLEEPING) {
-      Thread.yield();
     } else {
-      LockSupport.parkNanos(100_000);
+      LockSupport.park();
     }
-    return spins + 1;
+  }
+
+  private void wakeHelpers() {
+    for (int index = 1; index < threads.length; index++) {
+      LockSupport.unpark(threads[index]);
+    }
   }
 
   @Override
   public void close() {
-    counters.set(TURN, CLOSED);
+    closed = true;
+    wakeHelpers();
   }
 }

@@ -15,33 +15,28 @@ final class Host implements Scheduler {
 
   /** What a machine's processes share. Its own count orders tasks whatever the threads do. */
   private static final class Machine {
-    final Shard shard;
-    final Agenda agenda;
+    final Agenda agenda = new Agenda();
     long nextOrder;
 
-    Machine(Shard shard, Agenda agenda, int number) {
-      this.shard = shard;
-      this.agenda = agenda;
-      this.nextOrder = number;
+    Machine(int number) {
+      nextOrder = number;
     }
   }
 
   final Agenda agenda;
-  private final int shardIndex;
   private final Machine machine;
   private final Queue<Task> backlog = new ArrayDeque<>();
   private boolean paused;
   private boolean dead;
 
   /** Makes a machine, which must have a number of its own. */
-  Host(Shard shard, Agenda agenda, int number) {
-    this(new Machine(shard, agenda, number));
+  Host(int number) {
+    this(new Machine(number));
   }
 
   private Host(Machine machine) {
     this.machine = machine;
     this.agenda = machine.agenda;
-    this.shardIndex = machine.shard.index;
   }
 
   /** Starts a process on this machine. */
@@ -61,8 +56,11 @@ final class Host implements Scheduler {
 
   /** Runs {@code action} at a time, or now if that has passed. */
   Task at(long nanos, Runnable action) {
-    Task task = stamp(Task.of(this, action), Math.max(nanos, nanos()));
-    agenda.add(task);
+    return at(nanos, Task.of(this, action));
+  }
+
+  Task at(long nanos, Task task) {
+    agenda.add(stamp(task, Math.max(nanos, nanos())));
     return task;
   }
 
@@ -76,14 +74,9 @@ final class Host implements Scheduler {
         });
   }
 
-  /** Runs {@code action} on another machine, when a message sent now arrives. */
-  void send(Host to, Runnable action) {
-    send(Task.of(to, action), nanos());
-  }
-
   /** Runs a task on its own machine, when a message that leaves now or later arrives. */
   void send(Task task, long leavesNanos) {
-    machine.shard.post(task.host.shardIndex, stamp(task, leavesNanos + HOP_NANOS));
+    task.host.agenda.post(stamp(task, leavesNanos + HOP_NANOS));
   }
 
   private Task stamp(Task task, long atNanos) {

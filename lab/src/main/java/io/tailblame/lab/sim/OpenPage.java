@@ -15,11 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A page from when a client sends it until it is scored and its values are checked. */
 final class OpenPage extends Task implements ValueSink {
-  private static final Key[] NO_KEYS = {};
-
   private final SimServer server;
   private final PageRequest request;
-  private Key[] keys = NO_KEYS;
   private long sunk;
 
   OpenPage(SimServer server, PageRequest request) {
@@ -28,19 +25,12 @@ final class OpenPage extends Task implements ValueSink {
     this.request = request;
   }
 
-  /**
-   * Loads into the processor's cache what the lookups will need. The waits for memory overlap, and
-   * no result changes. Returns false if there was nothing to do.
-   */
-  boolean warm() {
-    SimServer.Run run = server.run();
+  /** Makes the keys, and loads what their lookups will need, so that waits for memory overlap. */
+  private Key[] warm(SimServer.Run run) {
     int count = request.lookups();
-    if (run == null || keys.length == count) {
-      return false;
-    }
     int[] backendOf = request.backends();
     Backend[] from = new Backend[count];
-    keys = new Key[count];
+    Key[] keys = new Key[count];
     for (int i = 0; i < count; i++) {
       from[i] = run.backends()[backendOf[i]];
       keys[i] = Keyspace.key(request.ids()[i]);
@@ -51,7 +41,7 @@ final class OpenPage extends Task implements ValueSink {
       touched += server.versions[backendOf[i]].touch(request.ids()[i]);
     }
     sunk = touched;
-    return true;
+    return keys;
   }
 
   @Override
@@ -66,7 +56,7 @@ final class OpenPage extends Task implements ValueSink {
   }
 
   private void start(SimServer.Run run) {
-    warm();
+    Key[] keys = warm(run);
     long[] tokens = new long[keys.length];
     @Nullable Miss[] misses = new Miss[keys.length];
     Page page = run.engine().openPage(request.arrivalNanos());

@@ -12,10 +12,12 @@ import java.util.function.LongFunction;
  * @param cycleSeconds how often a controller decides
  * @param stores makes a server's store from its capacity
  * @param refresh whether servers fetch changed hot keys in the background
+ * @param stepNanos how old a view of a backend's queue its fetches get
  */
 public record Setup(
     String policy,
     AllocatorSettings allocator,
     int cycleSeconds,
     LongFunction<Store> stores,
-    boolean refresh) {}
+    boolean refresh,
+    long stepNanos) {}

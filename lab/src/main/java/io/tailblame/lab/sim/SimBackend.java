@@ -1,84 +1,104 @@
 package io.tailblame.lab.sim;
 
+import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
+
 import io.tailblame.lab.scenario.BackendSpec;
-import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.WorkerQueue;
 import io.tailblame.lab.traffic.Workload;
-import io.tailblame.lab.traffic.WriteGenerator;
-import io.tailblame.source.ChangeLog;
-import io.tailblame.source.Changes;
-import io.tailblame.source.Position;
-import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** One backend's machine: its queue, its writes and its feed. */
+/**
+ * One backend's machine. It runs between the servers' steps, and during them they only read it.
+ *
+ * <p>It puts every fetch of the step that has ended through its one queue, in order of arrival, and
+ * notes at each millisecond how long a newcomer would have waited. In the next step a fetch takes
+ * its wait from that record, so it meets the queue as it truly was one step earlier. The queue
+ * builds and drains as it would, and pages arrive independently of it, so their waits have the
+ * right distribution. Writes depend on nothing, so they are made a step ahead, and are exact.
+ */
 final class SimBackend {
-  private static final long LOG_BYTES = 16 << 20;
+  private static final long SAMPLE_NANOS = 1_000_000;
+
+  /** The record has the waits of this many workers. A longer batch repeats the last. */
+  private static final int SAMPLED_WORKERS = 16;
+
+  /** When one server's fetches reached the backend. Only that server adds to it. */
+  static final class Arrivals {
+    private long[] nanos = new long[16];
+    private int count;
+
+    void add(long atNanos) {
+      if (count == nanos.length) {
+        nanos = Arrays.copyOf(nanos, 2 * count);
+      }
+      nanos[count++] = atNanos;
+    }
+
+    private void moveTo(Arrivals all) {
+      for (int i = 0; i < count; i++) {
+        all.add(nanos[i]);
+      }
+      count = 0;
+    }
+  }
 
   final int index;
   final BackendSpec spec;
-  final Host host;
-  final Versions versions;
+  final Workload workload;
+  final SimWrites writes;
 
-  private final World world;
-  private final Workload workload;
   private final WorkerQueue queue;
-  private final WriteGenerator writes;
-  private final ChangeLog log = ChangeLog.origin(1, LOG_BYTES);
-  private int version;
+  private final Arrivals[] fromServers;
+  private final Arrivals merged = new Arrivals();
+  private final long stepNanos;
+  private final long[][] waitsNanos;
+  private long stepStartNanos;
 
   long fetches;
-  long servedBytes;
 
-  SimBackend(World world, Host host, int index, Workload workload) {
-    this.world = world;
-    this.host = host;
+  SimBackend(World world, VirtualTime time, int index, Workload workload) {
     this.index = index;
     this.workload = workload;
     spec = world.scenario.backends().get(index);
-    versions = new Versions(world.checker, index, spec);
+    writes = new SimWrites(world, index);
     queue = new WorkerQueue(world.scenario, world.timeline, index);
-    writes = new WriteGenerator(world.scenario, world.timeline, index);
-    scheduleWrite();
+    fromServers = new Arrivals[world.scenario.servers()];
+    Arrays.setAll(fromServers, server -> new Arrivals());
+    stepNanos = time.stepNanos;
+    waitsNanos = new long[(int) -Math.floorDiv(-stepNanos, SAMPLE_NANOS)][];
+    Host host = time.newService();
+    host.repeat(0, stepNanos, () -> prepareStep(host.nanos() + HOP_NANOS));
+  }
+
+  Arrivals arrivalsFrom(int server) {
+    return fromServers[server];
+  }
+
+  /** Returns how long a batch that arrives in this step waits for each worker, shortest first. */
+  long[] waitsNanos(long arrivalNanos) {
+    return waitsNanos[(int) ((arrivalNanos - stepStartNanos) / SAMPLE_NANOS)];
   }
 
   long offeredNanos() {
     return queue.offeredNanos();
   }
 
-  private void scheduleWrite() {
-    WriteGenerator.Write write = writes.next();
-    if (write != null) {
-      host.at(write.atNanos(), () -> write(write.id()));
+  private void prepareStep(long startNanos) {
+    merged.count = 0;
+    for (Arrivals arrivals : fromServers) {
+      arrivals.moveTo(merged);
     }
-  }
-
-  private void write(long id) {
-    version = Math.incrementExact(version);
-    versions.written(id, version, host.nanos());
-    log.append(Keyspace.key(id));
-    scheduleWrite();
-  }
-
-  void readFeed(Host server, @Nullable Position since, CompletableFuture<Changes> answer) {
-    if (!world.timeline.backendDown(index, host.nanos())) {
-      Changes changes = log.read(since);
-      host.send(server, () -> answer.complete(changes));
+    Arrays.sort(merged.nanos, 0, merged.count);
+    fetches += merged.count;
+    int next = 0;
+    for (int sample = 0; sample < waitsNanos.length; sample++) {
+      long sampleNanos = Math.min(startNanos, startNanos - stepNanos + (sample + 1) * SAMPLE_NANOS);
+      while (next < merged.count && merged.nanos[next] < sampleNanos) {
+        queue.admit(merged.nanos[next++]);
+      }
+      waitsNanos[sample] = queue.waitsNanos(sampleNanos, SAMPLED_WORKERS);
     }
-  }
-
-  /** Queues a fetch. Its value is read before it queues, so that it is as old as it can be. */
-  void admit(SimSource.Fetch fetch) {
-    fetches++;
-    long readyNanos = queue.admit(host.nanos());
-    if (readyNanos == WorkerQueue.OVERDUE) {
-      host.send(fetch.refusal(), host.nanos() + world.scenario.deadlineNanos());
-    } else if (readyNanos == WorkerQueue.SILENT) {
-      host.send(fetch.forgetting(), host.nanos() + fetch.lifetimeNanos);
-    } else {
-      int sizeBytes = workload.sizeBytes(index, fetch.id);
-      servedBytes += sizeBytes;
-      host.send(fetch.answer(versions.token(fetch.id, version), sizeBytes), readyNanos);
-    }
+    stepStartNanos = startNanos;
+    writes.makeBefore(startNanos + stepNanos);
   }
 }

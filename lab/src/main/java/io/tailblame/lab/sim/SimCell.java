@@ -44,15 +44,30 @@ final class SimCell {
 
   private static void send(SimServer from, @Nullable SimServer to, Consumer<Pool> message) {
     if (to != null) {
-      from.machine.send(
-          to.machine,
-          () ->
-              to.receive(
-                  run -> {
-                    if (run.pool() != null) {
-                      message.accept(run.pool());
-                    }
-                  }));
+      from.machine.send(new Delivery(to, message), from.machine.nanos());
+    }
+  }
+
+  private static final class Delivery extends Task implements Consumer<SimServer.Run> {
+    private final SimServer to;
+    private final Consumer<Pool> message;
+
+    Delivery(SimServer to, Consumer<Pool> message) {
+      super(to.machine);
+      this.to = to;
+      this.message = message;
+    }
+
+    @Override
+    void run() {
+      to.receive(this);
+    }
+
+    @Override
+    public void accept(SimServer.Run run) {
+      if (run.pool() != null) {
+        message.accept(run.pool());
+      }
     }
   }
 

@@ -14,6 +14,7 @@ import io.tailblame.server.status.FleetStatus;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The controller's machine, and the network between it and the servers. */
@@ -21,6 +22,7 @@ final class SimControl {
   private static final String NAME = "controller";
 
   private final World world;
+  private final VirtualTime time;
   private final Host machine;
   private final Map<String, SimServer> servers = new LinkedHashMap<>();
   private @Nullable Controller controller;
@@ -28,9 +30,10 @@ final class SimControl {
   private @Nullable Dashboard dashboard;
   private int starts;
 
-  SimControl(World world, Host machine) {
+  SimControl(World world, VirtualTime time) {
     this.world = world;
-    this.machine = machine;
+    this.time = time;
+    machine = time.newService();
     settings = new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
     machine.at(0, this::startIfDue);
     for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
@@ -64,7 +67,7 @@ final class SimControl {
   private void kill() {
     controller = null;
     for (SimServer server : servers.values()) {
-      machine.send(server.machine, () -> server.receive(run -> run.reporter().lost(NAME)));
+      send(server, run -> run.reporter().lost(NAME));
     }
   }
 
@@ -83,8 +86,13 @@ final class SimControl {
   private void direct(String name, Directive directive) {
     SimServer server = servers.get(name);
     if (server != null) {
-      machine.send(server.machine, () -> server.receive(run -> obey(server, run, directive)));
+      send(server, run -> obey(server, run, directive));
     }
+  }
+
+  /** Ticks fall at the ends of steps, so a policy is on time. Other messages wait for one. */
+  private void send(SimServer server, Consumer<SimServer.Run> message) {
+    machine.send(Task.of(server.machine, () -> server.receive(message)), time.serversNanos());
   }
 
   /** Runs on the server's machine, as do the methods below. */

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ final class SimServer {
     this.cell = cell;
     this.control = control;
     name = "server-" + index;
-    versions = backends.stream().map(backend -> backend.versions).toArray(Versions[]::new);
+    versions = backends.stream().map(backend -> backend.writes.versions).toArray(Versions[]::new);
     tally = new Tally(backends.size());
     machine.at(0, this::followTimeline);
     machine.repeat(0, AUDIT_NANOS, this::audit);
@@ -105,9 +106,10 @@ final class SimServer {
     Engine engine =
         new Engine(world.setup.stores().apply(world.scenario.cacheBytes()), host, incarnation);
     engine.apply(saved);
+    SplittableRandom service = Seeds.random(incarnation, "service", 0);
     Backend[] added =
         backends.stream()
-            .map(backend -> engine.addBackend(settings(host, backend)))
+            .map(backend -> engine.addBackend(settings(host, backend, service)))
             .toArray(Backend[]::new);
     Pool pool = world.setup.allocator().pooling() ? cell.join(this, engine) : null;
     Reporter reporter = new Reporter(new ServerId(name, incarnation, "", null));
@@ -116,8 +118,8 @@ final class SimServer {
     audit();
   }
 
-  private BackendSettings settings(Host host, SimBackend backend) {
-    SimSource source = new SimSource(world, host, index, backend);
+  private BackendSettings settings(Host host, SimBackend backend, SplittableRandom service) {
+    SimSource source = new SimSource(this, host, backend, service);
     return BackendSettings.of(backend.spec.name(), source)
         .withFeed(backend.spec.feed() ? source : null)
         .withDeadlineNanos(world.scenario.deadlineNanos())

@@ -1,96 +1,94 @@
 package io.tailblame.lab.sim;
 
+import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
+
 import io.tailblame.data.Key;
 import io.tailblame.lab.baseline.Tokens;
 import io.tailblame.lab.check.FetchWatch;
 import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.lab.traffic.WorkerQueue;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** How one run of one server reaches one backend. It watches for duplicate fetches on the way. */
+/**
+ * How one run of one server reaches one backend. It works out each answer as the request leaves,
+ * and watches for duplicate fetches on the way. Only that server's thread may call it.
+ */
 final class SimSource implements Source, ChangeFeed {
-  private final Host server;
-  private final int serverIndex;
+  private final SimServer server;
+  private final Host process;
   private final SimBackend backend;
-  private final Host backendHost;
+  private final SimBackend.Arrivals arrivals;
+  private final WorkerQueue queue;
   private final FetchWatch watch;
 
-  SimSource(World world, Host server, int serverIndex, SimBackend backend) {
+  SimSource(SimServer server, Host process, SimBackend backend, SplittableRandom random) {
     this.server = server;
-    this.serverIndex = serverIndex;
+    this.process = process;
     this.backend = backend;
-    backendHost = backend.host;
+    World world = server.world;
+    arrivals = backend.arrivalsFrom(server.index);
+    queue = new WorkerQueue(world.scenario, world.timeline, backend.index, random);
     watch =
         new FetchWatch(
-            backend.spec.name(), found -> world.checker.duplicateFetch(found, server.nanos()));
+            backend.spec.name(), found -> world.checker.duplicateFetch(found, process.nanos()));
   }
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     CompletableFuture<Changes> answer = new CompletableFuture<>();
-    server.send(backendHost, () -> backend.readFeed(server, since, answer));
+    long arrivalNanos = process.nanos() + HOP_NANOS;
+    if (!server.world.timeline.backendDown(backend.index, arrivalNanos)) {
+      Changes changes = backend.writes.feedAt(arrivalNanos, since);
+      process.at(arrivalNanos + HOP_NANOS, () -> answer.complete(changes));
+    }
     return answer;
   }
 
+  /** A value is read before its fetch queues, so that it is as old as it can be. */
   @Override
   public void fetch(Batch batch) {
     List<Key> keys = batch.keys();
-    for (int place = 0; place < keys.size(); place++) {
-      server.send(new Fetch(batch, place, Keyspace.parse(keys.get(place))), server.nanos());
-    }
-  }
-
-  /** One key on its way to the backend. It makes the task that brings the outcome back. */
-  final class Fetch extends Task {
-    final long id;
-    final long lifetimeNanos;
-    private final Batch batch;
-    private final int place;
-    private final FetchWatch.Fetch watched;
-    private final SimBackend target = backend;
-    private final Host sender = server;
-
-    Fetch(Batch batch, int place, long id) {
-      super(backendHost);
-      this.batch = batch;
-      this.place = place;
-      this.id = id;
-      lifetimeNanos = batch.lifetimeNanos();
-      watched = watch.arrived(serverIndex, id, server.nanos(), lifetimeNanos);
-    }
-
-    @Override
-    void run() {
-      target.admit(this);
-    }
-
-    Task answer(long token, int sizeBytes) {
-      return new Task(sender) {
-        @Override
-        void run() {
-          watched.end();
-          batch.answer(place, Tokens.value(token, sizeBytes));
-        }
-      };
-    }
-
-    Task refusal() {
-      return Task.of(
-          sender,
-          () -> {
-            watched.end();
-            batch.fail(place, "it queued for longer than the deadline");
-          });
-    }
-
-    Task forgetting() {
-      return Task.of(sender, watched::end);
+    long sentNanos = process.nanos();
+    long arrivalNanos = sentNanos + HOP_NANOS;
+    int version = backend.writes.versionAt(arrivalNanos);
+    queue.restart(arrivalNanos, backend.waitsNanos(arrivalNanos), keys.size());
+    for (int i = 0; i < keys.size(); i++) {
+      int place = i;
+      long id = Keyspace.parse(keys.get(place));
+      FetchWatch.Fetch watched = watch.arrived(server.index, id, sentNanos, batch.lifetimeNanos());
+      arrivals.add(arrivalNanos);
+      long readyNanos = queue.admit(arrivalNanos);
+      if (readyNanos == WorkerQueue.OVERDUE) {
+        process.at(
+            arrivalNanos + server.world.scenario.deadlineNanos() + HOP_NANOS,
+            () -> {
+              watched.end();
+              batch.fail(place, "it queued for longer than the deadline");
+            });
+      } else if (readyNanos == WorkerQueue.SILENT) {
+        process.at(arrivalNanos + batch.lifetimeNanos() + HOP_NANOS, watched::end);
+      } else {
+        long token = backend.writes.versions.token(id, version);
+        int sizeBytes = backend.workload.sizeBytes(backend.index, id);
+        server.tally.fetchedBytes += sizeBytes;
+        process.at(
+            readyNanos + HOP_NANOS,
+            new Task(process) {
+              @Override
+              void run() {
+                watched.end();
+                batch.answer(place, Tokens.value(token, sizeBytes));
+              }
+            });
+      }
     }
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.lab.sim;
 
 import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.BackendRule;
+import io.tailblame.cluster.control.Controller;
 import io.tailblame.lab.RunFlags;
 import io.tailblame.lab.RunFlags.Switch;
 import io.tailblame.lab.baseline.CaffeineStore;
@@ -113,6 +114,12 @@ public final class SimulateCommand implements Callable<Integer> {
   private @Nullable Path trace;
 
   @Option(
+      names = "--step",
+      paramLabel = "T",
+      description = "How late fetches see their backend's queue. Less is slower. Default: 50ms.")
+  private String step = "50ms";
+
+  @Option(
       names = "--threads",
       paramLabel = "N",
       description = "Changes the speed, never the result. Default: by the traffic, up to 8.")
@@ -187,6 +194,10 @@ public final class SimulateCommand implements Callable<Integer> {
     if (cycleNanos == 0 || cycleNanos % SECOND_NANOS != 0) {
       throw new ConfigException("--cycle: write a whole number of seconds, such as 5s");
     }
+    long stepNanos = RunFlags.nanos("--step", step);
+    if (stepNanos < VirtualTime.HOP_NANOS || Controller.TICK_NANOS % stepNanos != 0) {
+      throw new ConfigException("--step: write 0.25ms or more that divides 250ms, such as 1ms");
+    }
     boolean ours = !caffeine && eviction == Eviction.DEFAULT;
     LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;
     return new Setup(
@@ -194,7 +205,8 @@ public final class SimulateCommand implements Callable<Integer> {
         allocatorSettings(scenario),
         (int) (cycleNanos / SECOND_NANOS),
         ours ? ArenaStore::sizesOnly : rival,
-        refresh == null ? ours : refresh == Switch.ON);
+        refresh == null ? ours : refresh == Switch.ON,
+        stepNanos);
   }
 
   private AllocatorSettings allocatorSettings(Scenario scenario) {

@@ -23,16 +23,15 @@ import org.jspecify.annotations.Nullable;
 public final class Simulation {
   private static final int CELL_SERVERS = 64;
 
-  /** Clients post a page this early, so that its server's thread can get ready when it is idle. */
-  private static final long NOTICE_NANOS = 12 * HOP_NANOS;
-
   private final World world;
   private final Workload workload;
   private final VirtualTime time;
+  private final int threads;
   private final SimControl control;
   private final Host clients;
   private final List<SimBackend> backends = new ArrayList<>();
   private final List<SimServer> servers = new ArrayList<>();
+  private long postedNanos;
   private long fetches;
   private long servedBytes;
   private long peerBytes;
@@ -41,12 +40,13 @@ public final class Simulation {
       Scenario scenario, Timeline timeline, Workload workload, Setup setup, int threads) {
     this.workload = workload;
     world = new World(scenario, timeline, setup);
-    time = new VirtualTime(Math.min(threads, scenario.servers()));
-    control = new SimControl(world, time.newService());
-    for (int index = 0; index < scenario.backends().size(); index++) {
-      backends.add(new SimBackend(world, time.newService(), index, workload));
-    }
+    time = new VirtualTime(setup.stepNanos());
+    this.threads = threads;
     clients = time.newService();
+    control = new SimControl(world, time);
+    for (int index = 0; index < scenario.backends().size(); index++) {
+      backends.add(new SimBackend(world, time, index, workload));
+    }
     List<SimCell> cells = new ArrayList<>();
     while (cells.size() * CELL_SERVERS < scenario.servers()) {
       cells.add(new SimCell());
@@ -72,7 +72,7 @@ public final class Simulation {
 
   /** Runs to the end, once, giving each window to {@code progress} when its pages are due. */
   public Summary run(Consumer<Window> progress) {
-    postPages();
+    clients.repeat(0, time.stepNanos, this::postPages);
     for (int window = 0; window < world.scores.windows(); window++) {
       int ended = window;
       long endNanos = world.scores.windowEndNanos(window);
@@ -83,7 +83,7 @@ public final class Simulation {
               () -> progress.accept(world.scores.window(ended)));
     }
     long endNanos = world.scenario.endNanos() + world.scenario.deadlineNanos() + 1;
-    time.run(endNanos, world.setup.allocator().pooling());
+    time.run(endNanos, world.setup.allocator().pooling(), threads);
     servers.forEach(SimServer::abandonPages);
     return world.scores.summary(verdict());
   }
@@ -98,18 +98,18 @@ public final class Simulation {
 
   /** The cache is embedded in the client, so a page reaches its server as it arrives. */
   private void postPages() {
-    for (PageRequest page = workload.next(); page != null; page = workload.next()) {
-      clients.send(new OpenPage(servers.get(page.server()), page), page.arrivalNanos() - HOP_NANOS);
-      if (page.arrivalNanos() - NOTICE_NANOS > clients.nanos()) {
-        clients.at(page.arrivalNanos() - NOTICE_NANOS, this::postPages);
-        return;
+    while (postedNanos < clients.nanos() + time.stepNanos) {
+      PageRequest page = workload.next();
+      postedNanos = page == null ? Long.MAX_VALUE : page.arrivalNanos();
+      if (page != null) {
+        clients.send(new OpenPage(servers.get(page.server()), page), postedNanos - HOP_NANOS);
       }
     }
   }
 
   private void countTraffic(long nanos) {
     long newFetches = backends.stream().mapToLong(b -> b.fetches).sum() - fetches;
-    long newServedBytes = backends.stream().mapToLong(b -> b.servedBytes).sum() - servedBytes;
+    long newServedBytes = servers.stream().mapToLong(s -> s.tally.fetchedBytes).sum() - servedBytes;
     long newPeerBytes = servers.stream().mapToLong(s -> s.tally.peerBytes).sum() - peerBytes;
     world.scores.fetched(nanos, newFetches, newServedBytes);
     world.scores.peerBytes(nanos, newPeerBytes);

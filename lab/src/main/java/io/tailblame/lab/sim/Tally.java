@@ -10,6 +10,7 @@ final class Tally {
   final long[] misses;
   final long[] slowPagesBlocked;
   long provenCurrent;
+  long fetchedBytes;
   long peerBytes;
 
   private final Runnable[] noteEnded;

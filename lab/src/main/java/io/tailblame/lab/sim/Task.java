@@ -42,8 +42,4 @@ abstract class Task implements Scheduler.Timer {
   public void cancel() {
     cancelled = true;
   }
-
-  final boolean isBefore(Task other) {
-    return atNanos < other.atNanos || (atNanos == other.atNanos && order < other.order);
-  }
 }

@@ -48,7 +48,7 @@ final class Versions {
     return true;
   }
 
-  /** Loads what {@link #judge} will need. The result means nothing, so it may race with a write. */
+  /** Loads what {@link #judge} will need. The result means nothing. */
   int touch(long id) {
     return lastWrite[slot(id)];
   }

@@ -1,8 +1,11 @@
 package io.tailblame.lab.traffic;
 
+import static java.util.Comparator.comparingLong;
+
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 
 /**
@@ -18,21 +21,28 @@ public final class WorkerQueue {
   /** The backend is down when the fetch arrives or ends, so it never answers. */
   public static final long SILENT = -2;
 
+  private static final long[] NO_WAIT = {0};
+
   private final BackendSpec spec;
   private final Timeline timeline;
   private final int backend;
   private final long deadlineNanos;
   private final SplittableRandom random;
-  private final long[] freeAtNanos;
+  private long[] freeAtNanos = {};
   private long offeredNanos;
 
   public WorkerQueue(Scenario scenario, Timeline timeline, int backend) {
+    this(scenario, timeline, backend, Seeds.random(scenario.seed(), "service", backend));
+    freeAtNanos = new long[spec.workers()];
+  }
+
+  /** Makes a queue for one batch at a time, each of which must begin with {@link #restart}. */
+  public WorkerQueue(Scenario scenario, Timeline timeline, int backend, SplittableRandom random) {
     this.timeline = timeline;
     this.backend = backend;
     spec = scenario.backends().get(backend);
     deadlineNanos = scenario.deadlineNanos();
-    random = Seeds.random(scenario.seed(), "service", backend);
-    freeAtNanos = new long[spec.workers()];
+    this.random = random;
   }
 
   /**
@@ -56,6 +66,42 @@ public final class WorkerQueue {
     long endNanos = startNanos + serviceNanos;
     occupyEarliestUntil(endNanos);
     return timeline.backendDown(backend, endNanos) ? SILENT : endNanos;
+  }
+
+  /**
+   * Returns how long a batch that arrived now would wait for each of the workers that fall free
+   * first, up to {@code limit} of them. The last wait stands for any that follow. Do not change it.
+   */
+  public long[] waitsNanos(long nanos, int limit) {
+    int count = Math.min(limit, freeAtNanos.length);
+    int idle = 0;
+    for (int slot = 0; slot < Math.min(4 * count, freeAtNanos.length) && idle < count; slot++) {
+      idle += freeAtNanos[slot] <= nanos ? 1 : 0;
+    }
+    if (idle == count) {
+      return NO_WAIT;
+    }
+    long[] waits = new long[count];
+    var candidates = new PriorityQueue<Integer>(comparingLong(slot -> freeAtNanos[slot]));
+    candidates.add(0);
+    for (int i = 0; i < count; i++) {
+      int slot = candidates.remove();
+      waits[i] = Math.max(0, freeAtNanos[slot] - nanos);
+      for (int child = 2 * slot + 1; child < Math.min(2 * slot + 3, freeAtNanos.length); child++) {
+        candidates.add(child);
+      }
+    }
+    return waits;
+  }
+
+  /**
+   * Makes this the queue that a batch of so many keys meets, given another's {@link #waitsNanos}.
+   */
+  public void restart(long nanos, long[] waitsNanos, int keys) {
+    freeAtNanos = new long[Math.min(keys, spec.workers())];
+    for (int i = 0; i < freeAtNanos.length; i++) {
+      freeAtNanos[i] = nanos + waitsNanos[Math.min(i, waitsNanos.length - 1)];
+    }
   }
 
   /** Returns the worker time that all fetches so far have asked for, served or not. */

@@ -51,7 +51,7 @@ class SimulationTest {
       Scenario scenario, boolean pooled, int threads, LongFunction<Store> stores) {
     Timeline timeline = new Timeline(scenario);
     AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
-    Setup setup = new Setup("tail-blame", settings, 1, stores, true);
+    Setup setup = new Setup("tail-blame", settings, 1, stores, true, SECOND / 20);
     return new Simulation(
         scenario, timeline, new PageGenerator(scenario, timeline, 0, 1), setup, threads);
   }
