@@ -14,8 +14,10 @@ import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Router;
 import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.load.Load;
 import io.tailblame.lab.load.PageLoad;
 import io.tailblame.lab.load.PageLoad.Lateness;
+import io.tailblame.lab.load.RemoteLoad;
 import io.tailblame.lab.load.Run;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.score.Summary;
@@ -40,11 +42,6 @@ final class Bench {
   /** More late pages than this could move a window's p99. */
   private static final double MAX_LATE_SHARE = 0.001;
 
-  private static final int PAGES_A_SECOND_A_THREAD = 2000;
-
-  /** A slow server needs a new connection for each page, which costs far more than the page. */
-  private static final int FEWEST_THREADS = 4;
-
   private final Setup setup;
   private final Layout layout;
   private final Scenario scenario;
@@ -61,7 +58,7 @@ final class Bench {
   }
 
   /** Returns the exit code. */
-  int run(RunFlags flags) throws IOException, InterruptedException, ExecutionException {
+  int run(RunFlags flags) throws IOException, InterruptedException {
     System.out.printf(
         "%s: %d servers of %s, %d backends, policy %s, pool %s, goal %s. It takes %s.%n",
         scenario.name(),
@@ -106,13 +103,11 @@ final class Bench {
   }
 
   private Summary measure(ProcessFleet fleet, ReportTap tap, @Nullable Dashboard report)
-      throws InterruptedException, ExecutionException {
+      throws InterruptedException {
     List<InetSocketAddress> servers = clients(fleet, tap);
     ExecutorService pacer = Executors.newSingleThreadExecutor();
     try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
-        PageLoad load =
-            new PageLoad(
-                stage.run(), servers, Stage.secret(layout), threads(), disturbance::connected);
+        Load load = load(stage.run(), servers);
         Outages outages =
             new Outages(layout.isSpread() ? servers : List.of(), stage.run().checker().faults());
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
@@ -122,9 +117,16 @@ final class Bench {
       stage.writes().start();
       disturbance.begin(fleet, run.checker(), stage.watch(), stage.writes()::setExtraPerSecond);
       Progress progress = new Progress(run, fleet, stage.watch());
-      progress.follow(charts::add);
+      progress.follow(
+          window -> {
+            charts.add(window);
+            if (pages.isDone()) {
+              outcome(pages);
+            }
+          });
       extras.put("cores", progress.cores());
-      Lateness lateness = pages.get();
+      Lateness lateness = outcome(pages);
+      extras.putAll(load.figures());
       extras.put("acknowledged_writes", stage.writes().acknowledged());
       if (outages.count() > 0) {
         extras.put("server_deaths", outages.count());
@@ -141,11 +143,22 @@ final class Bench {
     }
   }
 
-  private int threads() {
-    int wanted = (int) Math.ceil(scenario.pages().peakPerSecond() / PAGES_A_SECOND_A_THREAD);
-    return Math.max(
-        1,
-        Math.min(Math.max(FEWEST_THREADS, wanted), Runtime.getRuntime().availableProcessors() - 1));
+  private Load load(Run run, List<InetSocketAddress> servers) {
+    LoadPlan plan = new LoadPlan(layout);
+    String secret = Stage.secret(layout);
+    return secret == null || plan.hosts().isEmpty()
+        ? new PageLoad(run, servers, secret, plan.threads(), disturbance::connected)
+        : new RemoteLoad(
+            run, plan.digest(), plan.hosts().stream().map(plan::address).toList(), secret);
+  }
+
+  /** Returns what the load returned, or throws what made it fail. */
+  private static Lateness outcome(Future<Lateness> pages) {
+    try {
+      return pages.get();
+    } catch (ExecutionException | InterruptedException e) {
+      throw e.getCause() instanceof FleetException failure ? failure : new IllegalStateException(e);
+    }
   }
 
   /** Reports the scores of some of the pages, unless they are all of them. */

@@ -12,7 +12,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -46,7 +45,7 @@ public final class BenchCommand implements Callable<Integer> {
   private @Nullable String slack;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException {
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     String policy = flags.policy(RunFlags.POLICIES);
     long slackNanos = slack == null ? Bench.USUAL_SLACK_NANOS : RunFlags.nanos("--slack", slack);

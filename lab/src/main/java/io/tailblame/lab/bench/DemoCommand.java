@@ -11,7 +11,6 @@ import io.tailblame.lab.scenario.ScenarioReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutionException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -25,7 +24,7 @@ public final class DemoCommand implements Callable<Integer> {
   @Mixin private RunFlags flags = new RunFlags();
 
   @Override
-  public Integer call() throws IOException, InterruptedException, ExecutionException {
+  public Integer call() throws IOException, InterruptedException {
     Scenario scenario;
     try (InputStream in = requireNonNull(DemoCommand.class.getResourceAsStream("/" + FILE))) {
       scenario = flags.applyTo(ScenarioReader.read(FILE, in.readAllBytes()));

@@ -89,6 +89,13 @@ final class FleetFlags {
       description = "With --backends-on: other machines for the controllers.")
   private List<String> controllerHosts = new ArrayList<>();
 
+  @Option(
+      names = "--load-on",
+      paramLabel = "HOST",
+      split = ",",
+      description = "With --servers-on: the machines that send the pages. Default: that of bench.")
+  private List<String> loadHosts = new ArrayList<>();
+
   /**
    * Where no flag says otherwise, asks for two processes of every role, and gives servers the
    * collector that {@code tailblame server} has. The serial one is cheaper, but pauses for up to
@@ -120,7 +127,7 @@ final class FleetFlags {
             1,
             backends));
     Layout layout =
-        serverHosts.isEmpty() && backendHosts.isEmpty()
+        serverHosts.isEmpty() && backendHosts.isEmpty() && loadHosts.isEmpty()
             ? onLoopback(scenario, counts)
             : spread(scenario, counts);
     Setup setup = new Setup(layout, host, policy, pooled, List.copyOf(javaOptions));
@@ -196,6 +203,7 @@ final class FleetFlags {
     if (!controllerHosts.isEmpty()) {
       hosts.put(Role.CONTROLLER, controllerHosts);
     }
+    hosts.put(Role.DRIVER, loadHosts.stream().distinct().toList());
     int clients = scenario.servers();
     int first = firstPort(clients + new Layout(scenario, counts, hosts, 0, 0).otherPorts());
     return new Layout(scenario, counts, hosts, first, first + clients);

@@ -28,6 +28,10 @@ final class Readiness {
   private static final int TIMEOUT_MILLIS = 5000;
   private static final int RETRY_MILLIS = 100;
 
+  private interface Probe {
+    void run() throws IOException;
+  }
+
   private Readiness() {}
 
   static void await(Layout layout, List<Node> nodes, ProcessFleet fleet, @Nullable String secret)
@@ -35,22 +39,38 @@ final class Readiness {
     List<String> page = new ArrayList<>(List.of("MGET"));
     layout.scenario().backends().forEach(backend -> page.add(backend.name() + ":0"));
     for (Node node : nodes) {
-      long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
-      while (node.role() != Role.BACKENDS) {
-        fleet.requireAlive();
-        try {
-          if (node.role() == Role.SERVER) {
-            ask(Layout.socket(layout.client(node)), secret, page);
-          } else {
-            connect(Layout.socket(layout.link(node))).close();
-          }
-          break;
-        } catch (IOException notYet) {
-          if (Clock.SYSTEM.nanos() > giveUpNanos) {
-            throw new FleetException(node + " is not ready: " + notYet.getMessage());
-          }
-          Thread.sleep(RETRY_MILLIS);
+      if (node.role() != Role.BACKENDS) {
+        retry(
+            node.toString(),
+            () -> {
+              fleet.requireAlive();
+              if (node.role() == Role.SERVER) {
+                ask(Layout.socket(layout.client(node)), secret, page);
+              } else {
+                connect(Layout.socket(layout.link(node))).close();
+              }
+            });
+      }
+    }
+  }
+
+  static void awaitLoad(LoadPlan plan) throws InterruptedException {
+    for (String host : plan.hosts()) {
+      retry("the load on " + host, () -> connect(Layout.socket(plan.address(host))).close());
+    }
+  }
+
+  private static void retry(String what, Probe probe) throws InterruptedException {
+    long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
+    while (true) {
+      try {
+        probe.run();
+        return;
+      } catch (IOException notYet) {
+        if (Clock.SYSTEM.nanos() > giveUpNanos) {
+          throw new FleetException(what + " is not ready: " + notYet.getMessage());
         }
+        Thread.sleep(RETRY_MILLIS);
       }
     }
   }

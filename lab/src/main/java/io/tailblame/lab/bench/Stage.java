@@ -34,6 +34,7 @@ final class Stage implements AutoCloseable {
     Scenario scenario = layout.scenario();
     String secret = secret(layout);
     Readiness.await(layout, layout.nodes(), fleet, secret);
+    Readiness.awaitLoad(new LoadPlan(layout));
     Checker checker =
         new Checker(
             scenario.backends().stream().map(BackendSpec::name).toList(),

@@ -1,5 +1,6 @@
 package io.tailblame.lab.bench;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.lab.RunFlags;
@@ -11,6 +12,7 @@ import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Router;
 import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.load.LoadPost;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.server.config.ConfigException;
@@ -55,16 +57,22 @@ public final class UpCommand implements Callable<Integer> {
     long restartNanos = RunFlags.nanos("--restart-after", restartAfter);
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     Setup setup = fleetFlags.setup(scenario, host, flags.policy(RunFlags.POLICIES), flags.pooled());
-    if (setup.localNodes().isEmpty()) {
-      throw new ConfigException("--as: name one of the machines in --servers-on or --backends-on");
-    }
     Layout layout = setup.layout();
+    LoadPlan load = new LoadPlan(layout);
+    boolean sendsPages = load.hosts().contains(host);
+    if (setup.localNodes().isEmpty() && !sendsPages) {
+      throw new ConfigException("--as: name one of the machines that the other flags list");
+    }
     try (ReportTap tap = new ReportTap(layout.scenario(), Router.DIRECT);
         ProcessFleet fleet = new ProcessFleet(setup, tap, node -> Map.of())) {
       if (layout.isSpread()) {
         // The clock of a fleet on several machines is started by the bench that drives it.
-        Readiness.await(layout, setup.localNodes(), fleet, Stage.secret(layout));
-        return serve(setup, fleet, restartNanos);
+        String secret = requireNonNull(Stage.secret(layout));
+        Readiness.await(layout, setup.localNodes(), fleet, secret);
+        try (LoadPost post =
+            sendsPages ? new LoadPost(load.part(host), load.address(host), secret) : null) {
+          return serve(setup, fleet, restartNanos);
+        }
       }
       try (Stage stage = new Stage(layout, fleet, tap, 0)) {
         return serve(setup, fleet, restartNanos);

@@ -83,7 +83,12 @@ public record Layout(
   }
 
   public int otherPorts() {
-    return nodePorts() + PORTS_A_BACKEND * scenario.backends().size();
+    return nodePorts() + PORTS_A_BACKEND * scenario.backends().size() + 1;
+  }
+
+  /** Returns where a machine that sends pages hears from the driver. */
+  public int loadPort() {
+    return otherPort + otherPorts() - 1;
   }
 
   private int nodePorts() {

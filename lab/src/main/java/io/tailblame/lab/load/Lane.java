@@ -63,7 +63,7 @@ final class Lane {
   void submit(PageRequest page) {
     loop.execute(
         () -> {
-          long lateNanos = judge.run().elapsedNanos() - page.arrivalNanos();
+          long lateNanos = judge.schedule().elapsedNanos() - page.arrivalNanos();
           judge.noteSending(page, lateNanos > PageLoad.LATE_NANOS);
           send(page, page.server(), 1);
         });

@@ -74,7 +74,7 @@ final class PageConnection extends ByteToMessageDecoder {
     scored = false;
     lookup = BEFORE_ARRAY;
     answered = 0;
-    long patienceNanos = judge.run().scenario().deadlineNanos() + GIVE_UP_AFTER_DEADLINE_NANOS;
+    long patienceNanos = judge.schedule().scenario().deadlineNanos() + GIVE_UP_AFTER_DEADLINE_NANOS;
     timer = channel.executor().schedule(this::giveUp, patienceNanos, NANOSECONDS);
     flight = new Flight(page, server, Clock.SYSTEM.nanos());
     channel.writeAndFlush(out, channel.voidPromise());
@@ -94,7 +94,7 @@ final class PageConnection extends ByteToMessageDecoder {
         return;
       }
       if (lookup == current.page().lookups()) {
-        boolean seemsLate = judge.run().checker().isLate(current.sentNanos(), arrivedNanos);
+        boolean seemsLate = arrivedNanos - current.sentNanos() > judge.schedule().scenario().deadlineNanos();
         score(seemsLate ? Arrival.ofLastBytes(channel.channel(), arrivedNanos) : arrivedNanos);
         end();
         if (!lane.keep(this, server)) {

@@ -1,48 +1,23 @@
 package io.tailblame.lab.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.EventExecutor;
-import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Security;
-import io.tailblame.lab.traffic.PageGenerator;
-import io.tailblame.lab.traffic.PageRequest;
 import java.net.InetSocketAddress;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.Semaphore;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sends a scenario's pages, each at its scheduled time whatever became of the earlier ones. One
- * thread calls it.
- *
- * <p>A page's latency runs from that scheduled time. So if this process falls behind, the scores
- * get worse and never better, and it says that it happened.
- */
-public final class PageLoad implements Callable<PageLoad.Lateness>, AutoCloseable {
+/** Sends all of a run's pages from this process. One thread calls it. */
+public final class PageLoad implements Load {
   /** A page that is written this long after its time counts as late. */
   public static final long LATE_NANOS = MILLISECONDS.toNanos(20);
 
-  /** Each holds a connection. A page beyond this is not sent, and counts as failed and late. */
-  private static final int MAX_IN_FLIGHT = 20_000;
-
-  /** Far longer than a page can take to connect and be given up on. */
-  private static final long DRAIN_SECONDS = 60;
-
-  /** The pages that this process was late in sending. */
+  /** The pages that the load was late in sending. */
   public record Lateness(double scoredShare, long warmupPages) {}
 
-  private final Run run;
-  private final Network network;
-  private final List<Lane> lanes = new ArrayList<>();
-  private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
-  private final Judge judge;
+  private final Tally tally;
+  private final Pacer pacer;
 
   /** Prepares a load that shows {@code connected} each connection, with its server. */
   public PageLoad(
@@ -51,40 +26,18 @@ public final class PageLoad implements Callable<PageLoad.Lateness>, AutoCloseabl
       @Nullable String secret,
       int threads,
       ObjIntConsumer<Channel> connected) {
-    this.run = run;
-    this.network = new Network(Security.NONE, threads);
-    this.judge = new Judge(run);
-    for (EventExecutor loop : network.loops()) {
-      lanes.add(
-          new Lane(network, (EventLoop) loop, servers, secret, judge, room::release, connected));
-    }
+    this.tally = new Tally(run);
+    this.pacer = new Pacer(new Judge(run.schedule(), tally), servers, secret, threads, connected);
   }
 
-  /** Sends the pages, and waits until the last has been answered or given up on. */
   @Override
   public Lateness call() throws InterruptedException {
-    PageGenerator pages = new PageGenerator(run.scenario(), run.timeline(), 0, 1);
-    int turn = 0;
-    for (PageRequest page = pages.next(); page != null; page = pages.next()) {
-      run.await(page.arrivalNanos());
-      if (page.lookups() == 0) {
-        judge.scoreEmpty(page);
-      } else if (room.tryAcquire()) {
-        turn = (turn + 1) % lanes.size();
-        lanes.get(turn).submit(page);
-      } else {
-        judge.noteSending(page, /* late= */ false);
-        judge.unsent(page);
-      }
-    }
-    if (!room.tryAcquire(MAX_IN_FLIGHT, DRAIN_SECONDS, SECONDS)) {
-      throw new IllegalStateException("the load lost track of some pages, so the scores are void");
-    }
-    return judge.lateness();
+    pacer.send(server -> true);
+    return tally.lateness();
   }
 
   @Override
   public void close() {
-    network.close();
+    pacer.close();
   }
 }

@@ -5,7 +5,6 @@ import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.score.Scores;
 import io.tailblame.time.Clock;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * What the parts of one real-time run share. Any thread may call it.
@@ -41,11 +40,10 @@ public record Run(
 
   /** Waits until a time in the scenario. */
   public void await(long nanos) throws InterruptedException {
-    for (long left = nanos - elapsedNanos(); left > 0; left = nanos - elapsedNanos()) {
-      LockSupport.parkNanos(left);
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
-    }
+    schedule().await(nanos);
+  }
+
+  Schedule schedule() {
+    return new Schedule(scenario, timeline, originNanos);
   }
 }

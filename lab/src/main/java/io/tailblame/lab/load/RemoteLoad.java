@@ -1,0 +1,141 @@
+package io.tailblame.lab.load;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Dialer;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.link.Wire;
+import io.tailblame.lab.fleet.FleetException;
+import io.tailblame.lab.load.PageLoad.Lateness;
+import io.tailblame.time.Clock;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.LongAccumulator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a run's pages sent by {@link LoadPost}s on other machines, and judges their outcomes here.
+ * One thread calls it; each post is followed on one event loop.
+ *
+ * <p>Latencies and deadlines are spans of one post's clock. Staleness compares a post's read with a
+ * write that was acknowledged here, so each read is put at the latest time that it can have had on
+ * this clock. Doubt about the clocks can thus make a read look staler, and never fresher.
+ */
+public final class RemoteLoad implements Load {
+  private static final long ASK_MILLIS = 50;
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
+  private static final int ASK_BYTES = 32;
+  private static final int THREADS = 2;
+
+  private final Run run;
+  private final long plan;
+  private final Tally tally;
+  private final Network network;
+  private final List<Post> posts;
+  private final LongAccumulator clockErrorNanos = new LongAccumulator(Math::max, 0);
+
+  /** Starts the posts, which must have been given the same {@link LoadPost.Part#plan}. */
+  public RemoteLoad(Run run, long plan, List<Address> addresses, String secret) {
+    this.run = run;
+    this.plan = plan;
+    this.tally = new Tally(run);
+    this.network = new Network(Security.withSecret(secret), THREADS);
+    this.posts = addresses.stream().map(Post::new).toList();
+  }
+
+  /** Throws a {@link FleetException} as soon as any outcome may have gone unjudged. */
+  @Override
+  public Lateness call() throws InterruptedException {
+    while (!posts.stream().allMatch(post -> post.ended)) {
+      posts.forEach(Post::requireSound);
+      MILLISECONDS.sleep(ASK_MILLIS);
+    }
+    return tally.lateness();
+  }
+
+  @Override
+  public Map<String, Object> figures() {
+    return Map.of("clock_error_ms", Math.ceil(clockErrorNanos.get() / 1e5) / 10);
+  }
+
+  @Override
+  public void close() {
+    posts.forEach(post -> post.dialer.close());
+    network.close();
+  }
+
+  private final class Post implements LinkHandler {
+    private final Address address;
+    private final EventLoop loop = network.loops().next();
+    private final Dialer dialer;
+    private final ClockOffset offset = new ClockOffset();
+    private @Nullable Link link;
+    private long batchNumber;
+    private long askedNanos;
+    private volatile long heardNanos = Clock.SYSTEM.nanos();
+    private volatile String refusal = "";
+    private volatile boolean ended;
+
+    Post(Address address) {
+      this.address = address;
+      this.dialer = network.dial(loop, List.of(address), LoadPost.PROTOCOL, "driver", this);
+    }
+
+    void requireSound() {
+      boolean silent = !ended && Clock.SYSTEM.nanos() - heardNanos > PATIENCE_NANOS;
+      if (silent || !refusal.isEmpty()) {
+        throw new FleetException(
+            "the load on %s failed, so the scores are void: %s"
+                .formatted(address.host(), silent ? "it does not answer" : refusal));
+      }
+    }
+
+    @Override
+    public void opened(Link opened) {
+      link = opened;
+      ask(opened);
+    }
+
+    private void ask(Link on) {
+      if (on.equals(link) && !ended) {
+        askedNanos = Clock.SYSTEM.nanos();
+        on.send(
+            ASK_BYTES,
+            out -> {
+              out.writeLong(plan).writeLong(run.originNanos());
+              out.writeLong(run.elapsedNanos()).writeLong(batchNumber);
+            });
+      }
+    }
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
+    public void received(Link from, ByteBuf frame) {
+      if (!from.equals(link) || !refusal.isEmpty()) {
+        return;
+      }
+      refusal = Wire.readText(frame);
+      if (!refusal.isEmpty()) {
+        return;
+      }
+      heardNanos = Clock.SYSTEM.nanos();
+      offset.add(askedNanos, frame.readLong(), heardNanos);
+      long beganNanos = frame.readLong();
+      boolean last = frame.readBoolean();
+      if (frame.isReadable()) {
+        clockErrorNanos.accumulate(offset.errorSince(beganNanos));
+        OutcomeLog.replay(frame, offset.atMostSince(beganNanos), tally);
+      }
+      batchNumber++;
+      ended = last;
+      loop.schedule(() -> ask(from), ASK_MILLIS, MILLISECONDS);
+    }
+  }
+}
