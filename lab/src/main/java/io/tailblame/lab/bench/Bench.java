@@ -146,7 +146,7 @@ final class Bench {
   private Load load(Run run, List<InetSocketAddress> servers) {
     LoadPlan plan = new LoadPlan(layout);
     String secret = Stage.secret(layout);
-    return secret == null || plan.hosts().isEmpty()
+    return plan.hosts().isEmpty()
         ? new PageLoad(run, servers, secret, plan.threads(), disturbance::connected)
         : new RemoteLoad(
             run, plan.digest(), plan.hosts().stream().map(plan::address).toList(), secret);

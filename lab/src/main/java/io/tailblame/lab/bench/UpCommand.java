@@ -1,6 +1,5 @@
 package io.tailblame.lab.bench;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.lab.RunFlags;
@@ -67,7 +66,7 @@ public final class UpCommand implements Callable<Integer> {
         ProcessFleet fleet = new ProcessFleet(setup, tap, node -> Map.of())) {
       if (layout.isSpread()) {
         // The clock of a fleet on several machines is started by the bench that drives it.
-        String secret = requireNonNull(Stage.secret(layout));
+        String secret = Stage.secret(layout);
         Readiness.await(layout, setup.localNodes(), fleet, secret);
         try (LoadPost post =
             sendsPages ? new LoadPost(load.part(host), load.address(host), secret) : null) {

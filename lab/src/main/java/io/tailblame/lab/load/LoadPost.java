@@ -56,7 +56,7 @@ public final class LoadPost implements AutoCloseable {
 
   private final Part part;
   private final Timeline timeline;
-  private final String secret;
+  private final @Nullable String secret;
   private final Network network;
   private final Listener listener;
   private final OutcomeLog log = new OutcomeLog();
@@ -72,11 +72,11 @@ public final class LoadPost implements AutoCloseable {
   private long batchBeganNanos;
   private long batchEndedNanos;
 
-  public LoadPost(Part part, Address address, String secret) {
+  public LoadPost(Part part, Address address, @Nullable String secret) {
     this.part = part;
     this.timeline = new Timeline(part.scenario());
     this.secret = secret;
-    this.network = new Network(Security.withSecret(secret), 1);
+    this.network = new Network(secret == null ? Security.NONE : Security.withSecret(secret), 1);
     this.listener = network.listen(address, PROTOCOL, "load", this::asked);
   }
 

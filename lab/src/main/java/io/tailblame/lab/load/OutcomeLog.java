@@ -130,10 +130,7 @@ final class OutcomeLog implements Outcomes {
                 Wire.readText(in),
                 in.readLong() + offsetNanos);
         case ENDED ->
-            to.ended(
-                in.readInt(),
-                in.readLong() + offsetNanos,
-                in.readLong() + offsetNanos);
+            to.ended(in.readInt(), in.readLong() + offsetNanos, in.readLong() + offsetNanos);
         case SCORED ->
             to.scored(in.readInt(), in.readLong(), in.readLong(), in.readInt(), in.readInt());
         default -> throw new IllegalArgumentException("no outcome has type " + type);

@@ -94,7 +94,8 @@ final class PageConnection extends ByteToMessageDecoder {
         return;
       }
       if (lookup == current.page().lookups()) {
-        boolean seemsLate = arrivedNanos - current.sentNanos() > judge.schedule().scenario().deadlineNanos();
+        boolean seemsLate =
+            arrivedNanos - current.sentNanos() > judge.schedule().scenario().deadlineNanos();
         score(seemsLate ? Arrival.ofLastBytes(channel.channel(), arrivedNanos) : arrivedNanos);
         end();
         if (!lane.keep(this, server)) {

@@ -42,11 +42,12 @@ public final class RemoteLoad implements Load {
   private final LongAccumulator clockErrorNanos = new LongAccumulator(Math::max, 0);
 
   /** Starts the posts, which must have been given the same {@link LoadPost.Part#plan}. */
-  public RemoteLoad(Run run, long plan, List<Address> addresses, String secret) {
+  public RemoteLoad(Run run, long plan, List<Address> addresses, @Nullable String secret) {
     this.run = run;
     this.plan = plan;
     this.tally = new Tally(run);
-    this.network = new Network(Security.withSecret(secret), THREADS);
+    this.network =
+        new Network(secret == null ? Security.NONE : Security.withSecret(secret), THREADS);
     this.posts = addresses.stream().map(Post::new).toList();
   }
 

@@ -1,0 +1,42 @@
+package io.tailblame.lab.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.Unpooled;
+import org.junit.jupiter.api.Test;
+
+class OutcomeLogTest {
+  @Test
+  void aReplayMovesInstantsAndNothingElse() {
+    OutcomeLog there = new OutcomeLog();
+    OutcomeLog expected = new OutcomeLog();
+    OutcomeLog here = new OutcomeLog();
+    for (int batch = 0; batch < 2; batch++) {
+      play(there, 0);
+      play(expected, 1000);
+      OutcomeLog.replay(Unpooled.wrappedBuffer(there.take()), 1000, here);
+      assertThat(here.take()).isNotEmpty().isEqualTo(expected.take());
+    }
+  }
+
+  @Test
+  void saysSoIfNobodyTakesWhatItHolds() {
+    OutcomeLog log = new OutcomeLog();
+    String got = "x".repeat(1000);
+    for (int bytes = 0; bytes <= OutcomeLog.MAX_BYTES; bytes += got.length()) {
+      log.wrong(0, 0, 1, got, 0);
+    }
+    assertThat(log.overflowed()).isTrue();
+  }
+
+  private static void play(Outcomes to, long offsetNanos) {
+    to.due(1);
+    to.late(2);
+    to.read(3, 4, 5, 6, offsetNanos + 7, offsetNanos + 8);
+    to.read(9, 200, 60_000_000_000L, 999_999_999_999_999_999L, offsetNanos - 7, offsetNanos + 8);
+    to.read(3, 4, 5, 6, offsetNanos + 7, offsetNanos + 8);
+    to.wrong(10, 11, 12, "nil", offsetNanos + 13);
+    to.ended(14, offsetNanos + 15, offsetNanos + 16);
+    to.scored(18, 19, 20, 21, 22);
+  }
+}
