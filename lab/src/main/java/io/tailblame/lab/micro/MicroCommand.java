@@ -10,7 +10,12 @@ import picocli.CommandLine.ParameterException;
 @Command(
     name = "micro",
     description = "Measures one server's store beside its rivals.",
-    subcommands = {EmbeddedCommand.class, FullCommand.class, EvictionCommand.class})
+    subcommands = {
+      EmbeddedCommand.class,
+      FullCommand.class,
+      EvictionCommand.class,
+      StormCommand.class
+    })
 public final class MicroCommand {
   static Values values(CommandSpec command, long meanBytes) {
     if (meanBytes < 16 || meanBytes > 1 << 20) {
