@@ -3,6 +3,7 @@ package io.tailblame.source;
 import io.tailblame.data.Key;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,16 +15,25 @@ import org.jspecify.annotations.Nullable;
  * <p>A log is either the {@linkplain #origin origin}, which the backend appends to before it
  * acknowledges each write, or a {@linkplain #mirror mirror} of a history kept elsewhere, which
  * vouches only for as much as it has been told to {@linkplain #confirm confirm}.
+ *
+ * <p>An answer leaves out most repeats of a key. Writes are skewed, so in a storm that spares every
+ * reader most of its work.
  */
 public final class ChangeLog implements ChangeFeed {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
+  private static final int RECENT_SLOTS = 1 << 14;
 
-  private record Entry(long offset, Key key) {}
+  /** A change, with the offset of an earlier one to its key, or {@link #NEVER} if none is known. */
+  private record Entry(long offset, Key key, long earlierOffset) {}
 
   private final @Nullable Clock mirrorClock;
   private final long capacityBytes;
   private final List<Entry> entries = new ArrayList<>();
+
+  /** The latest entry for each hash. A collision only lets a repeat through. */
+  private final @Nullable Entry[] recent = new Entry[RECENT_SLOTS];
+
   private long heldBytes;
   private @Nullable Position head;
   private long oldestOffset;
@@ -49,6 +59,7 @@ public final class ChangeLog implements ChangeFeed {
   /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
   public synchronized void restartAt(Position position) {
     entries.clear();
+    Arrays.fill(recent, null);
     heldBytes = 0;
     head = position;
     oldestOffset = position.offset();
@@ -72,7 +83,13 @@ public final class ChangeLog implements ChangeFeed {
       throw new IllegalArgumentException("offset " + offset + " is not after " + before.offset());
     }
     for (Key key : keys) {
-      entries.add(new Entry(offset, key));
+      Entry earlier = recent[slot(key)];
+      Entry entry =
+          earlier != null && earlier.key().equals(key)
+              ? new Entry(offset, earlier.key(), earlier.offset())
+              : new Entry(offset, key, NEVER);
+      recent[slot(key)] = entry;
+      entries.add(entry);
       heldBytes += key.length() + ENTRY_OVERHEAD_BYTES;
     }
     if (heldBytes > capacityBytes) {
@@ -109,7 +126,9 @@ public final class ChangeLog implements ChangeFeed {
     List<Key> keys = new ArrayList<>();
     for (int i = firstAfter(since.offset()); i < entries.size(); i++) {
       Entry entry = entries.get(i);
-      keys.add(entry.key());
+      if (entry.earlierOffset() <= since.offset()) {
+        keys.add(entry.key());
+      }
       boolean canStop = i + 1 < entries.size() && entries.get(i + 1).offset() > entry.offset();
       if (keys.size() >= Changes.MAX_KEYS && canStop) {
         Position to = new Position(latest.epoch(), entry.offset());
@@ -149,8 +168,15 @@ public final class ChangeLog implements ChangeFeed {
       Entry entry = entries.get(count++);
       heldBytes -= entry.key().length() + ENTRY_OVERHEAD_BYTES;
       oldestOffset = entry.offset();
+      if (entry.equals(recent[slot(entry.key())])) {
+        recent[slot(entry.key())] = null;
+      }
     }
     entries.subList(0, count).clear();
+  }
+
+  private static int slot(Key key) {
+    return (int) key.hash() & (RECENT_SLOTS - 1);
   }
 
   private Position started() {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
@@ -19,6 +22,34 @@ class ChangeLogTest {
     Position second = log.append(B);
 
     assertThat(log.read(first)).isEqualTo(new Changes(first, second, List.of(B), 0, false));
+  }
+
+  @Test
+  void namesEveryKeyThatChangedInAnAnswerButSeldomTwice() {
+    Random random = new Random(1);
+    ChangeLog log = ChangeLog.origin(7, 1 << 22);
+    List<Key> written = new ArrayList<>();
+    for (int i = 0; i < 100_000; i++) {
+      written.add(Key.of("k" + (int) Math.pow(100_000, random.nextDouble())));
+      log.append(written.get(i));
+    }
+
+    for (int since = 55_000; since < written.size(); since += 4999) {
+      Changes changes = log.read(new Position(7, since));
+      Set<Key> changed = new HashSet<>(written.subList(since, (int) changes.to().offset()));
+      assertThat(new HashSet<>(changes.keys()).equals(changed)).isTrue();
+      assertThat(changes.keys().size()).isLessThanOrEqualTo(changed.size() * 11 / 10);
+    }
+  }
+
+  @Test
+  void aKeyFromBeforeARestartIsNoRepeat() {
+    ChangeLog log = ChangeLog.origin(7, 1 << 20);
+    log.append(50, List.of(A));
+    log.restartAt(new Position(8, 0));
+    log.append(A);
+
+    assertThat(log.read(new Position(8, 0)).keys()).containsExactly(A);
   }
 
   @Test

@@ -19,10 +19,10 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -90,7 +90,10 @@ class FeedTest {
   @Test
   void anAnswerTooLargeForAFrameIsAFreshStart() {
     server.offer("reviews", log);
-    Position end = log.append(1, Collections.nCopies(20_000, Key.wrap(new byte[Key.MAX_BYTES])));
+    String longest = "%" + Key.MAX_BYTES + "d";
+    Position end =
+        log.append(
+            1, IntStream.range(0, 20_000).mapToObj(longest::formatted).map(Key::of).toList());
 
     assertThat(ask(read("reviews", server.address()), START)).isEqualTo(Changes.startAt(end));
   }
