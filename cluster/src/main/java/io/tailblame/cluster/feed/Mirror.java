@@ -1,7 +1,6 @@
 package io.tailblame.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
@@ -28,6 +27,10 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
   private static final long POLL_EVERY_NANOS = MILLISECONDS.toNanos(100);
   private static final long GIVE_UP_NANOS = MILLISECONDS.toNanos(2000);
+
+  /** A shorter failure costs no hits, and every start has one while the upstream is dialled. */
+  private static final long WARN_AFTER_NANOS = MILLISECONDS.toNanos(2000);
+
   private static final long LOG_BYTES = 16 << 20;
 
   private final String backend;
@@ -35,13 +38,15 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   private final Scheduler scheduler;
   private final ChangeLog log;
   private volatile boolean closed;
-  private volatile boolean failing;
+  private volatile boolean warned;
+  private volatile long answeredNanos;
 
   private Mirror(String backend, ChangeFeed upstream, Scheduler scheduler) {
     this.backend = backend;
     this.upstream = upstream;
     this.scheduler = scheduler;
     this.log = ChangeLog.mirror(scheduler, LOG_BYTES);
+    this.answeredNanos = scheduler.nanos();
   }
 
   /** Starts to poll {@code upstream}, one request at a time. */
@@ -83,7 +88,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     more.whenComplete(
         (again, failure) -> {
           giveUp.cancel();
-          note(failure, sentNanos);
+          note(failure);
           // Polls fall on a grid, so that those of mirrors on one upstream link share a frame.
           long pauseNanos = POLL_EVERY_NANOS - scheduler.nanos() % POLL_EVERY_NANOS;
           scheduler.schedule(failure == null && again ? 0 : pauseNanos, this::poll);
@@ -109,17 +114,18 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     return changes.more() && !to.equals(since);
   }
 
-  private void note(@Nullable Throwable failure, long sentNanos) {
-    if (failure != null && !failing && !closed) {
-      LOG.warn(
-          "The feed of {} failed after {} ms: {}",
-          backend,
-          NANOSECONDS.toMillis(scheduler.nanos() - sentNanos),
-          String.valueOf(failure.getCause()));
-    } else if (failure == null && failing) {
-      LOG.info("The feed of {} is back", backend);
+  private void note(@Nullable Throwable failure) {
+    long nowNanos = scheduler.nanos();
+    if (failure == null) {
+      if (warned) {
+        LOG.info("The feed of {} is back", backend);
+      }
+      warned = false;
+      answeredNanos = nowNanos;
+    } else if (!warned && !closed && nowNanos - answeredNanos >= WARN_AFTER_NANOS) {
+      warned = true;
+      LOG.warn("The feed of {} is silent: {}", backend, String.valueOf(failure.getCause()));
     }
-    failing = failure != null;
   }
 
   @Override
