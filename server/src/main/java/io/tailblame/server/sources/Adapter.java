@@ -1,5 +1,6 @@
 package io.tailblame.server.sources;
 
+import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Field;
@@ -9,20 +10,22 @@ import io.tailblame.source.Source;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** A configured backend, whose source and feed the process closes. */
 record Adapter(
-    FeedRoute feed, String dataset, Supplier<OpenSource> sources, Supplier<OpenFeed> feeds)
+    FeedRoute feed,
+    String dataset,
+    Function<Network, OpenSource> sources,
+    Function<Network, OpenFeed> feeds)
     implements Connector {
   @Override
   public Source openSource(Wiring wiring) {
-    return wiring.own(sources.get());
+    return wiring.own(sources.apply(wiring.network()));
   }
 
   @Override
   public ChangeFeed openFeed(Wiring wiring) {
-    return wiring.own(feeds.get());
+    return wiring.own(feeds.apply(wiring.network()));
   }
 
   static int connections(Field field) {

@@ -33,7 +33,8 @@ final class HttpRehearsal {
         Network network = new Network(Security.NONE, 1);
         HttpPort port = new HttpPort(network, Address.loopback(0), () -> true);
         OpenSource source =
-            HttpBackend.at("http://" + port.address() + "/health?{key}").openSource();
+            HttpBackend.at("http://" + port.address() + "/health?{key}")
+                .openSource(network.loops(), network.channelType());
         Engine engine = new Engine(new ArenaStore(ArenaStore.MIN_CAPACITY_BYTES), scheduler, 0)) {
       var backend =
           engine.addBackend(

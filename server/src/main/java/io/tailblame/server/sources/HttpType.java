@@ -30,10 +30,10 @@ public final class HttpType implements SourceType {
     return new Adapter(
         route,
         backend.dataset(),
-        () -> {
+        network -> {
           HttpRehearsal.runOnce();
-          return backend.openSource();
+          return backend.openSource(network.loops(), network.channelType());
         },
-        backend::openFeed);
+        network -> backend.openFeed(network.upkeepLoop(), network.channelType()));
   }
 }

@@ -25,6 +25,7 @@ public final class PostgresType implements SourceType {
     source.get("password").ifPresent(password -> backend.password(password.text()));
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
     FeedRoute route = watched.isEmpty() ? FeedRoute.NONE : FeedRoute.RELAY;
-    return new Adapter(route, backend.dataset(), backend::openSource, backend::openFeed);
+    return new Adapter(
+        route, backend.dataset(), network -> backend.openSource(), network -> backend.openFeed());
   }
 }

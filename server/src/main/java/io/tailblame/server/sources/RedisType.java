@@ -20,6 +20,10 @@ public final class RedisType implements SourceType {
     source.get("password").ifPresent(password -> backend.password(password.text()));
     source.get("prefix").ifPresent(prefix -> backend.prefix(prefix.text()));
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
-    return new Adapter(FeedRoute.DIRECT, backend.dataset(), backend::openSource, backend::openFeed);
+    return new Adapter(
+        FeedRoute.DIRECT,
+        backend.dataset(),
+        network -> backend.openSource(),
+        network -> backend.openFeed());
   }
 }

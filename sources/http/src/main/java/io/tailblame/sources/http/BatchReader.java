@@ -2,14 +2,12 @@ package io.tailblame.sources.http;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +20,12 @@ final class BatchReader {
   private static final int MAX_LINE_BYTES = 3 * Key.MAX_BYTES + 32;
   private static final Pattern HEAD = Pattern.compile("(\\d{3}) (\\d{1,12}) (.*)");
 
-  private record Head(int status, @Nullable Item item, boolean kept) {}
+  /** Has no item if the value is not wanted, or has been refused. */
+  private record Head(int status, @Nullable Item item) {
+    boolean kept() {
+      return item != null && status == 200;
+    }
+  }
 
   private final Map<String, Item> unanswered;
   private final Body body;
@@ -81,11 +84,14 @@ final class BatchReader {
     int status = Integer.parseInt(parts.group(1));
     valueBytesLeft = Long.parseLong(parts.group(2));
     Item item = unanswered.remove(Protocol.unescape(parts.group(3)));
-    boolean wanted =
-        item != null && status == HttpStatus.OK_200 && valueBytesLeft <= Value.MAX_BYTES;
-    head = new Head(status, item, wanted);
-    if (wanted) {
-      body.expect(valueBytesLeft);
+    head = new Head(status, item);
+    if (item != null && head.kept()) {
+      try {
+        body.expect(valueBytesLeft);
+      } catch (Refusal e) {
+        item.fail(Refusal.reasonFor(e));
+        head = new Head(status, null);
+      }
     }
   }
 
@@ -100,11 +106,10 @@ final class BatchReader {
       return;
     }
     if (head.kept()) {
-      item.answer(Value.wrap(body.take()), renewable);
-    } else if (head.status() == HttpStatus.NOT_FOUND_404) {
+      item.answer(Value.wrap(body.bytes()), renewable);
+      body.clear();
+    } else if (head.status() == 404) {
       item.answer(Value.NOT_FOUND, renewable);
-    } else if (head.status() == HttpStatus.OK_200) {
-      item.fail(Job.TOO_LARGE);
     } else {
       item.fail("the service answered with status " + head.status());
     }

@@ -1,11 +1,11 @@
 package io.tailblame.sources.http;
 
 import io.tailblame.data.Value;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.Semaphore;
 
 /**
  * Gathers one value or feed reply at a time, in one copy if its length is known. For one thread at
@@ -32,13 +32,13 @@ final class Body {
     }
   }
 
-  private final Semaphore allowanceBytes;
+  private final Allowance allowance;
   private final Limit limit;
   private byte[] bytes = EMPTY;
   private int length;
 
-  Body(Semaphore allowanceBytes, Limit limit) {
-    this.allowanceBytes = allowanceBytes;
+  Body(Allowance allowance, Limit limit) {
+    this.allowance = allowance;
     this.limit = limit;
   }
 
@@ -49,9 +49,10 @@ final class Body {
     }
     if (sizeBytes > bytes.length) {
       int capacity = (int) Math.min(limit.maxBytes, Math.max(sizeBytes, 2L * length));
-      if (!allowanceBytes.tryAcquire(capacity - bytes.length)) {
-        throw new Refusal("too many large values are arriving at once");
+      if (!allowance.tryTake(capacity)) {
+        throw new Refusal(Allowance.NO_ROOM);
       }
+      allowance.giveBack(bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
     }
   }
@@ -63,15 +64,13 @@ final class Body {
     length += count;
   }
 
-  /** Returns what was gathered, and starts again. */
-  byte[] take() {
-    byte[] taken = length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
-    clear();
-    return taken;
+  /** Returns what was gathered. It counts against the allowance until {@link #clear}. */
+  byte[] bytes() {
+    return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
   }
 
   void clear() {
-    allowanceBytes.release(bytes.length);
+    allowance.giveBack(bytes.length);
     bytes = EMPTY;
     length = 0;
   }

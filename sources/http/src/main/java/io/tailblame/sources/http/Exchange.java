@@ -1,29 +1,60 @@
 package io.tailblame.sources.http;
 
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.tailblame.sources.support.Refusal;
+import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
-import org.eclipse.jetty.client.Request;
-import org.eclipse.jetty.client.Response;
-import org.eclipse.jetty.client.Result;
-import org.eclipse.jetty.http.HttpStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
- * One request, and the reading of its response. The client calls it from one thread at a time.
+ * One request, and the reading of its response. For one thread at a time.
  *
- * <p>It ends in one of three ways. It succeeds; or it is refused, when it was never sent or the
- * service has had its say; or it is lost, when the service may still be at work.
+ * <p>It ends once, in one of three ways. It succeeds; or it is refused, when it was never sent or
+ * the service has had its say; or it is lost, when the service may still be at work.
  */
 abstract class Exchange {
-  final Body body;
-  private volatile boolean sent;
+  /** The backend's headers were checked when they were set, and ours hold only numbers. */
+  private static final HttpHeadersFactory UNCHECKED =
+      DefaultHttpHeadersFactory.headersFactory().withValidation(false);
 
-  Exchange(Body body) {
+  final Body body;
+
+  /** When it is abandoned, however far it has got. */
+  final long deadlineNanos;
+
+  private final String target;
+  private final @Nullable String posted;
+  private boolean sent;
+  private boolean gatewayGaveUp;
+  private boolean ended;
+
+  /** Takes the text to post, or null for a GET. */
+  Exchange(String target, @Nullable String posted, long deadlineNanos, Body body) {
+    this.target = target;
+    this.posted = posted;
+    this.deadlineNanos = deadlineNanos;
     this.body = body;
   }
 
-  abstract void onHeaders(Response response) throws Refusal;
+  /** Runs when the request has a connection and is about to be written. */
+  abstract void onTurn(HttpHeaders headers) throws Refusal;
+
+  abstract void onHeaders(HttpResponse response) throws Refusal;
 
   abstract void onContent(ByteBuffer content) throws Refusal;
 
@@ -31,68 +62,78 @@ abstract class Exchange {
 
   abstract void onFailure(String reason, boolean lost);
 
-  /** Runs when the request has a connection and is about to be written. */
-  void onTurn(Request request) throws Refusal {}
-
-  final void send(Request request) {
-    request
-        .onRequestBegin(
-            begun -> {
-              step(begun, () -> onTurn(begun));
-              sent = begun.getAbortCause() == null;
-            })
-        .onResponseHeaders(response -> step(request, () -> onHeaders(response)))
-        .onResponseContent((response, content) -> step(request, () -> onContent(content)))
-        .send(result -> onComplete(request, result));
+  /** Returns the request, which the caller must then write. */
+  final HttpRequest begin(HttpHeaders common) throws Refusal {
+    HttpHeaders headers = UNCHECKED.newHeaders().add(common);
+    onTurn(headers);
+    ByteBuf content = Unpooled.EMPTY_BUFFER;
+    if (posted != null) {
+      content = Unpooled.wrappedBuffer(posted.getBytes(US_ASCII));
+      headers.addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+      if (!headers.contains(HttpHeaderNames.CONTENT_TYPE)) {
+        headers.add(HttpHeaderNames.CONTENT_TYPE, "text/plain;charset=UTF-8");
+      }
+    }
+    sent = true;
+    HttpMethod method = posted == null ? HttpMethod.GET : HttpMethod.POST;
+    return new DefaultFullHttpRequest(
+        HTTP_1_1, method, target, content, headers, EmptyHttpHeaders.INSTANCE);
   }
 
-  private void onComplete(Request request, Result result) {
-    // A response can end before an abort takes effect.
-    Throwable aborted = request.getAbortCause();
-    Throwable failure = aborted == null ? result.getFailure() : aborted;
+  /** Returns whether the response's body is wanted. If not, the exchange has ended. */
+  final boolean accept(HttpResponse response) {
+    int status = response.status().code();
+    gatewayGaveUp = status == 502 || status == 504;
     try {
-      if (failure == null) {
+      onHeaders(response);
+    } catch (Refusal e) {
+      fail(e);
+    }
+    return !ended;
+  }
+
+  final void read(ByteBuf content) throws Refusal {
+    if (!ended && content.isReadable()) {
+      onContent(content.nioBuffer());
+    }
+  }
+
+  /** Ends it, once the whole response has been read. */
+  final void finish() {
+    try {
+      if (!ended) {
         onEnd();
-        return;
+        ended = true;
       }
     } catch (Refusal e) {
-      failure = e;
+      fail(e);
     } finally {
       body.clear();
     }
-    int status = result.getResponse().getStatus();
-    boolean gatewayGaveUp =
-        status == HttpStatus.BAD_GATEWAY_502 || status == HttpStatus.GATEWAY_TIMEOUT_504;
-    boolean definite = failure instanceof Refusal || failure instanceof SSLHandshakeException;
-    onFailure(reasonFor(failure), sent && (gatewayGaveUp || !definite));
   }
 
-  static Refusal unexpected(Response response) {
-    return new Refusal("the service answered with status " + response.getStatus());
+  final void fail(Throwable failure) {
+    if (!ended) {
+      ended = true;
+      body.clear();
+      onFailure(reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
+    }
   }
 
-  /** Jetty's own messages can quote the URL or the bytes received, so only their kind is told. */
+  static Refusal unexpected(HttpResponse response) {
+    return new Refusal("the service answered with status " + response.status().code());
+  }
+
+  /** Netty's own messages can quote the bytes received, so only their kind is told. */
   private static String reasonFor(Throwable failure) {
     if (failure instanceof Refusal || failure instanceof SSLHandshakeException) {
       return Refusal.reasonFor(failure);
     }
-    return failure instanceof TimeoutException
-        ? "the service did not answer in time"
-        : "the request failed with " + failure.getClass().getSimpleName();
-  }
-
-  private interface Step {
-    void run() throws Refusal;
-  }
-
-  @SuppressWarnings("FutureReturnValueIgnored") // An abort ends in the completion listener.
-  private static void step(Request request, Step step) {
-    try {
-      if (request.getAbortCause() == null) {
-        step.run();
-      }
-    } catch (Refusal | RuntimeException e) {
-      request.abort(e);
+    if (failure instanceof TimeoutException) {
+      return "the service did not answer in time";
     }
+    Class<?> kind =
+        failure instanceof ConnectException ? ConnectException.class : failure.getClass();
+    return "the request failed with " + kind.getSimpleName();
   }
 }

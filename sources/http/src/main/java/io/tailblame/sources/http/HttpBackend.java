@@ -1,5 +1,8 @@
 package io.tailblame.sources.http;
 
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.socket.SocketChannel;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.net.URI;
@@ -83,10 +86,22 @@ public final class HttpBackend {
     return this;
   }
 
-  /** Returns a source that connects when it is first used. */
+  /** Returns a source that connects when it is first used. It has one thread of its own. */
   public OpenSource openSource() {
-    return new HttpSource(new Client(headers, connections), template, batchUrl, feedUrl != null)
-        .describedAs(dataset());
+    return openSource(Dialer.onItsOwnLoop(), new Allowance());
+  }
+
+  /**
+   * Returns a source that runs on the caller's event loops, which stay the caller's to shut down. A
+   * lookup that is made on one of them is fetched and answered there.
+   */
+  public OpenSource openSource(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
+    return openSource(Dialer.on(loops, channelType), new Allowance());
+  }
+
+  OpenSource openSource(Dialer dialer, Allowance allowance) {
+    Client client = new Client(dialer, headers, connections, allowance);
+    return new HttpSource(client, template, batchUrl, feedUrl != null, dataset());
   }
 
   /** Returns every setting that decides the values or their feed, which no credential does. */
@@ -99,9 +114,22 @@ public final class HttpBackend {
 
   /** Returns the feed. It has its own connections, so it never waits behind slow fetches. */
   public OpenFeed openFeed() {
+    return openFeed(requiredFeedUrl(), Dialer.onItsOwnLoop());
+  }
+
+  /** Returns the feed, running on the caller's event loops. */
+  public OpenFeed openFeed(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
+    return openFeed(requiredFeedUrl(), Dialer.on(loops, channelType));
+  }
+
+  private OpenFeed openFeed(URI at, Dialer dialer) {
+    return new HttpFeed(new Client(dialer, headers, FEED_CONNECTIONS, new Allowance()), at);
+  }
+
+  private URI requiredFeedUrl() {
     if (feedUrl == null) {
       throw new IllegalStateException("this backend has no feed URL");
     }
-    return new HttpFeed(new Client(headers, FEED_CONNECTIONS), feedUrl);
+    return feedUrl;
   }
 }

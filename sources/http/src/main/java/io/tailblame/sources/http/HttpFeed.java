@@ -1,54 +1,50 @@
 package io.tailblame.sources.http;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
-import org.eclipse.jetty.client.Request;
-import org.eclipse.jetty.client.Response;
-import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a service's feed endpoint, once for each call. Any thread may call it. */
 final class HttpFeed implements OpenFeed {
-  private static final long TIMEOUT_MILLIS = 5000;
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
 
   private final Client client;
-  private final URI url;
+  private final Pool pool;
+  private final String targetStart;
 
   HttpFeed(Client client, URI url) {
     this.client = client;
-    this.url = url;
+    this.pool = client.poolFor(url);
+    this.targetStart = Origin.target(url) + (url.getRawQuery() == null ? "?" : "&");
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // An abort ends in the exchange.
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     // A cache on the way must never repeat an old "no changes", so no two URLs are alike.
-    String query =
-        (url.getRawQuery() == null ? "?" : "&")
+    String target =
+        targetStart
             + (since == null ? "" : "since=" + Protocol.print(since) + "&")
             + "nonce="
             + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    Request request = client.request(URI.create(url + query), TIMEOUT_MILLIS);
-    CompletableFuture<Changes> answer = new CompletableFuture<>();
-    answer.whenComplete(
-        (changes, failure) -> {
-          if (answer.isCancelled()) {
-            request.abort(failure);
-          }
-        });
-    new Poll(since, answer).send(request);
-    return answer;
+    Poll poll = new Poll(target, since);
+    pool.send(poll);
+    return poll.answer;
   }
 
   static Changes parse(@Nullable Position since, String body) throws Refusal {
@@ -90,30 +86,46 @@ final class HttpFeed implements OpenFeed {
 
   private final class Poll extends Exchange {
     private final @Nullable Position since;
-    private final CompletableFuture<Changes> answer;
+    private final CompletableFuture<Changes> answer = new CompletableFuture<>();
 
-    Poll(@Nullable Position since, CompletableFuture<Changes> answer) {
-      super(client.newBody(Body.Limit.FEED_REPLY));
+    Poll(String target, @Nullable Position since) {
+      super(
+          target,
+          null,
+          Clock.SYSTEM.nanos() + TIMEOUT_NANOS,
+          client.newBody(Body.Limit.FEED_REPLY));
       this.since = since;
-      this.answer = answer;
     }
 
     @Override
-    void onHeaders(Response response) throws Refusal {
-      if (response.getStatus() != HttpStatus.OK_200) {
+    void onTurn(HttpHeaders headers) throws Refusal {
+      checkWanted();
+    }
+
+    @Override
+    void onHeaders(HttpResponse response) throws Refusal {
+      checkWanted();
+      if (response.status().code() != 200) {
         throw unexpected(response);
       }
-      body.expect(response.getHeaders().getLongField("Content-Length"));
+      body.expect(HttpUtil.getContentLength(response, -1L));
     }
 
     @Override
     void onContent(ByteBuffer content) throws Refusal {
+      checkWanted();
       body.add(content);
+    }
+
+    private void checkWanted() throws Refusal {
+      if (answer.isCancelled()) {
+        throw new Refusal("the request was cancelled");
+      }
     }
 
     @Override
     void onEnd() throws Refusal {
-      answer.complete(parse(since, new String(body.take(), ISO_8859_1)));
+      answer.complete(parse(since, new String(body.bytes(), ISO_8859_1)));
     }
 
     @Override

@@ -2,6 +2,9 @@ package io.tailblame.sources.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Position;
@@ -9,68 +12,78 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
-import org.eclipse.jetty.client.Request;
-import org.eclipse.jetty.client.Response;
-import org.eclipse.jetty.client.StringRequestContent;
-import org.eclipse.jetty.http.HttpHeader;
-import org.eclipse.jetty.http.HttpMethod;
-import org.eclipse.jetty.http.HttpStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches with a GET for each key, or a POST for the batch. Any thread may call it.
  *
  * <p>A feed keeps a value for as long as it does not name the key. So where there is a feed, an
- * answer counts only if it shows that it is not behind the feed, and that the service spells the
- * key as we do: a change to {@code 7} would never reach a value cached under {@code 07}.
+ * answer counts only if it shows that it is not behind the feed or an earlier answer, and that the
+ * service spells the key as we do: a change to {@code 7} would never reach a value cached under
+ * {@code 07}.
  *
  * <p>An answer from an epoch that the feed has yet to reach is served but never renewed, so that a
  * service can restart while its feed is out of reach. One from the epoch before is behind the feed.
  */
 final class HttpSource implements OpenSource {
+  private record Endpoint(Pool pool, String target) {}
+
   private final Client client;
   private final UrlTemplate template;
-  private final @Nullable URI batchUrl;
+  private final Pool pool;
+  private final @Nullable Endpoint batches;
   private final boolean hasFeed;
-  private @Nullable Position feedPosition;
-  private @Nullable Position inEpochBefore;
+  private final String dataset;
+  private final Positions positions = new Positions();
 
-  HttpSource(Client client, UrlTemplate template, @Nullable URI batchUrl, boolean hasFeed) {
+  HttpSource(
+      Client client,
+      UrlTemplate template,
+      @Nullable URI batchUrl,
+      boolean hasFeed,
+      String dataset) {
     this.client = client;
     this.template = template;
-    this.batchUrl = batchUrl;
+    this.pool = client.poolFor(template.example());
+    this.batches =
+        batchUrl == null ? null : new Endpoint(client.poolFor(batchUrl), Origin.target(batchUrl));
     this.hasFeed = hasFeed;
+    this.dataset = dataset;
   }
 
   @Override
   public void fetch(Batch batch) {
-    noteFeed(batch.notBefore());
     Fetch fetch = new Fetch(batch);
     Map<String, Item> together = new LinkedHashMap<>();
     for (Item item : fetch.job.items()) {
       try {
-        if (batchUrl == null || batch.keys().size() == 1) {
-          fetch.send(new Get(fetch, item), fetch.request(template.expand(item.key())));
+        String key = template.check(item.key());
+        if (batches == null || batch.keys().size() == 1) {
+          fetch.send(pool, new Get(fetch, item, key));
         } else {
-          together.put(template.check(item.key()), item);
+          together.put(key, item);
         }
       } catch (Refusal e) {
         item.fail(Refusal.reasonFor(e));
       }
     }
-    if (batchUrl != null && !together.isEmpty()) {
+    if (batches != null && !together.isEmpty()) {
       StringBuilder lines = new StringBuilder(Protocol.BATCH_FORMAT).append('\n');
       together.keySet().forEach(key -> lines.append(Protocol.escape(key)).append('\n'));
-      StringRequestContent body = new StringRequestContent(lines.toString());
-      fetch.send(
-          new Post(fetch, together), fetch.request(batchUrl).method(HttpMethod.POST).body(body));
+      fetch.send(batches.pool(), new Post(fetch, batches.target(), lines.toString(), together));
     }
     fetch.requestEnded();
+  }
+
+  @Override
+  public String dataset() {
+    return dataset;
   }
 
   @Override
@@ -78,42 +91,27 @@ final class HttpSource implements OpenSource {
     client.close();
   }
 
-  private synchronized void noteFeed(@Nullable Position position) {
-    if (position != null) {
-      if (feedPosition != null && feedPosition.epoch() != position.epoch()) {
-        inEpochBefore = feedPosition;
-      }
-      feedPosition = position;
-    }
-  }
-
-  private synchronized boolean isBehind(Position answer, Position feed) {
-    return answer.epoch() == feed.epoch()
-        ? !answer.covers(feed)
-        : inEpochBefore != null && answer.epoch() == inEpochBefore.epoch();
-  }
-
   /** One batch's requests. A loss ends the whole batch, so it is told only after the last. */
   private final class Fetch {
     private final Batch batch;
     private final Job job;
-    private final @Nullable Position notBefore;
+    private final long deadlineNanos;
+    private final @Nullable Position feed;
+    private final Positions.Floor floor;
     private final AtomicInteger open = new AtomicInteger(1);
     private volatile @Nullable String loss;
 
     Fetch(Batch batch) {
       this.batch = batch;
       this.job = Job.of(batch);
-      this.notBefore = batch.notBefore();
+      this.deadlineNanos = Clock.SYSTEM.nanos() + batch.lifetimeNanos();
+      this.feed = batch.notBefore();
+      this.floor = positions.floorAt(feed);
     }
 
-    Request request(URI url) {
-      return client.request(url, Math.max(1, batch.lifetimeNanos() / 1_000_000));
-    }
-
-    void send(Exchange exchange, Request request) {
+    void send(Pool to, Exchange exchange) {
       open.incrementAndGet();
-      exchange.send(request);
+      to.send(exchange);
     }
 
     void requestEnded() {
@@ -127,23 +125,19 @@ final class HttpSource implements OpenSource {
     final Fetch fetch;
     boolean renewable = true;
 
-    Part(Fetch fetch) {
-      super(client.newBody(Body.Limit.VALUE));
+    Part(Fetch fetch, String target, @Nullable String posted) {
+      super(target, posted, fetch.deadlineNanos, client.newBody(Body.Limit.VALUE));
       this.fetch = fetch;
     }
 
     abstract void failUnanswered(String reason);
 
     @Override
-    void onTurn(Request request) throws Refusal {
-      int remainingMillis = fetch.job.remainingMillis();
-      request.headers(
-          fields -> {
-            fields.put(Protocol.TIMEOUT_HEADER, remainingMillis);
-            if (fetch.notBefore != null) {
-              fields.put(Protocol.NOT_BEFORE_HEADER, Protocol.print(fetch.notBefore));
-            }
-          });
+    void onTurn(HttpHeaders headers) throws Refusal {
+      headers.setInt(Protocol.TIMEOUT_HEADER, fetch.job.remainingMillis());
+      if (fetch.feed != null) {
+        headers.set(Protocol.NOT_BEFORE_HEADER, Protocol.print(fetch.floor.in(fetch.feed.epoch())));
+      }
     }
 
     @Override
@@ -156,57 +150,54 @@ final class HttpSource implements OpenSource {
       fetch.requestEnded();
     }
 
-    /** Refuses an answer that is behind the feed. Returns whether there is a feed. */
-    boolean checkPosition(Response response) throws Refusal {
-      if (!hasFeed && fetch.notBefore == null) {
+    /** Refuses an answer that is behind. Returns whether there is a feed. */
+    boolean checkPosition(HttpResponse response) throws Refusal {
+      if (!hasFeed && fetch.feed == null) {
         return false;
       }
-      Position position = Protocol.position(response.getHeaders().get(Protocol.POSITION_HEADER));
+      Position position = Protocol.position(response.headers().get(Protocol.POSITION_HEADER));
       if (position == null) {
         throw new Refusal("a service with a feed must send " + Protocol.POSITION_HEADER);
       }
-      if (fetch.notBefore != null && isBehind(position, fetch.notBefore)) {
-        throw new Refusal(
-            "the answer is from position "
-                + Protocol.print(position)
-                + ", which does not cover the feed's "
-                + Protocol.print(fetch.notBefore));
-      }
-      renewable = fetch.notBefore == null || position.covers(fetch.notBefore);
+      fetch.floor.check(position, fetch.feed);
+      positions.note(position);
+      renewable = fetch.feed == null || position.covers(fetch.feed);
       return true;
     }
   }
 
   private final class Get extends Part {
     private final Item item;
+    private final String key;
     private boolean found;
 
-    Get(Fetch fetch, Item item) {
-      super(fetch);
+    Get(Fetch fetch, Item item, String key) {
+      super(fetch, template.target(key), null);
+      this.key = key;
       this.item = item;
     }
 
     @Override
-    void onHeaders(Response response) throws Refusal {
-      int status = response.getStatus();
-      if (status == HttpStatus.OK_200 || status == HttpStatus.NO_CONTENT_204) {
+    void onHeaders(HttpResponse response) throws Refusal {
+      int status = response.status().code();
+      if (status == 200 || status == 204) {
         found = true;
-        long sizeBytes = response.getHeaders().getLongField(HttpHeader.CONTENT_LENGTH);
-        boolean chunked = response.getHeaders().contains(HttpHeader.TRANSFER_ENCODING, "chunked");
-        if (status == HttpStatus.OK_200 && sizeBytes < 0 && !chunked) {
+        long sizeBytes = HttpUtil.getContentLength(response, -1L);
+        boolean chunked = HttpUtil.isTransferEncodingChunked(response);
+        if (status == 200 && sizeBytes < 0 && !chunked) {
           throw new Refusal(
               "the service must send Content-Length, or a crash could cut a value short");
         }
         body.expect(sizeBytes);
-      } else if (status != HttpStatus.NOT_FOUND_404) {
+      } else if (status != 404) {
         throw unexpected(response);
       }
       if (checkPosition(response)) {
-        String named = response.getHeaders().get(Protocol.KEY_HEADER);
+        String named = response.headers().get(Protocol.KEY_HEADER);
         if (named == null) {
           throw new Refusal("a service with a feed must send " + Protocol.KEY_HEADER);
         }
-        if (!Protocol.unescape(named).equals(item.key().toString())) {
+        if (!Protocol.unescape(named).equals(key)) {
           throw new Refusal("the service spells this key another way; use its spelling");
         }
       }
@@ -221,7 +212,7 @@ final class HttpSource implements OpenSource {
 
     @Override
     void onEnd() {
-      item.answer(found ? Value.wrap(body.take()) : Value.NOT_FOUND, renewable);
+      item.answer(found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, renewable);
       fetch.requestEnded();
     }
 
@@ -234,14 +225,14 @@ final class HttpSource implements OpenSource {
   private final class Post extends Part {
     private final BatchReader reader;
 
-    Post(Fetch fetch, Map<String, Item> items) {
-      super(fetch);
+    Post(Fetch fetch, String target, String lines, Map<String, Item> items) {
+      super(fetch, target, lines);
       reader = new BatchReader(items, body);
     }
 
     @Override
-    void onHeaders(Response response) throws Refusal {
-      if (response.getStatus() != HttpStatus.OK_200) {
+    void onHeaders(HttpResponse response) throws Refusal {
+      if (response.status().code() != 200) {
         throw unexpected(response);
       }
       checkPosition(response);

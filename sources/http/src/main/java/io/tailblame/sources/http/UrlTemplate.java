@@ -5,6 +5,7 @@ import io.tailblame.sources.support.KeyText;
 import io.tailblame.sources.support.Refusal;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.UUID;
 import java.util.regex.Pattern;
 
 /** A URL with a place for the key, which no key can break out of. Safe to share among threads. */
@@ -15,17 +16,27 @@ final class UrlTemplate {
   private static final Pattern MOVES_THE_PATH =
       Pattern.compile("(^|[/\\\\])(\\.{1,2}(;[^/\\\\]*)?)?(\\z|[/\\\\])");
 
-  private final String template;
+  private final URI example;
+
+  /** The path and query, cut at each place for the key. */
+  private final String[] pieces;
+
   private final boolean inPath;
 
   UrlTemplate(String template) {
-    URI one = parse(template.replace(PLACE, "1"));
-    URI two = parse(template.replace(PLACE, "2"));
-    if (one.equals(two) || !one.getRawAuthority().equals(two.getRawAuthority())) {
+    example = parse(template.replace(PLACE, "1"));
+    URI other = parse(template.replace(PLACE, "2"));
+    if (example.equals(other) || !example.getRawAuthority().equals(other.getRawAuthority())) {
       throw new IllegalArgumentException("put " + PLACE + " in the URL's path or query");
     }
-    this.template = template;
-    this.inPath = !one.getRawPath().equals(two.getRawPath());
+    String mark = UUID.randomUUID().toString();
+    pieces = Origin.target(parse(template.replace(PLACE, mark))).split(mark, -1);
+    inPath = !example.getRawPath().equals(other.getRawPath());
+  }
+
+  /** Returns the URL of some key. */
+  URI example() {
+    return example;
   }
 
   /** Returns the key as text, if this template can carry it. */
@@ -37,8 +48,9 @@ final class UrlTemplate {
     return text;
   }
 
-  URI expand(Key key) throws Refusal {
-    return URI.create(template.replace(PLACE, Protocol.escape(check(key))));
+  /** Returns the path and query for a key that has passed {@link #check}. */
+  String target(String key) {
+    return String.join(Protocol.escape(key), pieces);
   }
 
   /** Its messages never repeat the URL, which may hold a token. */

@@ -20,6 +20,7 @@ import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -94,6 +95,39 @@ class HttpFeedTest {
       lagging = null;
       assertThat(cache.get("7")).isEqualTo("new");
     }
+  }
+
+  @Test
+  void whileTheFeedIsSilentAReplicaBehindAnEarlierAnswerIsRefused() {
+    try (OpenFeed silent = backend.feedUrl(service.on("/silent", x -> {})).openFeed();
+        TestCache cache = new TestCache(source, silent)) {
+      Replica replica = new Replica(changes.headersFor("7"), "old");
+      write("7", "new");
+      assertThat(cache.get("8")).isEqualTo(NOT_FOUND);
+      lagging = replica;
+      assertThat(cache.tryGet("7")).startsWith("failed: ").contains("an earlier answer's");
+      lagging = null;
+      assertThat(cache.get("7")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void theServiceIsToldTheHighestPositionSeenAndAnswersMayOvertakeEachOther() throws IOException {
+    Position start = Protocol.position(changes.batchHeaders().get(Protocol.POSITION_HEADER));
+    CompletableFuture<HttpExchange> held = new CompletableFuture<>();
+    service.on("/v/held", held::complete);
+    Outcomes slow = Outcomes.of("held").after(start);
+    source.fetch(slow);
+    HttpExchange overtaken = held.join();
+    changes.headersFor("held").forEach(overtaken.getResponseHeaders()::set);
+    write("7", "new");
+    assertThat(Outcomes.of("7").after(start).from(source)).containsExactly("new");
+    reply(overtaken, 200, "slow");
+    assertThat(slow.await()).containsExactly("slow");
+
+    Outcomes.of("8").after(start).from(source);
+    assertThat(service.requests.get(2).getRequestHeaders().getFirst(Protocol.NOT_BEFORE_HEADER))
+        .isEqualTo(changes.batchHeaders().get(Protocol.POSITION_HEADER));
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.tailblame.data.Key;
 import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Outcomes;
@@ -17,7 +18,6 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 
 class HttpFuzzTest {
@@ -39,7 +39,7 @@ class HttpFuzzTest {
     "..",
     "?"
   };
-  private static final int ALLOWANCE_BYTES = 64 << 10;
+  private static final int BUDGET_BYTES = 256 << 10;
 
   @Test
   void aFeedReplyNeverGoesBackOrVouchesForLessThanItCounts() {
@@ -89,8 +89,8 @@ class HttpFuzzTest {
     Outcomes batch = Outcomes.of(keys.toArray(new String[0]));
     Map<String, Job.Item> items = new HashMap<>();
     Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-    Semaphore allowance = new Semaphore(ALLOWANCE_BYTES);
-    Body body = new Body(allowance, Body.Limit.VALUE);
+    Allowance.Budget budget = new Allowance.Budget(BUDGET_BYTES);
+    Body body = new Body(new Allowance(budget), Body.Limit.VALUE);
     BatchReader reader = new BatchReader(items, body);
     try {
       for (int at = 0; at < reply.length; at += pieceBytes) {
@@ -101,7 +101,7 @@ class HttpFuzzTest {
       batch.failAll("refused");
     }
     body.clear();
-    assertThat(allowance.availablePermits()).isEqualTo(ALLOWANCE_BYTES);
+    assertThat(budget.freeBytes()).isEqualTo(BUDGET_BYTES);
     return batch.await();
   }
 
@@ -132,7 +132,8 @@ class HttpFuzzTest {
         .refusingWith(Refusal.class)
         .run(
             input -> {
-              URI url = template.expand(Key.wrap(input));
+              URI url =
+                  URI.create("http://localhost" + template.target(template.check(Key.wrap(input))));
               assertThat(url.getPath()).isEqualTo("/v/" + Key.wrap(input) + "/details");
               assertThat(url.getRawQuery()).isEqualTo("full=1");
               assertThat(url.normalize()).isEqualTo(url);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -166,12 +166,15 @@ class HttpSourceTest {
                 x.getResponseBody().flush();
               }
             });
-    try (OpenSource source = HttpBackend.at(url + "{key}").openSource()) {
+    Allowance.Budget budget = new Allowance.Budget(256 << 20);
+    try (OpenSource source =
+        HttpBackend.at(url + "{key}").openSource(Dialer.onItsOwnLoop(), new Allowance(budget))) {
       Outcomes stalled = Outcomes.of("0123456789".split("", 10)).lasting(Duration.ofSeconds(5));
       assertThat(stalled.from(source))
           .filteredOn("failed: too many large values are arriving at once"::equals)
           .hasSize(2);
       assertThat(Outcomes.of("small").from(source)).containsExactly("v");
+      assertThat(budget.freeBytes()).isEqualTo(256 << 20);
     }
   }
 
@@ -203,6 +206,17 @@ class HttpSourceTest {
     assertThat(service.requests).hasSize(1);
   }
 
+  @Test
+  void aValueWithNoRoomFailsAloneInItsBatch() {
+    String body = "tailblame-batch/1\n200 100000 a\n" + "x".repeat(100_000) + "\n200 1 b\ny\n";
+    HttpBackend backend = HttpBackend.at(echo).batchUrl(service.on("/b", x -> reply(x, 200, body)));
+    try (OpenSource source =
+        backend.openSource(Dialer.onItsOwnLoop(), new Allowance(new Allowance.Budget(0)))) {
+      assertThat(Outcomes.of("a", "b").from(source))
+          .containsExactly("failed: " + Allowance.NO_ROOM, "y");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -223,7 +237,7 @@ class HttpSourceTest {
       Outcomes batch = Outcomes.of("a", "b", "c");
       Map<String, Job.Item> items = new HashMap<>();
       Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-      BatchReader reader = new BatchReader(items, new Body(new Semaphore(3), Body.Limit.VALUE));
+      BatchReader reader = new BatchReader(items, new Body(new Allowance(), Body.Limit.VALUE));
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }

@@ -5,27 +5,41 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import javax.net.ssl.SSLContext;
 
 /** A real HTTP server on loopback, which notes each request. */
 final class Service implements AutoCloseable {
   final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
+  final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
 
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final HttpServer server;
 
   Service() {
+    this(null);
+  }
+
+  Service(SSLContext tls) {
+    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
     try {
-      server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+      server = tls == null ? HttpServer.create(address, 256) : HttpsServer.create(address, 0);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+    if (server instanceof HttpsServer secure) {
+      secure.setHttpsConfigurator(new HttpsConfigurator(tls));
     }
     server.setExecutor(threads);
     server.start();
@@ -37,9 +51,13 @@ final class Service implements AutoCloseable {
         path,
         exchange -> {
           requests.add(exchange);
+          clientPorts.add(exchange.getRemoteAddress().getPort());
           handler.handle(exchange);
         });
-    return "http://127.0.0.1:" + server.getAddress().getPort() + path;
+    return (server instanceof HttpsServer ? "https" : "http")
+        + "://127.0.0.1:"
+        + server.getAddress().getPort()
+        + path;
   }
 
   static String key(HttpExchange exchange) {

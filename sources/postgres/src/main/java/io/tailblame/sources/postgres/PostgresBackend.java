@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
@@ -98,8 +99,12 @@ public final class PostgresBackend {
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
     String sql = requiredQuery();
-    return new FetchThreads("tailblame-postgres", connections, () -> QueryLink.open(database, sql))
-        .describedAs(dataset());
+    Allowance allowance = new Allowance();
+    return new FetchThreads(
+        "tailblame-postgres",
+        dataset(),
+        connections,
+        () -> QueryLink.open(database, sql, allowance));
   }
 
   /** Returns every setting that decides the values or their feed, which no credential does. */

@@ -1,6 +1,7 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Value;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
@@ -9,7 +10,9 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,29 +23,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * A connection that fetches. For one thread at a time.
  *
- * <p>A fetch is one statement: the user's query, wrapped so that the server sends no value over the
- * limit, and at most twice that in all. Keys that did not fit go in a further statement. The
- * server's statement timeout is kept within the fetch's lifetime, and is set again only when it no
- * longer fits.
+ * <p>A fetch is one statement: the user's query, wrapped so that the server sends no more bytes of
+ * values than there is room for. The driver holds a whole result, so that room is taken from the
+ * allowance beforehand. Values that did not fit come back as sizes, and go in further statements
+ * with room for exactly those. The server's statement timeout is kept within the fetch's lifetime,
+ * and is set again only when it no longer fits.
  */
 final class QueryLink implements FetchThreads.Link {
   /** Lets the server's own timeout arrive first, which keeps the connection. */
   private static final int GRACE_MILLIS = 1000;
 
-  private record Wanted(String key, Item item) {}
+  /** The room for a statement whose values are of unknown size. */
+  private static final int FIRST_ROOM_BYTES = 4 << 20;
 
-  /** Holds a value, or else the reason why there is none. */
-  private record Row(@Nullable Value value, String problem) {}
+  private static final int MAX_ROOM_BYTES = 2 * Value.MAX_BYTES;
 
-  private static final Row DID_NOT_FIT = new Row(null, "");
+  /** A key, and its value's size if an earlier statement has told that, or else -1. */
+  private record Wanted(String key, Item item, int sizeBytes) {}
 
+  /** Has no value if that was withheld. */
+  private record Row(String key, @Nullable Value value, int sizeBytes) {}
+
+  private final Allowance allowance;
   private final Connection connection;
   private final QueryShape shape;
   private final PreparedStatement statement;
   private int statementTimeoutMillis;
 
-  private QueryLink(Connection connection, String query) throws SQLException, Refusal {
+  private QueryLink(Connection connection, String query, Allowance allowance)
+      throws SQLException, Refusal {
     this.connection = connection;
+    this.allowance = allowance;
     Database.requirePrimary(connection);
     Database.execute(connection, "SET default_transaction_read_only = on");
     shape = QueryShape.of(connection, query);
@@ -55,8 +66,9 @@ final class QueryLink implements FetchThreads.Link {
     String cast = shape.binaryValues() ? "" : "::text";
     String sql =
         """
-        SELECT k, CASE WHEN octet_length(v) <= %1$d AND sum(least(octet_length(v), %1$d))
-            OVER (ROWS UNBOUNDED PRECEDING) <= %1$d * 2 THEN v END, octet_length(v), raw
+        SELECT k, CASE WHEN octet_length(v) <= %1$d AND sum(octet_length(v))
+            FILTER (WHERE octet_length(v) <= %1$d) OVER (ROWS UNBOUNDED PRECEDING) <= ? THEN v END,
+          octet_length(v), raw
         FROM (SELECT k::text, v%2$s, pg_typeof(v) = 'bytea'::regtype FROM (%3$s
         ) q(k, v) OFFSET 0) r(k, v, raw)
         """
@@ -64,11 +76,12 @@ final class QueryLink implements FetchThreads.Link {
     statement = connection.prepareStatement(sql);
   }
 
-  static QueryLink open(Database database, String query) throws SQLException, Refusal {
+  static QueryLink open(Database database, String query, Allowance allowance)
+      throws SQLException, Refusal {
     Connection connection = null;
     try {
       connection = database.connect();
-      QueryLink link = new QueryLink(connection, query);
+      QueryLink link = new QueryLink(connection, query, allowance);
       connection = null;
       return link;
     } catch (SQLException e) {
@@ -83,99 +96,126 @@ final class QueryLink implements FetchThreads.Link {
     List<Wanted> wanted = new ArrayList<>();
     for (Item item : job.items()) {
       try {
-        wanted.add(new Wanted(shape.keyType().text(item.key()), item));
+        wanted.add(new Wanted(shape.keyType().text(item.key()), item, -1));
       } catch (Refusal e) {
         item.fail(Refusal.reasonFor(e));
       }
     }
-    if (!wanted.isEmpty()) {
-      fetch(job, wanted);
+    Deque<List<Wanted>> parts = new ArrayDeque<>(wanted.isEmpty() ? List.of() : List.of(wanted));
+    for (List<Wanted> part = parts.poll(); part != null; part = parts.poll()) {
+      long roomBytes = takeRoom(part);
+      try {
+        parts.addAll(
+            roomBytes == 0 ? isolate(part, Allowance.NO_ROOM) : fetch(job, part, roomBytes));
+      } finally {
+        allowance.giveBack(roomBytes);
+      }
     }
   }
 
-  private void fetch(Job job, List<Wanted> wanted) throws SQLException, Refusal {
+  /** Returns the bytes taken, or 0 if there is no room for these values together. */
+  private long takeRoom(List<Wanted> wanted) {
+    if (wanted.get(0).sizeBytes() < 0) {
+      return allowance.tryTake(FIRST_ROOM_BYTES) ? FIRST_ROOM_BYTES : Allowance.SMALL_BYTES;
+    }
+    long sumBytes = wanted.stream().mapToLong(Wanted::sizeBytes).sum();
+    // A value that keeps growing would otherwise never fit.
+    long roomBytes = sumBytes + Allowance.SMALL_BYTES;
+    return roomBytes <= MAX_ROOM_BYTES && allowance.tryTake(roomBytes) ? roomBytes : 0;
+  }
+
+  /** Runs one statement, and returns the keys for each further one that is needed. */
+  private List<List<Wanted>> fetch(Job job, List<Wanted> wanted, long roomBytes)
+      throws SQLException, Refusal {
     Set<String> keys = new HashSet<>();
     wanted.forEach(each -> keys.add(each.key()));
-    Map<String, Row> rows;
+    List<Row> rows;
     try {
-      rows = query(keys, job.remainingMillis());
+      rows = query(keys, roomBytes, job.remainingMillis());
     } catch (SQLException e) {
       String reason = Refusal.reasonFor(Database.refusal(e));
       String state = String.valueOf(e.getSQLState());
       if (state.matches("(21|22|P0).*")) { // Errors in one row's data, or raised over it.
-        isolate(job, wanted, reason);
-      } else if (state.equals("57014")) { // Timed out, with no harm to the connection.
-        wanted.forEach(each -> each.item().fail(reason));
-      } else {
-        throw new Refusal(reason);
+        return isolate(wanted, reason);
       }
-      return;
+      if (state.equals("57014")) { // Timed out, with no harm to the connection.
+        wanted.forEach(each -> each.item().fail(reason));
+        return List.of();
+      }
+      throw new Refusal(reason);
     }
-    if (!keys.containsAll(rows.keySet())) {
-      isolate(job, wanted, "the query returned another key, or another spelling of this one");
-      return;
+    Map<String, Row> byKey = new HashMap<>();
+    for (Row row : rows) {
+      if (!keys.contains(row.key())) {
+        return isolate(wanted, "the query returned another key, or another spelling of this one");
+      }
+      if (byKey.put(row.key(), row) != null) {
+        return isolate(wanted, "the query returned several rows for this key");
+      }
     }
-    List<Wanted> rest = new ArrayList<>();
+    List<Wanted> withheld = answer(wanted, byKey);
+    return withheld.isEmpty() ? List.of() : List.of(withheld);
+  }
+
+  /** Returns the keys whose values did not fit. */
+  private static List<Wanted> answer(List<Wanted> wanted, Map<String, Row> rows) {
+    List<Wanted> withheld = new ArrayList<>();
     for (Wanted each : wanted) {
       Row row = rows.get(each.key());
       if (row == null) {
         each.item().answer(Value.NOT_FOUND);
-      } else if (row.equals(DID_NOT_FIT)) {
-        rest.add(each);
-      } else if (row.value() == null) {
-        each.item().fail(row.problem());
-      } else {
+      } else if (row.value() != null) {
         each.item().answer(row.value());
+      } else if (row.sizeBytes() > Value.MAX_BYTES) {
+        each.item().fail(Job.TOO_LARGE);
+      } else {
+        withheld.add(new Wanted(each.key(), each.item(), row.sizeBytes()));
       }
     }
-    rows.clear();
-    if (!rest.isEmpty()) {
-      fetch(job, rest);
-    }
+    return withheld;
   }
 
   /** Halves a batch that has definitely failed, until only the keys at fault do. */
-  private void isolate(Job job, List<Wanted> wanted, String reason) throws SQLException, Refusal {
+  private static List<List<Wanted>> isolate(List<Wanted> wanted, String reason) {
     if (wanted.size() == 1) {
       wanted.get(0).item().fail(reason);
-    } else {
-      fetch(job, wanted.subList(0, wanted.size() / 2));
-      fetch(job, wanted.subList(wanted.size() / 2, wanted.size()));
+      return List.of();
     }
+    int half = wanted.size() / 2;
+    return List.of(wanted.subList(0, half), wanted.subList(half, wanted.size()));
   }
 
-  private Map<String, Row> query(Set<String> keys, int timeoutMillis) throws SQLException, Refusal {
+  private List<Row> query(Set<String> keys, long roomBytes, int timeoutMillis)
+      throws SQLException, Refusal {
     connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
     if (statementTimeoutMillis > timeoutMillis || statementTimeoutMillis <= timeoutMillis / 2) {
       statementTimeoutMillis = timeoutMillis - timeoutMillis / 10;
       Database.execute(connection, "SET statement_timeout = " + statementTimeoutMillis);
     }
-    statement.setArray(1, connection.createArrayOf(shape.keyType().sqlName(), keys.toArray()));
-    Map<String, Row> rows = new HashMap<>();
+    statement.setLong(1, roomBytes);
+    statement.setArray(2, connection.createArrayOf(shape.keyType().sqlName(), keys.toArray()));
+    // One row too many shows that the query is wrong, and a whole table could fill the heap.
+    statement.setMaxRows(keys.size() + 1);
+    List<Row> rows = new ArrayList<>();
     try (ResultSet result = statement.executeQuery()) {
       while (result.next()) {
         if (result.getBoolean(4) != shape.binaryValues()) {
           throw new Refusal("the value's type has just changed");
         }
-        rows.merge(
-            result.getString(1),
-            read(result),
-            (first, second) -> new Row(null, "the query returned several rows for this key"));
+        rows.add(read(result));
       }
     }
     return rows;
   }
 
   private static Row read(ResultSet result) throws SQLException {
+    String key = result.getString(1);
     byte[] bytes = result.getBytes(2);
-    if (bytes != null) {
-      return new Row(Value.wrap(bytes), "");
-    }
     int sizeBytes = result.getInt(3);
     if (result.wasNull()) {
-      return new Row(Value.NOT_FOUND, "");
+      return new Row(key, Value.NOT_FOUND, 0);
     }
-    return sizeBytes > Value.MAX_BYTES ? new Row(null, Job.TOO_LARGE) : DID_NOT_FIT;
+    return new Row(key, bytes == null ? null : Value.wrap(bytes), sizeBytes);
   }
 
   @Override

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
+import io.tailblame.sources.support.Allowance;
+import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.TestCache;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -80,6 +83,29 @@ class QueryTest {
     assertThat(fetch(query, Outcomes.of("1", "2", "3", "4", "5")))
         .map(value -> value.charAt(0) + "x" + value.length())
         .containsExactly("1x12000000", "2x12000000", "3x12000000", "4x12000000", "5x12000000");
+  }
+
+  @Test
+  void aValueWithNoRoomFailsAloneAndTheRoomIsGivenBack() {
+    String query = "SELECT k, repeat('x', k) FROM unnest(?::int[]) k";
+    Allowance.Budget budget = new Allowance.Budget(1 << 20);
+    Database database = new Database(DB.url(), ScratchPostgres.USER, null);
+    try (OpenSource source =
+        new FetchThreads(
+            "test", "", 1, () -> QueryLink.open(database, query, new Allowance(budget)))) {
+      assertThat(Outcomes.of("900000", "300000", "300001", "0", "2").from(source))
+          .containsExactly(
+              "failed: " + Allowance.NO_ROOM, "x".repeat(300_000), "x".repeat(300_001), "", "xx");
+      TestCache.eventually().until(() -> budget.freeBytes() == 1 << 20);
+    }
+  }
+
+  @Test
+  void aQueryThatIgnoresItsKeysIsNotReadToTheEnd() {
+    String query =
+        "SELECT generate_series(1, 2000000000), 'v'::text WHERE cardinality(?::int[]) > 0";
+    assertThat(fetch(query, Outcomes.of("1", "2")))
+        .containsOnly("failed: the query returned another key, or another spelling of this one");
   }
 
   @Test

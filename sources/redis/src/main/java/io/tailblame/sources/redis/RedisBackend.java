@@ -2,6 +2,7 @@ package io.tailblame.sources.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
@@ -74,11 +75,17 @@ public final class RedisBackend {
 
   /** Returns a source that connects when it is first used. */
   public OpenSource openSource() {
+    return openSource(new Allowance());
+  }
+
+  OpenSource openSource(Allowance allowance) {
     JedisClientConfig config = config();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
     return new FetchThreads(
-            "tailblame-redis", connections, () -> new RedisLink(address(), config, keyPrefix))
-        .describedAs(dataset());
+        "tailblame-redis",
+        dataset(),
+        connections,
+        () -> new RedisLink(address(), config, keyPrefix, allowance));
   }
 
   /** Returns every setting that decides the values or their feed, which no credential does. */

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
@@ -11,7 +12,7 @@ import io.tailblame.sources.support.Refusal;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Consumer;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.JedisClientConfig;
@@ -28,17 +29,19 @@ import redis.clients.jedis.util.RedisInputStream;
  *
  * <p>One round trip carries {@code HELLO}, since a primary can be demoted under an open connection;
  * a {@code PTTL} for each key, since Redis may announce an expiry long after it happened; and the
- * {@code MGET}. We read that reply ourselves, to pass over a value too large to hold.
+ * {@code MGET}. We read that reply ourselves, to pass over a value that there is no room for.
  */
 final class RedisLink extends Connection implements FetchThreads.Link {
   private static final Object NO_EXPIRY = -1L;
 
   private final byte[] prefix;
+  private final Allowance allowance;
   private boolean expectingValues;
 
-  RedisLink(HostAndPort address, JedisClientConfig config, byte[] prefix) {
+  RedisLink(HostAndPort address, JedisClientConfig config, byte[] prefix, Allowance allowance) {
     super(address, config);
     this.prefix = prefix;
+    this.allowance = allowance;
   }
 
   @Override
@@ -75,14 +78,18 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       return;
     }
     for (int i = 0; i < items.size(); i++) {
-      answer(items.get(i), readValue(in), renewable ? replies.get(1 + i) : NO_EXPIRY);
+      Item item = items.get(i);
+      Object ttlReply = renewable ? replies.get(1 + i) : NO_EXPIRY;
+      try {
+        readValue(in, allowance, value -> answer(item, value, ttlReply));
+      } catch (Refusal e) {
+        item.fail(Refusal.reasonFor(e));
+      }
     }
   }
 
-  private static void answer(Item item, @Nullable Value value, Object ttlReply) {
-    if (value == null) {
-      item.fail(Job.TOO_LARGE);
-    } else if (ttlReply instanceof JedisDataException error) {
+  private static void answer(Item item, Value value, Object ttlReply) {
+    if (ttlReply instanceof JedisDataException error) {
       item.fail("Redis answered: " + error.getMessage());
     } else if (ttlReply instanceof Long millis && millis >= 0) {
       item.batch().answerExpiring(item.index(), value, MILLISECONDS.toNanos(millis));
@@ -116,12 +123,14 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     return in;
   }
 
-  /** Returns null for a value that is too large. */
-  static @Nullable Value readValue(RedisInputStream in) throws IOException {
+  /** Hands over the next value, or else reads past it and refuses it. */
+  static void readValue(RedisInputStream in, Allowance allowance, Consumer<Value> taker)
+      throws IOException, Refusal {
     byte type = in.readByte();
     if (type == Protocol.UNDERSCORE_BYTE) {
       in.readNullCrLf();
-      return Value.NOT_FOUND;
+      taker.accept(Value.NOT_FOUND);
+      return;
     }
     if (type != Protocol.DOLLAR_BYTE) {
       throw new JedisConnectionException("the reply to MGET holds something other than strings");
@@ -130,12 +139,24 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     if (length < 0) {
       throw new JedisConnectionException("the reply to MGET holds a negative length");
     }
-    byte[] bytes = new byte[length > Value.MAX_BYTES ? 1 << 16 : (int) length];
+    if (length > Value.MAX_BYTES || !allowance.tryTake(length)) {
+      read(in, length, new byte[Allowance.SMALL_BYTES]);
+      throw new Refusal(length > Value.MAX_BYTES ? Job.TOO_LARGE : Allowance.NO_ROOM);
+    }
+    try {
+      taker.accept(Value.wrap(read(in, length, new byte[(int) length])));
+    } finally {
+      allowance.giveBack(length);
+    }
+  }
+
+  /** Reads a string and its line end. A buffer that is too short is written over and over. */
+  private static byte[] read(RedisInputStream in, long length, byte[] buffer) throws IOException {
     for (long left = length; left > 0; ) {
-      left -= in.readNBytes(bytes, 0, (int) Math.min(left, bytes.length));
+      left -= in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length));
     }
     in.readNullCrLf();
-    return length > Value.MAX_BYTES ? null : Value.wrap(bytes);
+    return buffer;
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
@@ -57,6 +58,19 @@ class RedisBackendTest {
     List<Key> keys = List.of(Key.wrap(odd), Key.of("large"), Key.of("empty"), Key.of("absent"));
     assertThat(new Outcomes(keys).from(source))
         .containsExactly("odd", "failed: the value is over 16 MB", "", NOT_FOUND);
+  }
+
+  @Test
+  void aValueWithNoRoomFailsAloneAndTheRoomIsGivenBack() {
+    redis.set("s:large", "x".repeat(900_000));
+    redis.set("s:fits", "y".repeat(400_000));
+    Allowance.Budget budget = new Allowance.Budget(1 << 20);
+    try (OpenSource limited = backend.openSource(new Allowance(budget))) {
+      assertThat(Outcomes.of("fits", "large", "fits", "absent").from(limited))
+          .containsExactly(
+              "y".repeat(400_000), "failed: " + Allowance.NO_ROOM, "y".repeat(400_000), NOT_FOUND);
+      assertThat(budget.freeBytes()).isEqualTo(1 << 20);
+    }
   }
 
   @Test

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Value;
 import io.tailblame.fuzz.Fuzzer;
+import io.tailblame.sources.support.Allowance;
 import java.io.ByteArrayInputStream;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.util.RedisInputStream;
@@ -20,8 +23,12 @@ class RedisFuzzTest {
         .refusingWith(JedisConnectionException.class)
         .run(
             input -> {
-              Value value =
-                  RedisLink.readValue(new RedisInputStream(new ByteArrayInputStream(input)));
+              List<Value> read = new ArrayList<>();
+              RedisLink.readValue(
+                  new RedisInputStream(new ByteArrayInputStream(input)),
+                  new Allowance(),
+                  read::add);
+              Value value = read.get(0);
               String text = new String(value.bytes(), ISO_8859_1);
               assertThat(new String(input, ISO_8859_1))
                   .contains(value.found() ? text + "\r\n" : "_\r\n");

@@ -46,6 +46,7 @@ public final class FetchThreads implements OpenSource {
 
   private record Idle(Link link, long sinceNanos) {}
 
+  private final String dataset;
   private final Callable<Link> connector;
   private final int maxLinks;
   private final ThreadPoolExecutor threads;
@@ -56,10 +57,11 @@ public final class FetchThreads implements OpenSource {
   private volatile long lastBreakNanos = -1;
 
   /** Connects only as needed, so a backend that is down does not stop a server from starting. */
-  public FetchThreads(String threadName, int maxLinks, Callable<Link> connector) {
+  public FetchThreads(String threadName, String dataset, int maxLinks, Callable<Link> connector) {
     if (maxLinks < 1) {
       throw new IllegalArgumentException("a source needs at least one connection");
     }
+    this.dataset = dataset;
     this.connector = connector;
     this.maxLinks = maxLinks;
     threads =
@@ -96,6 +98,11 @@ public final class FetchThreads implements OpenSource {
     } else {
       batch.failAll(refusal);
     }
+  }
+
+  @Override
+  public String dataset() {
+    return dataset;
   }
 
   private void work() {

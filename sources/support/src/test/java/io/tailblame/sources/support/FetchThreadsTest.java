@@ -19,7 +19,7 @@ class FetchThreadsTest {
   private final List<List<String>> requests = new CopyOnWriteArrayList<>();
   private final CountDownLatch release = new CountDownLatch(1);
   private final AtomicInteger closed = new AtomicInteger();
-  private final FetchThreads source = new FetchThreads("test", 1, EchoLink::new);
+  private final FetchThreads source = new FetchThreads("test", "", 1, EchoLink::new);
 
   /** Echoes each key, but for those that tell it to misbehave. */
   private final class EchoLink implements FetchThreads.Link {

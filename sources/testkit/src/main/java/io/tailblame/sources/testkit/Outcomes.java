@@ -22,7 +22,11 @@ import org.jspecify.annotations.Nullable;
 public final class Outcomes implements Batch {
   public static final String NOT_FOUND = "(not found)";
 
-  private record Outcome(String words, @Nullable Value value) {}
+  private record Outcome(String words, @Nullable Value value, Thread answerer) {
+    Outcome(String words, @Nullable Value value) {
+      this(words, value, Thread.currentThread());
+    }
+  }
 
   private final List<Key> keys;
   private final List<CompletableFuture<Outcome>> outcomes;
@@ -59,6 +63,15 @@ public final class Outcomes implements Batch {
         .map(outcome -> outcome.orTimeout(60, SECONDS).join())
         .map(outcome -> outcome.words() + (outcome.value() == null ? "" : text(outcome.value())))
         .toList();
+  }
+
+  public boolean ended() {
+    return outcomes.stream().allMatch(CompletableFuture::isDone);
+  }
+
+  /** Waits for every key, and returns the thread that ended each. */
+  public List<Thread> answerers() {
+    return outcomes.stream().map(outcome -> outcome.join().answerer()).toList();
   }
 
   /** Fetches the keys, and returns the total size of the values without looking at them. */

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
@@ -56,6 +57,23 @@ public final class ScratchPostgres extends Child {
     } catch (SQLException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /**
+   * Restarts it so that every user but {@link #USER} needs TLS and a password, and returns the file
+   * of its certificate.
+   */
+  public Path requireTls(SelfSigned identity) throws IOException, GeneralSecurityException {
+    Path certificate = directory().resolve("data/server.crt");
+    identity.writePem(certificate, directory().resolve("data/server.key"));
+    run(List.of("chmod", "600", "data/server.key"));
+    run(List.of("chown", "--reference=data", "data/server.key"));
+    Files.writeString(
+        directory().resolve("data/pg_hba.conf"),
+        "host all " + USER + " 127.0.0.1/32 trust\nhostssl all all 127.0.0.1/32 scram-sha-256\n");
+    sql("ALTER SYSTEM SET ssl = on");
+    restart();
+    return certificate;
   }
 
   /** Restarts it as a read-only standby, which has no primary to follow. */

@@ -1,0 +1,224 @@
+package io.tailblame.sources.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestEncoder;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.util.ReferenceCountUtil;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import java.net.ProtocolException;
+import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One HTTP/1.1 connection, with one exchange at a time. {@link #start} and {@link #close} are for
+ * any thread, and the rest for its event loop.
+ *
+ * <p>It is reused only after everything that arrived with a response has been read. Anything beyond
+ * that response closes it, or it could be taken for the value of the next key.
+ *
+ * <p>It has one timer, for both an exchange's lifetime and its own idleness. A deadline that moves
+ * later leaves the timer alone, so a busy connection sets it about once a lifetime.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in exceptionCaught.
+final class Connection extends ChannelInboundHandlerAdapter {
+  /** Less than common servers allow, so that they do not close a connection just as we reuse it. */
+  private static final long IDLE_NANOS = SECONDS.toNanos(4);
+
+  /** Reading this much of an error's page costs less than a new connection. */
+  private static final long MAX_SKIPPED_BYTES = 64 << 10;
+
+  private static final int MAX_HEADER_BYTES = 64 << 10;
+
+  /** How far the response to the current exchange has got. */
+  private enum Stage {
+    AWAITED,
+    /** In a 1xx response, which comes before the real one. */
+    INTERIM,
+    BODY,
+    READ
+  }
+
+  private final Pool pool;
+  private final Channel channel;
+  private @Nullable Exchange exchange;
+  private Stage stage = Stage.READ;
+  private boolean reusable;
+  private boolean ended;
+  private long deadlineNanos;
+  private long timerNanos;
+  private @Nullable Future<?> timer;
+
+  Connection(Pool pool, Channel channel) {
+    this.pool = pool;
+    this.channel = channel;
+    HttpDecoderConfig decoding =
+        new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(1 << 20);
+    channel.pipeline().addLast(new HttpRequestEncoder(), new HttpResponseDecoder(decoding), this);
+  }
+
+  boolean onCallersLoop() {
+    return channel.eventLoop().inEventLoop();
+  }
+
+  /** Sends a request on a connection that has just been taken from the pool. */
+  void start(Exchange next) {
+    if (!onCallersLoop()) {
+      channel.eventLoop().execute(() -> start(next));
+    } else if (!channel.isActive()) {
+      pool.send(next);
+    } else if (!tryWrite(next)) {
+      serve();
+    }
+  }
+
+  /** Sends the request that has waited longest, or else waits in the pool. */
+  void serve() {
+    expireAt(Clock.SYSTEM.nanos() + IDLE_NANOS);
+    Exchange next;
+    do {
+      next = pool.next(this);
+    } while (next != null && !tryWrite(next));
+  }
+
+  void close() {
+    channel.close();
+  }
+
+  private boolean tryWrite(Exchange next) {
+    HttpRequest request;
+    try {
+      request = next.begin(pool.headers());
+    } catch (Refusal e) {
+      next.fail(e);
+      return false;
+    }
+    exchange = next;
+    stage = Stage.AWAITED;
+    expireAt(next.deadlineNanos);
+    channel.writeAndFlush(request, channel.voidPromise());
+    return true;
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext unused, Object message) {
+    try {
+      Exchange current = exchange;
+      if (current != null && stage == Stage.READ) {
+        reusable = false;
+      } else if (current != null && message instanceof HttpObject part && isSound(part)) {
+        read(current, part);
+      } else {
+        end(new ProtocolException());
+      }
+    } catch (Refusal e) {
+      end(e);
+    } finally {
+      ReferenceCountUtil.release(message);
+    }
+  }
+
+  private static boolean isSound(HttpObject part) {
+    return part.decoderResult().isSuccess();
+  }
+
+  private void read(Exchange current, HttpObject part) throws Refusal {
+    if (part instanceof HttpResponse head) {
+      boolean interim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
+      stage = interim ? Stage.INTERIM : Stage.BODY;
+      reusable = HttpUtil.isKeepAlive(head);
+      if (!interim
+          && !current.accept(head)
+          && HttpUtil.getContentLength(head, Long.MAX_VALUE) > MAX_SKIPPED_BYTES) {
+        end(new ClosedChannelException());
+        return;
+      }
+    }
+    if (part instanceof HttpContent content && stage == Stage.BODY) {
+      current.read(content.content());
+    }
+    if (part instanceof LastHttpContent) {
+      stage = stage == Stage.INTERIM ? Stage.AWAITED : Stage.READ;
+    }
+  }
+
+  /** Frees the connection first, so that a fetch which the answer sets off can have it. */
+  @Override
+  public void channelReadComplete(ChannelHandlerContext unused) {
+    Exchange done = exchange;
+    if (done != null && stage == Stage.READ) {
+      exchange = null;
+      if (reusable && channel.isActive()) {
+        serve();
+      } else {
+        end(new ClosedChannelException());
+      }
+      done.finish();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext unused) {
+    end(new ClosedChannelException());
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
+    end(cause);
+  }
+
+  private void expireAt(long nanos) {
+    deadlineNanos = nanos;
+    if (timer == null || nanos < timerNanos) {
+      if (timer != null) {
+        timer.cancel(false);
+      }
+      timerNanos = nanos;
+      timer = channel.eventLoop().schedule(this::ring, nanos - Clock.SYSTEM.nanos(), NANOSECONDS);
+    }
+  }
+
+  private void ring() {
+    timer = null;
+    if (Clock.SYSTEM.nanos() < deadlineNanos) {
+      expireAt(deadlineNanos);
+    } else {
+      end(new TimeoutException());
+    }
+  }
+
+  /** Closes for good. An exchange that is still under way fails with the cause. */
+  private void end(Throwable cause) {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    if (timer != null) {
+      timer.cancel(false);
+    }
+    Exchange last = exchange;
+    exchange = null;
+    channel.close();
+    pool.forget(this);
+    if (last != null && stage == Stage.READ) {
+      last.finish();
+    } else if (last != null) {
+      last.fail(cause);
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package io.tailblame.sources.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Promise;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Opens one source's or feed's sockets. Any thread may call it.
+ *
+ * <p>Name lookups and the arithmetic of TLS handshakes run on threads of its own, which exist only
+ * while they have work, so neither holds up an event loop or another backend.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close or a shutdown.
+final class Dialer implements AutoCloseable {
+  private static final int CONNECT_MILLIS = 2000;
+  private static final int HELPER_THREADS = 2;
+
+  private final EventLoopGroup loops;
+  private final Class<? extends SocketChannel> channelType;
+
+  /** Its queue holds at most one task for each connection. */
+  private final ThreadPoolExecutor helpers;
+
+  private Dialer(
+      EventLoopGroup loops, Class<? extends SocketChannel> channelType, boolean ownsLoops) {
+    this.loops = loops;
+    this.channelType = channelType;
+    helpers =
+        new ThreadPoolExecutor(
+            HELPER_THREADS,
+            HELPER_THREADS,
+            10,
+            SECONDS,
+            new LinkedBlockingQueue<>(),
+            new DefaultThreadFactory("tailblame-http-dial", true),
+            new ThreadPoolExecutor.DiscardPolicy()) {
+          @Override
+          protected void terminated() { // No sooner, since a helper hands its result to a loop.
+            if (ownsLoops) {
+              loops.shutdownGracefully(0, 5, SECONDS);
+            }
+          }
+        };
+    helpers.allowCoreThreadTimeOut(true);
+  }
+
+  static Dialer on(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
+    return new Dialer(loops, channelType, false);
+  }
+
+  static Dialer onItsOwnLoop() {
+    DefaultThreadFactory thread = new DefaultThreadFactory("tailblame-http", true);
+    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory());
+    return new Dialer(loop, NioSocketChannel.class, true);
+  }
+
+  /** Returns the loop that the caller is on, if it is on one of ours. */
+  @Nullable EventLoop currentLoop() {
+    for (EventExecutor loop : loops) {
+      if (loop.inEventLoop()) {
+        return (EventLoop) loop;
+      }
+    }
+    return null;
+  }
+
+  /** Opens a socket on the caller's loop, or on any. It tries each of the host's addresses. */
+  Promise<Channel> dial(Origin origin) {
+    EventLoop current = currentLoop();
+    EventLoop loop = current == null ? loops.next() : current;
+    Promise<Channel> opened = loop.newPromise();
+    helpers.execute(
+        () -> {
+          try {
+            List<InetAddress> addresses = List.of(InetAddress.getAllByName(origin.host()));
+            connect(loop, addresses, origin.port(), origin.secure() ? tls(origin) : null, opened);
+          } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
+            opened.setFailure(e);
+          }
+        });
+    return opened;
+  }
+
+  private static SSLEngine tls(Origin origin) throws NoSuchAlgorithmException {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine(origin.host(), origin.port());
+    engine.setUseClientMode(true);
+    SSLParameters parameters = engine.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    engine.setSSLParameters(parameters);
+    return engine;
+  }
+
+  private void connect(
+      EventLoop loop,
+      List<InetAddress> addresses,
+      int port,
+      @Nullable SSLEngine tls,
+      Promise<Channel> opened) {
+    if (helpers.isShutdown()) {
+      return;
+    }
+    ChannelFuture connecting =
+        new Bootstrap()
+            .group(loop)
+            .channel(channelType)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .handler(new UntilOpened(opened))
+            .connect(addresses.get(0), port);
+    connecting.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            secure(connecting.channel(), tls, opened);
+          } else if (addresses.size() > 1) {
+            connect(loop, addresses.subList(1, addresses.size()), port, tls, opened);
+          } else {
+            opened.setFailure(done.cause());
+          }
+        });
+  }
+
+  private void secure(Channel channel, @Nullable SSLEngine tls, Promise<Channel> opened) {
+    if (tls == null) {
+      opened.setSuccess(channel);
+      return;
+    }
+    SslHandler handler = new SslHandler(tls, helpers);
+    channel.pipeline().addFirst(handler);
+    handler
+        .handshakeFuture()
+        .addListener(
+            done -> {
+              if (done.isSuccess()) {
+                opened.setSuccess(channel);
+              } else {
+                opened.setFailure(done.cause());
+                channel.close();
+              }
+            });
+  }
+
+  @Override
+  public void close() {
+    helpers.shutdown();
+  }
+
+  /** Keeps a failed handshake, which its caller reports, out of Netty's log. */
+  private static final class UntilOpened extends ChannelInboundHandlerAdapter {
+    private final Promise<Channel> opened;
+
+    UntilOpened(Promise<Channel> opened) {
+      this.opened = opened;
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      if (opened.isSuccess()) {
+        context.fireExceptionCaught(cause);
+      }
+    }
+  }
+}

@@ -1,0 +1,79 @@
+package io.tailblame.sources.http;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Refusal;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How far a service's log is known to have got, from its feed and from its own answers. Any thread
+ * may call it.
+ *
+ * <p>A position that either has shown is one that every later fetch must reach. So a copy that lags
+ * is found out even while the feed is silent, as soon as any fresher copy has answered.
+ */
+final class Positions {
+  private static final int MAX_EPOCHS = 8;
+
+  /** The highest offset in each epoch, with the epoch that was longest out of use first. */
+  private final Map<Long, Long> highest = new LinkedHashMap<>(16, 0.75f, true);
+
+  private @Nullable Long feedEpoch;
+  private Floor floor = new Floor(Map.of(), null);
+
+  /**
+   * What was known when a fetch began.
+   *
+   * @param endedEpoch the one that the feed was in before its present one
+   */
+  record Floor(Map<Long, Long> highest, @Nullable Long endedEpoch) {
+    /** Returns the position that an answer in this epoch must cover. */
+    Position in(long epoch) {
+      return new Position(epoch, highest.getOrDefault(epoch, 0L));
+    }
+
+    /** Refuses an answer that is behind. */
+    void check(Position answer, @Nullable Position feed) throws Refusal {
+      boolean ended =
+          endedEpoch != null
+              && endedEpoch == answer.epoch()
+              && feed != null
+              && feed.epoch() != answer.epoch();
+      Position needed = ended ? requireNonNull(feed) : in(answer.epoch());
+      if (!answer.covers(needed)) {
+        throw new Refusal(
+            "the answer is from position %s, which does not cover %s %s"
+                .formatted(
+                    Protocol.print(answer),
+                    needed.equals(feed) ? "the feed's" : "an earlier answer's",
+                    Protocol.print(needed)));
+      }
+    }
+  }
+
+  /** Notes where the feed is, if anywhere, and returns the floor for a fetch that begins now. */
+  synchronized Floor floorAt(@Nullable Position feed) {
+    if (feed != null) {
+      if (feedEpoch == null || feedEpoch != feed.epoch()) {
+        floor = new Floor(floor.highest(), feedEpoch);
+        feedEpoch = feed.epoch();
+      }
+      note(feed);
+    }
+    return floor;
+  }
+
+  synchronized void note(Position seen) {
+    Long known = highest.get(seen.epoch());
+    if (known == null || known < seen.offset()) {
+      highest.put(seen.epoch(), seen.offset());
+      if (highest.size() > MAX_EPOCHS) {
+        highest.remove(highest.keySet().iterator().next());
+      }
+      floor = new Floor(Map.copyOf(highest), floor.endedEpoch());
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Value;
+import io.tailblame.sources.support.Allowance;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+@Isolated("It uses up the process's budget.")
+class ManyBackendsTest {
+  @AutoClose private final Service service = new Service();
+
+  @Test
+  void thoseThatStallInLargeValuesShareOneBudgetAndLeaveRoomForTheHealthy() {
+    String stalling =
+        service.on(
+            "/stall/",
+            x -> {
+              x.sendResponseHeaders(200, Value.MAX_BYTES);
+              x.getResponseBody().flush();
+            });
+    String large = "x".repeat(1 << 20);
+    String healthy = service.on("/ok/", x -> reply(x, 200, large));
+    List<OpenSource> sick =
+        Stream.generate(() -> HttpBackend.at(stalling + "{key}").openSource()).limit(12).toList();
+    try (OpenSource source = HttpBackend.at(healthy + "{key}").openSource()) {
+      List<Outcomes> fetches = Stream.generate(() -> Outcomes.of("a")).limit(96).toList();
+      for (int i = 0; i < fetches.size(); i++) {
+        sick.get(i % sick.size()).fetch(fetches.get(i));
+      }
+      eventually().until(() -> fetches.stream().filter(fetch -> !fetch.ended()).count() < 16);
+      assertThat(fetches.stream().filter(Outcomes::ended).flatMap(fetch -> fetch.await().stream()))
+          .containsOnly("failed: " + Allowance.NO_ROOM);
+      assertThat(Outcomes.of("a").from(source)).containsExactly(large);
+    } finally {
+      sick.forEach(OpenSource::close);
+    }
+  }
+}

@@ -1,0 +1,75 @@
+package io.tailblame.sources.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.SelfSigned;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TlsTest {
+  @AutoClose private final ScratchPostgres db = new ScratchPostgres();
+  private String url;
+
+  @BeforeEach
+  void requireTls() throws Exception {
+    Shop.reset(db);
+    db.sql(
+        "CREATE ROLE cache LOGIN REPLICATION PASSWORD 'hunter2'; GRANT USAGE ON SCHEMA public TO cache;"
+            + " GRANT SELECT ON p TO cache");
+    url = db.url() + "?sslmode=verify-full&sslrootcert=" + db.requireTls(new SelfSigned());
+  }
+
+  @Test
+  void fetchesAndTheFeedWorkAndOutliveAPause() {
+    try (OpenSource source = at(url).openSource();
+        OpenFeed feed = at(url).openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("INSERT INTO p SELECT i, repeat(md5(i::text), 20) FROM generate_series(4, 20003) i");
+      assertThat(reader.catchUp()).hasSize(20_000);
+      assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+
+      db.pause();
+      assertThat(Outcomes.of("1").lasting(Duration.ofMillis(500)).from(source).get(0))
+          .matches("(lost|failed): .*");
+      db.resume();
+      assertThat(Outcomes.of("2").from(source)).containsExactly("old");
+    }
+  }
+
+  @Test
+  void aConnectionThatCannotBeTrustedSaysWhy() {
+    assertThat(fetch(db.url() + "?sslmode=disable")).contains("no encryption");
+    assertThat(fetch(url.replace("127.0.0.1", "localhost")))
+        .contains("localhost could not be verified");
+    assertThat(fetch(url + ".missing")).contains("server.crt.missing");
+    assertThat(
+            fetch(
+                db.url()
+                    + "?sslmode=verify-full&sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory"))
+        .contains("valid certification path");
+  }
+
+  private static PostgresBackend at(String url) {
+    return PostgresBackend.at(url)
+        .user("cache")
+        .password("hunter2")
+        .query(Shop.QUERY)
+        .watch("p", "id")
+        .connections(1);
+  }
+
+  private static String fetch(String url) {
+    try (OpenSource source = at(url).openSource()) {
+      String outcome = Outcomes.of("1").from(source).get(0);
+      assertThat(outcome).startsWith("failed: ").doesNotContain("hunter2");
+      return outcome;
+    }
+  }
+}
