@@ -132,6 +132,7 @@ final class Bench {
         extras.put("server_deaths", outages.count());
       }
       extras.putAll(disturbance.end());
+      extras.put("longest_page_ms", NANOSECONDS.toMillis(run.checker().longestPageNanos()));
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);
       addSubset("undisturbed", run.undisturbed().summary(verdict), summary);

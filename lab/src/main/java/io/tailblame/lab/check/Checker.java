@@ -37,6 +37,7 @@ public final class Checker {
   private final Map<Integer, Long> diskLostNanos = new ConcurrentHashMap<>();
   private final FaultLog faults = new FaultLog();
   private final Findings findings = new Findings();
+  private final LongAccumulator longestPageNanos = new LongAccumulator(Math::max, 0);
   private final LongAdder checkedReads = new LongAdder();
   private final LongAccumulator maxStalenessNanos = new LongAccumulator(Math::max, 0);
 
@@ -113,7 +114,11 @@ public final class Checker {
    * @param sentNanos when it was written to a connection that had no other page in flight
    */
   public void pageEnded(int server, long sentNanos, long endedNanos) {
-    if (isLate(sentNanos, endedNanos) && !faults.wasHit(server, sentNanos, endedNanos)) {
+    if (faults.wasHit(server, sentNanos, endedNanos)) {
+      return;
+    }
+    longestPageNanos.accumulate(endedNanos - sentNanos);
+    if (endedNanos - sentNanos > deadlineNanos + slackNanos) {
       findings.add(
           Violation.PAST_DEADLINE,
           () ->
@@ -126,9 +131,9 @@ public final class Checker {
     }
   }
 
-  /** Returns whether a page took longer than its deadline and the slack. */
-  public boolean isLate(long sentNanos, long endedNanos) {
-    return endedNanos - sentNanos > deadlineNanos + slackNanos;
+  /** Returns the longest that a server which no fault had hit took over a page. */
+  public long longestPageNanos() {
+    return longestPageNanos.get();
   }
 
   /** Counts what a backend's {@link FetchWatch} found. */

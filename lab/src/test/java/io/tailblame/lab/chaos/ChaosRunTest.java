@@ -25,6 +25,14 @@ class ChaosRunTest {
           feed: false, workers: 50, service: 2ms}]}
       """;
 
+  private static final String DOWN =
+      """
+      {name: down, seed: 1, servers: 1, cache: 8MB, goal: 150ms, deadline: 1s, window: 5s,
+       warmup: 0s, duration: 5s, pages_per_second: [[0s, 40]], products: {count: 1, zipf: 0},
+       backends: [{name: a, lookups: 1, keys: 100000, zipf: 0, value: 64B, workers: 8, service: 1ms}],
+       events: [{at: 0s, for: 1h, backends: [a], down: true}]}
+      """;
+
   /** Ten JVMs may be sharing two busy cores, so this finds a lost deadline but not a late one. */
   private static final String SLACK = "2500ms";
 
@@ -42,5 +50,21 @@ class ChaosRunTest {
     JsonNode result = new ObjectMapper().readTree(json.toFile());
     assertThat(result.get("faults").asInt()).isGreaterThan(15);
     assertThat(result.get("checked_reads").asInt()).isGreaterThan(1000);
+  }
+
+  /** A busy machine makes some timeouts late, but a server that miscounts makes them all late. */
+  @Test
+  @Timeout(300)
+  void withNoSlackSomePagesToADeadBackendFailInTime(@TempDir Path directory) throws IOException {
+    Path scenario = Files.writeString(directory.resolve("down.yaml"), DOWN);
+    Path json = directory.resolve("result.json");
+
+    Lab.commandLine()
+        .execute("bench", scenario.toString(), "--controllers=0", "--slack=0ms", "--json=" + json);
+
+    JsonNode result = new ObjectMapper().readTree(json.toFile());
+    assertThat(result.get("failed_pages").asDouble()).isEqualTo(1);
+    assertThat(result.get("longest_page_ms").asInt()).as("pages waited").isGreaterThan(800);
+    assertThat(result.findValue("past_deadline").asInt()).as("of about 200").isLessThan(150);
   }
 }

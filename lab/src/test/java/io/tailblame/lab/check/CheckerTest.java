@@ -71,6 +71,7 @@ class CheckerTest {
     checker.faults().note("kill a backend", 0);
     checker.pageEnded(1, 900 * MS, 2100 * MS);
     checker.pageEnded(0, 0, 600 * MS);
+    assertThat(checker.longestPageNanos()).isEqualTo(600 * MS);
     assertThat(checker.verdict().clean()).isTrue();
 
     checker.pageEnded(0, 900 * MS, 2100 * MS);
