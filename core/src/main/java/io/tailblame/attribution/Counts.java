@@ -1,18 +1,28 @@
 package io.tailblame.attribution;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable row of counts that spends no memory on the zeros at either end. */
+/**
+ * An immutable row of counts, none of them negative.
+ *
+ * <p>A controller holds two reports of every server, and reads them all each round. So a row stays
+ * as it is on the wire, an eighth of the size: without the zeros at either end, and seven bits to a
+ * byte. It is quick to read in order, and slow to read by index.
+ */
 public final class Counts {
-  public static final Counts NONE = new Counts(0, new long[0]);
+  public static final Counts NONE = new Counts(0, 0, new byte[0]);
 
   private final int from;
-  private final long[] values;
+  private final int to;
+  private final byte[] packed;
 
-  Counts(int from, long[] values) {
+  Counts(int from, int to, byte[] packed) {
     this.from = from;
-    this.values = values;
+    this.to = to;
+    this.packed = packed;
   }
 
   public static Counts of(long... all) {
@@ -24,7 +34,14 @@ public final class Counts {
     while (from < to && all[from] == 0) {
       from++;
     }
-    return from == to ? NONE : new Counts(from, Arrays.copyOfRange(all, from, to));
+    if (from == to) {
+      return NONE;
+    }
+    ByteBuffer out = ByteBuffer.allocate(MeasurementsCodec.MAX_NUMBER_BYTES * (to - from));
+    for (int i = from; i < to; i++) {
+      MeasurementsCodec.put(out, all[i]);
+    }
+    return new Counts(from, to, Arrays.copyOf(out.array(), out.position()));
   }
 
   /** Returns the first index whose count may not be zero. */
@@ -34,11 +51,15 @@ public final class Counts {
 
   /** Returns the index from which every count is zero. */
   public int to() {
-    return from + values.length;
+    return to;
+  }
+
+  byte[] packed() {
+    return packed;
   }
 
   public long get(int index) {
-    return index >= from && index < to() ? values[index - from] : 0;
+    return index < from ? 0 : new Cursor(packed).skip(index - from).next();
   }
 
   /**
@@ -46,36 +67,70 @@ public final class Counts {
    * returns the total added.
    */
   public double addGrowthTo(double[] sums, Counts earlier, double weight) {
-    long[] before = earlier.values;
-    int shift = from - earlier.from;
+    Cursor now = new Cursor(packed);
+    Cursor before = new Cursor(earlier.packed).skip(from - earlier.from);
     long total = 0;
-    for (int i = 0; i < values.length; i++) {
-      int at = i + shift;
-      long growth = Math.max(0, values[i] - (at >= 0 && at < before.length ? before[at] : 0));
-      sums[from + i] += growth * weight;
+    for (int i = from; i < to; i++) {
+      long growth = Math.max(0, now.next() - (i < earlier.from ? 0 : before.next()));
+      sums[i] += growth * weight;
       total += growth;
     }
     return total * weight;
   }
 
   public long sum() {
-    return Arrays.stream(values).sum();
+    return Arrays.stream(values()).sum();
+  }
+
+  private long[] values() {
+    Cursor cursor = new Cursor(packed);
+    return IntStream.range(from, to).mapToLong(index -> cursor.next()).toArray();
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof Counts counts
         && from == counts.from
-        && Arrays.equals(values, counts.values);
+        && Arrays.equals(values(), counts.values());
   }
 
   @Override
   public int hashCode() {
-    return 31 * from + Arrays.hashCode(values);
+    return 31 * from + Arrays.hashCode(values());
   }
 
   @Override
   public String toString() {
-    return from + ":" + Arrays.toString(values);
+    return from + ":" + Arrays.toString(values());
+  }
+
+  /** Reads numbers in turn, and zeros after the last. */
+  private static final class Cursor {
+    private final byte[] bytes;
+    private int at;
+
+    Cursor(byte[] bytes) {
+      this.bytes = bytes;
+    }
+
+    Cursor skip(int numbers) {
+      for (int left = numbers; left > 0; left--) {
+        next();
+      }
+      return this;
+    }
+
+    long next() {
+      if (at == bytes.length) {
+        return 0;
+      }
+      byte next = bytes[at++];
+      long number = next & 0x7f;
+      for (int shift = 7; next < 0; shift += 7) {
+        next = bytes[at++];
+        number |= (next & 0x7fL) << shift;
+      }
+      return number;
+    }
   }
 }

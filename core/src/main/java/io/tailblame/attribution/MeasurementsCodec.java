@@ -6,6 +6,7 @@ import io.tailblame.store.Usage;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class MeasurementsCodec {
   private static final int VERSION = 1;
   private static final int COUNTERS = Counter.values().length;
   private static final List<Series> SERIES = List.of(Series.values());
-  private static final int MAX_NUMBER_BYTES = 9;
+  static final int MAX_NUMBER_BYTES = 9;
 
   private ByteBuffer buffer;
 
@@ -58,20 +59,21 @@ final class MeasurementsCodec {
 
   private MeasurementsCodec put(Counts counts) {
     put(counts.from()).put(counts.to() - counts.from());
-    for (int i = counts.from(); i < counts.to(); i++) {
-      put(counts.get(i));
-    }
+    reserve(counts.packed().length).put(counts.packed());
     return this;
   }
 
   private MeasurementsCodec put(long number) {
-    ByteBuffer out = reserve(MAX_NUMBER_BYTES);
+    put(reserve(MAX_NUMBER_BYTES), number);
+    return this;
+  }
+
+  static void put(ByteBuffer out, long number) {
     long rest = Math.max(0, number);
     for (; rest > 0x7f; rest >>>= 7) {
       out.put((byte) (rest | 0x80));
     }
     out.put((byte) rest);
-    return this;
   }
 
   private ByteBuffer reserve(int bytes) {
@@ -127,11 +129,14 @@ final class MeasurementsCodec {
 
   private Counts counts(int length) {
     int from = atMost(length);
-    long[] values = new long[atMost(length - from)];
-    for (int i = 0; i < values.length; i++) {
-      values[i] = number();
+    int to = from + atMost(length - from);
+    int start = buffer.position();
+    for (int i = from; i < to; i++) {
+      number();
     }
-    return values.length == 0 ? Counts.NONE : new Counts(from, values);
+    return from == to
+        ? Counts.NONE
+        : new Counts(from, to, Arrays.copyOfRange(buffer.array(), start, buffer.position()));
   }
 
   private int atMost(int limit) {
