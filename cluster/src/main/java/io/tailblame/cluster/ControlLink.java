@@ -98,10 +98,11 @@ final class ControlLink implements AutoCloseable {
 
   private Report nextReport(boolean last) {
     Measurements measurements = engine.measure();
-    PolicyKeeper.Applied applied = keeper.last();
     Policy policy = engine.policy();
     synchronized (reporter) {
-      reporter.applied(applied.version(), applied.nanos());
+      for (var each = keeper.nextApplied(); each != null; each = keeper.nextApplied()) {
+        reporter.applied(each.version(), each.nanos());
+      }
       return last
           ? reporter.lastReport(policy, measurements, Clock.SYSTEM.nanos())
           : reporter.report(policy, measurements, Clock.SYSTEM.nanos());

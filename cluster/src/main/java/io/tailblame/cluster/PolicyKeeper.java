@@ -1,10 +1,13 @@
 package io.tailblame.cluster;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.control.Reporter;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +36,7 @@ final class PolicyKeeper implements AutoCloseable {
   private @Nullable Policy waiting;
   private Policy applied;
   private boolean failing;
-  private volatile Applied last = new Applied(PolicyVersion.NONE, 0);
+  private final Queue<Applied> untold = new ArrayBlockingQueue<>(Reporter.TIMED_POLICIES);
 
   /** Applies the saved policy, if there is one, before it returns. */
   PolicyKeeper(@Nullable PolicyFile file, Consumer<Policy> apply) {
@@ -82,12 +85,15 @@ final class PolicyKeeper implements AutoCloseable {
     failing = false;
     applied = next;
     apply.accept(next);
-    last = new Applied(next.version(), Clock.SYSTEM.nanos());
+    while (!untold.offer(new Applied(next.version(), Clock.SYSTEM.nanos()))) {
+      untold.poll();
+    }
     LOG.debug("Applied policy {} from {}", next.version().counter(), next.version().controller());
   }
 
-  Applied last() {
-    return last;
+  /** Returns the oldest of the last few policies that it has not returned before, if any. */
+  @Nullable Applied nextApplied() {
+    return untold.poll();
   }
 
   /** Waits a little for a save that has begun. */

@@ -33,6 +33,7 @@ public final class ControlCodec {
     out.writeLong(report.learnedSteps());
     Wire.writeOptional(out, report.learned(), ControlCodec::writeLearned);
     out.writeBoolean(report.leaving());
+    Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
   }
 
   public static Report readReport(ByteBuf in) {
@@ -45,7 +46,11 @@ public final class ControlCodec {
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readLearned),
-        in.readBoolean());
+        in.readBoolean(),
+        // Release 0.1 ends its reports here, and ignores the rest of ours.
+        in.isReadable()
+            ? Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied)
+            : List.of());
   }
 
   public static void writeDirective(ByteBuf out, Directive directive) {
@@ -71,16 +76,14 @@ public final class ControlCodec {
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {
-    PolicyVersion version = policy.version();
-    Wire.writeText(out.writeLong(version.counter()), version.controller());
-    out.writeLong(version.incarnation());
+    writeVersion(out, policy.version());
     Wire.writeCount(out, MODES.indexOf(policy.allocation().mode()));
     Wire.writeList(out, policy.allocation().shares().entrySet(), ControlCodec::writeShare);
   }
 
   /** Reads a policy. One whose shares do not fit in a cache is malformed. */
   public static Policy readPolicy(ByteBuf in) {
-    var version = new PolicyVersion(Wire.readNonNegative(in), Wire.readText(in), in.readLong());
+    PolicyVersion version = readVersion(in);
     Allocation.Mode mode = MODES.get(Wire.readCount(in, MODES.size() - 1));
     Map<String, Share> shares = new TreeMap<>();
     for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
@@ -99,6 +102,24 @@ public final class ControlCodec {
   private static Share readShare(ByteBuf in) {
     return new Share(
         Wire.readCount(in, Share.WHOLE), Wire.readCount(in, Share.WHOLE), in.readBoolean());
+  }
+
+  private static void writeVersion(ByteBuf out, PolicyVersion version) {
+    Wire.writeText(out.writeLong(version.counter()), version.controller());
+    out.writeLong(version.incarnation());
+  }
+
+  private static PolicyVersion readVersion(ByteBuf in) {
+    return new PolicyVersion(Wire.readNonNegative(in), Wire.readText(in), in.readLong());
+  }
+
+  private static void writeApplied(ByteBuf out, Report.Applied applied) {
+    writeVersion(out.writeLong(applied.agoNanos()), applied.version());
+  }
+
+  private static Report.Applied readApplied(ByteBuf in) {
+    long agoNanos = Wire.readNonNegative(in);
+    return new Report.Applied(readVersion(in), agoNanos);
   }
 
   private static void writeServer(ByteBuf out, ServerId server) {

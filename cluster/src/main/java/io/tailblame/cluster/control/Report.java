@@ -2,6 +2,7 @@ package io.tailblame.cluster.control;
 
 import io.tailblame.attribution.Measurements;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param learnedSteps the {@link Learned#steps()} of what it keeps, or 0
  * @param learned what it keeps, if a controller has asked for it
  * @param leaving whether this is its last report
+ * @param earlier the few policies before {@code applied}, oldest first: a report may span several
  */
 public record Report(
     ServerId server,
@@ -25,7 +27,12 @@ public record Report(
     Measurements measurements,
     long learnedSteps,
     @Nullable Learned learned,
-    boolean leaving) {
+    boolean leaving,
+    List<Applied> earlier) {
+
+  /** A policy that the server applied at least this long before the report. */
+  public record Applied(PolicyVersion version, long agoNanos) {}
+
   /**
    * A controller's latest directive, as the server saw it. From it that controller learns the
    * report's age without comparing clocks, and the others learn who leads.

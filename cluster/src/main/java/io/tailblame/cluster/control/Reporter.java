@@ -10,6 +10,8 @@ import io.tailblame.policy.PolicyVersion;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,9 @@ public final class Reporter {
   /** The time between reports, unless the fleet is so large that a controller asks for longer. */
   public static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(500);
 
+  /** One more than can be issued between two reports. */
+  public static final int TIMED_POLICIES = 5;
+
   static final int MAX_CONTROLLERS = 32;
 
   private static final long MAX_REPORT_EVERY_NANOS = SECONDS.toNanos(3);
@@ -32,8 +37,7 @@ public final class Reporter {
   private final ServerId self;
   private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
   private long sequence;
-  private PolicyVersion lastApplied = PolicyVersion.NONE;
-  private long appliedNanos;
+  private final NavigableMap<PolicyVersion, Long> appliedNanos = new TreeMap<>();
   private @Nullable Learned learned;
   private boolean learnedWanted;
 
@@ -62,8 +66,10 @@ public final class Reporter {
 
   /** Says when a policy was applied, so that its controller can time how fast policies spread. */
   public void applied(PolicyVersion version, long atNanos) {
-    lastApplied = version;
-    appliedNanos = atNanos;
+    appliedNanos.put(version, atNanos);
+    if (appliedNanos.size() > TIMED_POLICIES) {
+      appliedNanos.pollFirstEntry();
+    }
   }
 
   /** Says that the link to a controller closed, so that a standby need not wait for it. */
@@ -99,12 +105,15 @@ public final class Reporter {
         self,
         ++sequence,
         applied,
-        applied.version().equals(lastApplied) ? nowNanos - appliedNanos : 0,
+        nowNanos - appliedNanos.getOrDefault(applied.version(), nowNanos),
         echoes,
         measurements,
         learnedSteps(),
         handedOver,
-        last);
+        last,
+        appliedNanos.headMap(applied.version()).entrySet().stream()
+            .map(each -> new Report.Applied(each.getKey(), nowNanos - each.getValue()))
+            .toList());
   }
 
   private static Echo echo(ControllerId controller, Heard heard, long nowNanos) {

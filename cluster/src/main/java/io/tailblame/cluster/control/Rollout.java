@@ -1,6 +1,9 @@
 package io.tailblame.cluster.control;
 
+import io.tailblame.cluster.control.Report.Applied;
 import io.tailblame.policy.PolicyVersion;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -24,24 +27,34 @@ final class Rollout {
   }
 
   /**
-   * Returns how long a server took over the last policy that it applied, or has taken so far over
-   * one that it lacks, if that is longer. The report's own journey is counted too, so it errs high.
+   * Returns the longest that a server took over a policy since its last report, or else what it
+   * took before; or what it has taken so far over one that it lacks, if that is longer. A policy
+   * that it skipped counts until a newer one was applied. The report's own journey is counted too,
+   * so it errs high.
    */
   long lagNanos(Roster.Entry before, Report report, long madeNanos, long nowNanos) {
     if (issuedNanos.isEmpty()) {
       return 0;
     }
-    PolicyVersion applied = report.applied().version();
-    Map.Entry<PolicyVersion, Long> awaited = issuedNanos.higherEntry(before.applied());
-    Map.Entry<PolicyVersion, Long> lacked = issuedNanos.higherEntry(applied);
-    long lagNanos =
-        awaited != null && !awaited.getKey().isAfter(applied)
-            ? nowNanos
-                - Math.min(report.appliedForNanos(), nowNanos)
-                - Math.max(awaited.getValue(), before.joinedNanos())
-            : before.policyLagNanos();
+    List<Applied> steps = new ArrayList<>(report.earlier());
+    steps.add(new Applied(report.applied().version(), report.appliedForNanos()));
+    PolicyVersion held = before.applied();
+    long longestNanos = Long.MIN_VALUE;
+    for (Applied step : steps) {
+      Map.Entry<PolicyVersion, Long> awaited = issuedNanos.higherEntry(held);
+      if (awaited != null && !awaited.getKey().isAfter(step.version())) {
+        long appliedNanos = nowNanos - Math.min(step.agoNanos(), nowNanos);
+        longestNanos = Math.max(longestNanos, appliedNanos - dueNanos(awaited, before));
+        held = step.version();
+      }
+    }
+    Map.Entry<PolicyVersion, Long> lacked = issuedNanos.higherEntry(report.applied().version());
     return Math.max(
-        lagNanos,
-        lacked == null ? 0 : madeNanos - Math.max(lacked.getValue(), before.joinedNanos()));
+        longestNanos == Long.MIN_VALUE ? before.policyLagNanos() : longestNanos,
+        lacked == null ? 0 : madeNanos - dueNanos(lacked, before));
+  }
+
+  private static long dueNanos(Map.Entry<PolicyVersion, Long> issued, Roster.Entry server) {
+    return Math.max(issued.getValue(), server.joinedNanos());
   }
 }

@@ -57,7 +57,8 @@ class ControlCodecTest {
             recorder.measure(store, second * SECOND),
             3,
             LEARNED,
-            false);
+            false,
+            List.of(new Report.Applied(PolicyVersion.NONE, 5)));
     return Fuzz.bytes(out -> ControlCodec.writeReport(out, report));
   }
 
