@@ -1,15 +1,12 @@
 package io.tailblame.lab.versus;
 
 import io.tailblame.data.Value;
+import io.tailblame.lab.backend.DirectConnector;
 import io.tailblame.server.config.Connector;
-import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Field;
 import io.tailblame.server.config.SourceType;
-import io.tailblame.server.config.Wiring;
 import io.tailblame.source.Batch;
-import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
-import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 
 /** A backend that makes the values of {@link Data} on the spot, and whose feed has no changes. */
@@ -24,22 +21,8 @@ public final class GeneratedType implements SourceType {
   @Override
   public Connector configure(Field source) {
     Data data = new Data((int) source.get("value_bytes").integer(Long.BYTES, Value.MAX_BYTES));
-    return new Connector() {
-      @Override
-      public FeedRoute feed() {
-        return FeedRoute.DIRECT;
-      }
-
-      @Override
-      public Source openSource(Wiring wiring) {
-        return batch -> answer(data, batch);
-      }
-
-      @Override
-      public ChangeFeed openFeed(Wiring wiring) {
-        return ChangeLog.origin(1, 0);
-      }
-    };
+    return new DirectConnector(
+        wiring -> batch -> answer(data, batch), wiring -> ChangeLog.origin(1, 0));
   }
 
   private static void answer(Data data, Batch batch) {
