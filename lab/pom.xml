@@ -13,6 +13,10 @@
   <artifactId>tailblame-lab</artifactId>
   <description>Scenarios, simulated backends, load, the promise checker, virtual time and baselines.</description>
 
+  <properties>
+    <argLine>--add-opens=java.base/java.lang=ALL-UNNAMED</argLine>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.tailblame</groupId>

@@ -28,6 +28,7 @@ public final class CaffeineStore implements Store {
   private static final int PARTITION_SHIFT = 55;
 
   /** Serves as both key and value, which saves a quarter of the heap at true size. */
+  @SuppressWarnings("InconsistentHashCode") // The stamp goes only into a seed.
   private static final class Entry {
     private final long key;
     private long token;
@@ -43,8 +44,13 @@ public final class CaffeineStore implements Store {
       return other instanceof Entry entry && key == entry.key;
     }
 
+    /**
+     * Caffeine admits one losing candidate in 128 at random, and hashes it just before the draw.
+     * Seeding here keeps those odds, and makes a run repeatable.
+     */
     @Override
     public int hashCode() {
+      ThreadDice.load(key * 31 + stamp);
       return (int) ((key * 0x9E3779B97F4A7C15L) >>> 32);
     }
   }

@@ -1,0 +1,28 @@
+package io.tailblame.lab.baseline;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Seeds {@link ThreadLocalRandom}, which offers no way to. Any thread may call it. */
+final class ThreadDice {
+  private static final VarHandle SEED = seedField();
+
+  private ThreadDice() {}
+
+  private static VarHandle seedField() {
+    try {
+      return MethodHandles.privateLookupIn(Thread.class, MethodHandles.lookup())
+          .findVarHandle(Thread.class, "threadLocalRandomSeed", long.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("run Java with --add-opens=java.base/java.lang=ALL-UNNAMED", e);
+    }
+  }
+
+  /** Makes this thread's next draw depend on nothing but {@code seed}. */
+  static void load(long seed) {
+    Thread thread = Thread.currentThread();
+    var unused = ThreadLocalRandom.current(); // A thread's first call sets a seed of its own.
+    SEED.set(thread, seed - 2 * thread.getId()); // A draw adds twice the thread's id.
+  }
+}
