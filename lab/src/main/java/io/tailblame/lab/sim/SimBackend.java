@@ -3,18 +3,18 @@ package io.tailblame.lab.sim;
 import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
 
 import io.tailblame.lab.scenario.BackendSpec;
-import io.tailblame.lab.traffic.WorkerQueue;
+import io.tailblame.lab.traffic.Workers;
 import io.tailblame.lab.traffic.Workload;
 import java.util.Arrays;
 
 /**
  * One backend's machine. It runs between the servers' steps, and during them they only read it.
  *
- * <p>It puts every fetch of the step that has ended through its one queue, in order of arrival, and
+ * <p>It puts the work of the step that has ended through its one queue, in order of arrival, and
  * notes at each millisecond how long a newcomer would have waited. In the next step a fetch takes
- * its wait from that record, so it meets the queue as it truly was one step earlier. The queue
- * builds and drains as it would, and pages arrive independently of it, so their waits have the
- * right distribution. Writes depend on nothing, so they are made a step ahead, and are exact.
+ * its wait from that record, so it meets the queue as it was one step earlier. Every fetch that is
+ * served takes its time from the queue, which therefore builds and drains at the true rate. Writes
+ * depend on nothing, so they are made a step ahead, and are exact.
  */
 final class SimBackend {
   private static final long SAMPLE_NANOS = 1_000_000;
@@ -22,23 +22,29 @@ final class SimBackend {
   /** The record has the waits of this many workers. A longer batch repeats the last. */
   private static final int SAMPLED_WORKERS = 16;
 
-  /** When one server's fetches reached the backend. Only that server adds to it. */
-  static final class Arrivals {
-    private long[] nanos = new long[16];
+  /** A job is one long, which sorts by arrival: its time into the step, above its service time. */
+  private static final int SERVICE_BITS = 35;
+
+  private static final long MAX_SERVICE_NANOS = (1L << SERVICE_BITS) - 1;
+
+  /** What one server has asked for. Only that server adds to it. */
+  final class Load {
+    private long[] jobs = new long[16];
     private int count;
+    private long fetches;
+    private long offeredNanos;
 
-    void add(long atNanos) {
-      if (count == nanos.length) {
-        nanos = Arrays.copyOf(nanos, 2 * count);
+    /** Notes a fetch, with the worker time that it wanted and what it got: all of that, or none. */
+    void add(long arrivalNanos, long wantedNanos, long servedNanos) {
+      fetches++;
+      offeredNanos += wantedNanos;
+      for (long left = servedNanos; left > 0; left -= MAX_SERVICE_NANOS) {
+        if (count == jobs.length) {
+          jobs = Arrays.copyOf(jobs, 2 * count);
+        }
+        jobs[count++] =
+            (arrivalNanos - stepStartNanos) << SERVICE_BITS | Math.min(left, MAX_SERVICE_NANOS);
       }
-      nanos[count++] = atNanos;
-    }
-
-    private void moveTo(Arrivals all) {
-      for (int i = 0; i < count; i++) {
-        all.add(nanos[i]);
-      }
-      count = 0;
     }
   }
 
@@ -47,56 +53,66 @@ final class SimBackend {
   final Workload workload;
   final SimWrites writes;
 
-  private final WorkerQueue queue;
-  private final Arrivals[] fromServers;
-  private final Arrivals merged = new Arrivals();
+  private final Workers workers;
+  private final Load[] loads;
   private final long stepNanos;
   private final long[][] waitsNanos;
   private long stepStartNanos;
-
-  long fetches;
 
   SimBackend(World world, VirtualTime time, int index, Workload workload) {
     this.index = index;
     this.workload = workload;
     spec = world.scenario.backends().get(index);
     writes = new SimWrites(world, index);
-    queue = new WorkerQueue(world.scenario, world.timeline, index);
-    fromServers = new Arrivals[world.scenario.servers()];
-    Arrays.setAll(fromServers, server -> new Arrivals());
+    workers = new Workers(spec.workers());
+    loads = new Load[world.scenario.servers()];
+    Arrays.setAll(loads, server -> new Load());
     stepNanos = time.stepNanos;
     waitsNanos = new long[(int) -Math.floorDiv(-stepNanos, SAMPLE_NANOS)][];
     Host host = time.newService();
     host.repeat(0, stepNanos, () -> prepareStep(host.nanos() + HOP_NANOS));
   }
 
-  Arrivals arrivalsFrom(int server) {
-    return fromServers[server];
+  Load loadFrom(int server) {
+    return loads[server];
   }
 
-  /** Returns how long a batch that arrives in this step waits for each worker, shortest first. */
-  long[] waitsNanos(long arrivalNanos) {
-    return waitsNanos[(int) ((arrivalNanos - stepStartNanos) / SAMPLE_NANOS)];
+  /** Returns a copy of the workers that a batch of so many keys meets, at a time in this step. */
+  Workers workersFor(int keys, long arrivalNanos) {
+    long[] waits = waitsNanos[(int) ((arrivalNanos - stepStartNanos) / SAMPLE_NANOS)];
+    return new Workers(Math.min(keys, spec.workers()), arrivalNanos, waits);
+  }
+
+  long fetches() {
+    return Arrays.stream(loads).mapToLong(load -> load.fetches).sum();
   }
 
   long offeredNanos() {
-    return queue.offeredNanos();
+    return Arrays.stream(loads).mapToLong(load -> load.offeredNanos).sum();
+  }
+
+  private long[] takeJobs() {
+    long[] jobs = new long[Arrays.stream(loads).mapToInt(load -> load.count).sum()];
+    int taken = 0;
+    for (Load load : loads) {
+      System.arraycopy(load.jobs, 0, jobs, taken, load.count);
+      taken += load.count;
+      load.count = 0;
+    }
+    Arrays.sort(jobs);
+    return jobs;
   }
 
   private void prepareStep(long startNanos) {
-    merged.count = 0;
-    for (Arrivals arrivals : fromServers) {
-      arrivals.moveTo(merged);
-    }
-    Arrays.sort(merged.nanos, 0, merged.count);
-    fetches += merged.count;
+    long[] jobs = takeJobs();
     int next = 0;
     for (int sample = 0; sample < waitsNanos.length; sample++) {
-      long sampleNanos = Math.min(startNanos, startNanos - stepNanos + (sample + 1) * SAMPLE_NANOS);
-      while (next < merged.count && merged.nanos[next] < sampleNanos) {
-        queue.admit(merged.nanos[next++]);
+      long intoNanos = Math.min(stepNanos, (sample + 1) * SAMPLE_NANOS);
+      for (; next < jobs.length && jobs[next] >> SERVICE_BITS < intoNanos; next++) {
+        workers.serve(
+            stepStartNanos + (jobs[next] >> SERVICE_BITS), jobs[next] & MAX_SERVICE_NANOS);
       }
-      waitsNanos[sample] = queue.waitsNanos(sampleNanos, SAMPLED_WORKERS);
+      waitsNanos[sample] = workers.waitsNanos(stepStartNanos + intoNanos, SAMPLED_WORKERS);
     }
     stepStartNanos = startNanos;
     writes.makeBefore(startNanos + stepNanos);

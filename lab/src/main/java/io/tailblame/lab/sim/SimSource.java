@@ -6,7 +6,9 @@ import io.tailblame.data.Key;
 import io.tailblame.lab.baseline.Tokens;
 import io.tailblame.lab.check.FetchWatch;
 import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.lab.traffic.Service;
 import io.tailblame.lab.traffic.WorkerQueue;
+import io.tailblame.lab.traffic.Workers;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
@@ -25,8 +27,8 @@ final class SimSource implements Source, ChangeFeed {
   private final SimServer server;
   private final Host process;
   private final SimBackend backend;
-  private final SimBackend.Arrivals arrivals;
-  private final WorkerQueue queue;
+  private final SimBackend.Load load;
+  private final Service service;
   private final FetchWatch watch;
 
   SimSource(SimServer server, Host process, SimBackend backend, SplittableRandom random) {
@@ -34,8 +36,8 @@ final class SimSource implements Source, ChangeFeed {
     this.process = process;
     this.backend = backend;
     World world = server.world;
-    arrivals = backend.arrivalsFrom(server.index);
-    queue = new WorkerQueue(world.scenario, world.timeline, backend.index, random);
+    load = backend.loadFrom(server.index);
+    service = new Service(world.scenario, world.timeline, backend.index, random);
     watch =
         new FetchWatch(
             backend.spec.name(), found -> world.checker.duplicateFetch(found, process.nanos()));
@@ -59,13 +61,12 @@ final class SimSource implements Source, ChangeFeed {
     long sentNanos = process.nanos();
     long arrivalNanos = sentNanos + HOP_NANOS;
     int version = backend.writes.versionAt(arrivalNanos);
-    queue.restart(arrivalNanos, backend.waitsNanos(arrivalNanos), keys.size());
+    Workers workers = backend.workersFor(keys.size(), arrivalNanos);
     for (int i = 0; i < keys.size(); i++) {
       int place = i;
       long id = Keyspace.parse(keys.get(place));
       FetchWatch.Fetch watched = watch.arrived(server.index, id, sentNanos, batch.lifetimeNanos());
-      arrivals.add(arrivalNanos);
-      long readyNanos = queue.admit(arrivalNanos);
+      long readyNanos = admit(workers, arrivalNanos);
       if (readyNanos == WorkerQueue.OVERDUE) {
         process.at(
             arrivalNanos + server.world.scenario.deadlineNanos() + HOP_NANOS,
@@ -90,5 +91,14 @@ final class SimSource implements Source, ChangeFeed {
             });
       }
     }
+  }
+
+  private long admit(Workers workers, long arrivalNanos) {
+    long offeredNanos = service.offeredNanos();
+    long servedNanos = service.servedNanos();
+    long readyNanos = service.admit(workers, arrivalNanos);
+    load.add(
+        arrivalNanos, service.offeredNanos() - offeredNanos, service.servedNanos() - servedNanos);
+    return readyNanos;
   }
 }

@@ -1,11 +1,14 @@
 package io.tailblame.lab.sim;
 
+import io.tailblame.data.Key;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.WriteGenerator;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +25,7 @@ final class SimWrites {
   private final ChangeLog log = ChangeLog.origin(EPOCH, LOG_BYTES);
   private WriteGenerator.@Nullable Write next;
   private int beforeStep;
-  private int inStep;
+  private final List<Key> stepKeys = new ArrayList<>();
   private long[] stepWriteNanos = new long[16];
 
   SimWrites(World world, int backend) {
@@ -33,23 +36,24 @@ final class SimWrites {
 
   /** Makes the writes of the step that ends at this time. No server may be running. */
   void makeBefore(long endNanos) {
-    beforeStep += inStep;
-    inStep = 0;
+    stepKeys.forEach(log::append);
+    beforeStep += stepKeys.size();
+    stepKeys.clear();
     for (; next != null && next.atNanos() < endNanos; next = generator.next()) {
-      if (inStep == stepWriteNanos.length) {
-        stepWriteNanos = Arrays.copyOf(stepWriteNanos, 2 * inStep);
+      if (stepKeys.size() == stepWriteNanos.length) {
+        stepWriteNanos = Arrays.copyOf(stepWriteNanos, 2 * stepKeys.size());
       }
-      stepWriteNanos[inStep++] = next.atNanos();
-      versions.written(next.id(), Math.addExact(beforeStep, inStep), next.atNanos());
-      log.append(Keyspace.key(next.id()));
+      stepWriteNanos[stepKeys.size()] = next.atNanos();
+      stepKeys.add(Keyspace.key(next.id()));
+      versions.written(next.id(), Math.addExact(beforeStep, stepKeys.size()), next.atNanos());
     }
   }
 
   /** Returns how many writes there had been at a time in this step. */
   int versionAt(long nanos) {
-    int found = Arrays.binarySearch(stepWriteNanos, 0, inStep, nanos);
+    int found = Arrays.binarySearch(stepWriteNanos, 0, stepKeys.size(), nanos);
     int count = found < 0 ? -found - 1 : found;
-    while (count < inStep && stepWriteNanos[count] == nanos) {
+    while (count < stepKeys.size() && stepWriteNanos[count] == nanos) {
       count++;
     }
     return beforeStep + count;
@@ -57,15 +61,20 @@ final class SimWrites {
 
   /** Returns what the feed would answer at a time in this step. */
   Changes feedAt(long nanos, @Nullable Position since) {
-    Changes ahead = log.read(since);
     Position head = new Position(EPOCH, versionAt(nanos));
-    Position from = ahead.from();
-    if (head.covers(ahead.to())) {
-      return ahead;
+    if (since == null) {
+      return Changes.startAt(head);
     }
-    return from == null
-        ? Changes.startAt(head)
-        : new Changes(
-            from, head, ahead.keys().subList(0, (int) (head.offset() - from.offset())), 0, false);
+    List<Key> keys = new ArrayList<>();
+    if (since.offset() < beforeStep) {
+      Changes logged = log.read(since);
+      if (logged.from() == null || logged.more()) {
+        return logged.more() ? logged : Changes.startAt(head);
+      }
+      keys.addAll(logged.keys());
+    }
+    int first = (int) Math.max(0, since.offset() - beforeStep);
+    keys.addAll(stepKeys.subList(first, (int) head.offset() - beforeStep));
+    return new Changes(since, head, keys, 0, false);
   }
 }

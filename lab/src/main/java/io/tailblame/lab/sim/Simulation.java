@@ -108,7 +108,7 @@ public final class Simulation {
   }
 
   private void countTraffic(long nanos) {
-    long newFetches = backends.stream().mapToLong(b -> b.fetches).sum() - fetches;
+    long newFetches = backends.stream().mapToLong(SimBackend::fetches).sum() - fetches;
     long newServedBytes = servers.stream().mapToLong(s -> s.tally.fetchedBytes).sum() - servedBytes;
     long newPeerBytes = servers.stream().mapToLong(s -> s.tally.peerBytes).sum() - peerBytes;
     world.scores.fetched(nanos, newFetches, newServedBytes);

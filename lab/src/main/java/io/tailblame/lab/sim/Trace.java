@@ -80,7 +80,7 @@ final class Trace {
     return new Totals(
         servers.stream().mapToLong(server -> server.tally.lookups[index]).sum(),
         servers.stream().mapToLong(server -> server.tally.misses[index]).sum(),
-        backend.fetches,
+        backend.fetches(),
         backend.offeredNanos(),
         servers.stream().mapToLong(server -> server.tally.slowPagesBlocked[index]).sum());
   }

@@ -2,11 +2,13 @@ package io.tailblame.lab.sim;
 
 import static io.tailblame.lab.scenario.Scenarios.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.lab.baseline.CaffeineStore;
 import io.tailblame.lab.baseline.LruStore;
 import io.tailblame.lab.check.Violation;
 import io.tailblame.lab.scenario.Scenario;
@@ -16,15 +18,20 @@ import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageGenerator;
+import io.tailblame.lab.traffic.WriteGenerator;
 import io.tailblame.policy.Allocation;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
 import io.tailblame.store.ArenaStore;
 import io.tailblame.store.Partition;
 import io.tailblame.store.Store;
 import io.tailblame.store.Tier;
 import io.tailblame.store.Usage;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -47,11 +54,15 @@ class SimulationTest {
 
   private final List<Window> windows = new ArrayList<>();
 
+  private static Setup setup(Scenario scenario, boolean pooled, LongFunction<Store> stores) {
+    AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
+    return new Setup("tail-blame", settings, 1, stores, true, SECOND / 20);
+  }
+
   private static Simulation simulation(
       Scenario scenario, boolean pooled, int threads, LongFunction<Store> stores) {
     Timeline timeline = new Timeline(scenario);
-    AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
-    Setup setup = new Setup("tail-blame", settings, 1, stores, true, SECOND / 20);
+    Setup setup = setup(scenario, pooled, stores);
     return new Simulation(
         scenario, timeline, new PageGenerator(scenario, timeline, 0, 1), setup, threads);
   }
@@ -71,6 +82,65 @@ class SimulationTest {
     assertThat(run(EVERY_EVENT, pooled, 3)).isEqualTo(summary);
     assertThat(run(EVERY_EVENT.withRun(2, 4 * SECOND, 16 * SECOND), pooled, 1))
         .isNotEqualTo(summary);
+  }
+
+  @Test
+  void caffeineGivesTheSameResultEveryTime() {
+    Scenario scenario = Scenarios.withEvents();
+    assertThat(simulation(scenario, false, 3, CaffeineStore::new).run(windows::add))
+        .isEqualTo(simulation(scenario, false, 1, CaffeineStore::new).run(windows::add));
+  }
+
+  @Test
+  void aQueueSeenOneStepLateHasTheWaitsOfTheory() {
+    Scenario scenario =
+        Scenarios.parse(
+            """
+            name: one-worker
+            seed: 1
+            servers: 4
+            cache: 1MB
+            goal: 20.5ms
+            deadline: 500ms
+            window: 5s
+            warmup: 5s
+            duration: 600s
+            pages_per_second: [[0s, 50]]
+            products: {count: 1, zipf: 1}
+            backends:
+              - {name: only, on_pages: 1, lookups: 1, keys: 100000000, zipf: 0, value: 1KB,
+                 writes_per_second: 0, workers: 1, service: 10ms, service_sigma: 0}
+            """);
+    // In M/D/1 at utilisation u, a wait is longer than one service with chance 1 - (1 - u) e^u.
+    assertThat(run(scenario, false, 1).slowPages()).isCloseTo(1 - Math.exp(0.5) / 2, within(0.015));
+  }
+
+  @Test
+  void aFeedNamesEveryWriteBeforeItsReadersTimeAndNoOther() {
+    Scenario scenario = Scenarios.withEvents("at: 0s, for: 9s, writes: 100, backends: [price]");
+    Timeline timeline = new Timeline(scenario);
+    int backend = scenario.backendIndex("price");
+    SimWrites writes =
+        new SimWrites(
+            new World(scenario, timeline, setup(scenario, false, LruStore::new)), backend);
+    WriteGenerator truth = new WriteGenerator(scenario, timeline, backend);
+    WriteGenerator.Write next = truth.next();
+    Position since = writes.feedAt(0, null).to();
+    long madeNanos = 0;
+    for (long nanos = 0; nanos < 2 * SECOND; nanos += SECOND / 23) {
+      while (madeNanos <= nanos) {
+        madeNanos += SECOND / 20;
+        writes.makeBefore(madeNanos);
+      }
+      Set<Key> written = new HashSet<>();
+      for (; next.atNanos() <= nanos; next = truth.next()) {
+        written.add(Keyspace.key(next.id()));
+      }
+      Changes changes = writes.feedAt(nanos, since);
+      assertThat(Set.copyOf(changes.keys())).isEqualTo(written);
+      since = changes.to();
+    }
+    assertThat(since.offset()).isGreaterThan(100);
   }
 
   @Test
