@@ -5,8 +5,10 @@ import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.store.Partition;
+import io.tailblame.store.Store;
 import io.tailblame.store.Tier;
 import io.tailblame.time.Scheduler;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,24 +32,27 @@ public final class Backend {
   private final @Nullable FeedFollower follower;
   private volatile @Nullable Pool pool;
 
-  Backend(
-      BackendSettings settings,
-      Partition partition,
-      BackendRecorder recorder,
-      Scheduler scheduler) {
+  Backend(BackendSettings settings, Store store, BackendRecorder recorder, Scheduler scheduler) {
     this.settings = settings;
     this.dataset = Key.of(settings.source().dataset()).hash();
-    this.partition = partition;
+    this.partition = store.open(settings.name());
     this.recorder = recorder;
     this.scheduler = scheduler;
     this.refetcher = new Refetcher(recorder);
-    this.freshness = new Freshness(partition, recorder, refetcher, scheduler);
+    this.freshness =
+        new Freshness(partition, keys -> warm(store, keys), recorder, refetcher, scheduler);
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
     this.catchUp = new CatchUp(this, addedNanos);
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
+  }
+
+  private void warm(Store store, Key[] keys) {
+    Partition[] partitions = new Partition[keys.length];
+    Arrays.fill(partitions, partition);
+    store.warm(partitions, keys, keys.length);
   }
 
   /** See {@link Engine#changeBackend}. */

@@ -66,7 +66,7 @@ public final class Engine implements AutoCloseable {
             closed ? "the cache is closed" : "there is already a backend named " + name);
       }
       BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
-      backend = new Backend(settings, store.open(name), counts, scheduler);
+      backend = new Backend(settings, store, counts, scheduler);
       Map<String, Backend> next = new LinkedHashMap<>(backends);
       next.put(name, backend);
       publish(next);

@@ -8,7 +8,9 @@ import io.tailblame.source.Position;
 import io.tailblame.store.Partition;
 import io.tailblame.store.Tier;
 import io.tailblame.time.Clock;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +27,11 @@ import org.jspecify.annotations.Nullable;
  * newer state also sees the entries that it changed. Any thread may call any method.
  */
 final class Freshness {
+  /** Changed entries are found this many at a time, so that their waits for memory overlap. */
+  private static final int KEYS_A_STEP = 32;
+
   private final Partition partition;
+  private final Consumer<Key[]> warm;
   private final BackendRecorder recorder;
   private final Refetcher refetcher;
   private final Clock clock;
@@ -36,8 +42,15 @@ final class Freshness {
   private volatile FeedState feed = FeedState.NONE;
   private volatile long lastDropNanos = Long.MIN_VALUE;
 
-  Freshness(Partition partition, BackendRecorder recorder, Refetcher refetcher, Clock clock) {
+  /** Takes what to tell of keys that are about to be looked for in the partition. */
+  Freshness(
+      Partition partition,
+      Consumer<Key[]> warm,
+      BackendRecorder recorder,
+      Refetcher refetcher,
+      Clock clock) {
     this.refetcher = refetcher;
+    this.warm = warm;
     this.partition = partition;
     this.recorder = recorder;
     this.clock = clock;
@@ -96,18 +109,31 @@ final class Freshness {
         return Outcome.RESTARTED;
       }
       note(changes);
-      for (Key key : changes.keys()) {
-        partition.restamp(
-            key,
-            stamp -> {
-              refetcher.changed(key);
-              return Lease.stamp(before.evidenceFor(stamp), 0);
-            });
-        recorder.changed(key.hash());
-      }
+      endRenewal(changes.keys(), before);
       feed = before.advancedTo(changes.to(), sentNanos - changes.ageNanos());
       return Outcome.APPLIED;
     }
+  }
+
+  private void endRenewal(List<Key> keys, FeedState before) {
+    for (int from = 0; from < keys.size(); from += KEYS_A_STEP) {
+      Key[] step =
+          keys.subList(from, Math.min(from + KEYS_A_STEP, keys.size())).toArray(Key[]::new);
+      warm.accept(step);
+      for (Key key : step) {
+        endRenewal(key, before);
+      }
+    }
+  }
+
+  private void endRenewal(Key key, FeedState before) {
+    partition.restamp(
+        key,
+        stamp -> {
+          refetcher.changed(key);
+          return Lease.stamp(before.evidenceFor(stamp), 0);
+        });
+    recorder.changed(key.hash());
   }
 
   private synchronized void restartAt(Position first) {

@@ -28,7 +28,8 @@ class FreshnessTest {
   private final Partition partition = new ArenaStore(1 << 20).open("stock");
   private final BackendRecorder recorder = new Recorder(1).open("stock");
   private final Freshness freshness =
-      new Freshness(interruptedAtTheLastChange(), recorder, new Refetcher(recorder), () -> 0);
+      new Freshness(
+          interruptedAtTheLastChange(), keys -> {}, recorder, new Refetcher(recorder), () -> 0);
 
   @Test
   void valuesArriveInTheMiddleOfABatchOfChangesAndAreJudgedByIt() {
