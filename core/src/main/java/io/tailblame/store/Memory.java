@@ -112,11 +112,7 @@ final class Memory {
   }
 
   void setWord(long address, long word) {
-    setWord(chunk(address), offset(address), word);
-  }
-
-  static void setWord(ByteBuffer chunk, int offset, long word) {
-    WORD.setRelease(chunk, offset, word);
+    WORD.setRelease(chunk(address), offset(address), word);
   }
 
   /** Replaces the word unless it has changed. It may also fail for no reason. */

@@ -107,7 +107,8 @@ final class Ranking {
       dice *= DICE_MULTIPLIER;
       int occupied = -history >> 31;
       int swept = History.swept(history, (int) (dice >>> 32)) & occupied;
-      Memory.setWord(chunk, offset, Slot.withHistory(slot, swept));
+      // Only the history differs, so a reader is safe with any mixture of the old and new word.
+      chunk.putLong(offset, Slot.withHistory(slot, swept));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tailblame.store;
 
 import io.tailblame.data.Key;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,8 +15,11 @@ import org.jspecify.annotations.Nullable;
 final class Warmer {
   private static final int LINE_BYTES = 64;
 
-  /** Past this, the processor sees that a copy is sequential and fetches ahead by itself. */
-  private static final int MAX_ENTRY_BYTES = 512;
+  /** Of a longer entry only the start is loaded, since its copy will fetch ahead by itself. */
+  private static final int SHORT_ENTRY_BYTES = 384;
+
+  /** The header and a typical key. */
+  private static final int START_BYTES = 32;
 
   private static final int LENGTH_SHIFT = 48;
   private static final long ADDRESS_MASK = (1L << LENGTH_SHIFT) - 1;
@@ -27,39 +31,41 @@ final class Warmer {
   private Warmer() {}
 
   static void warm(Memory memory, Partition[] partitions, Key[] keys, int count) {
-    long[] places = new long[count];
-    @Nullable Slab[] slabs = new Slab[count];
+    long[] buckets = new long[count];
     long sum = 0;
     for (int i = 0; i < count; i++) {
       Index index = ((ArenaPartition) partitions[i]).index;
-      places[i] = index.address(index.firstBucket(keys[i].hash()));
+      buckets[i] = index.address(index.firstBucket(keys[i].hash()));
       sum += index.version(keys[i].hash());
     }
-    sum += load(memory, places);
-
+    for (long bucket : buckets) {
+      sum += memory.peek(bucket);
+    }
+    long[] slots = new long[count];
+    for (int i = 0; i < count; i++) {
+      slots[i] = slotWithTag(memory, buckets[i], keys[i].hash());
+    }
     // A key that is not in its first bucket will need its second.
     for (int i = 0; i < count; i++) {
-      long hash = keys[i].hash();
-      if (withTag(memory, places[i], hash) == 0) {
+      if (slots[i] == Slot.EMPTY) {
         Index index = ((ArenaPartition) partitions[i]).index;
-        places[i] = index.address(index.secondBucket(hash));
+        buckets[i] = index.address(index.secondBucket(keys[i].hash()));
+        sum += memory.peek(buckets[i]);
       }
     }
-    sum += load(memory, places);
-
+    @Nullable Slab[] slabs = new Slab[count];
     for (int i = 0; i < count; i++) {
-      int hits = withTag(memory, places[i], keys[i].hash());
-      places[i] = hits == 0 ? Slot.EMPTY : memory.word(Index.lowest(places[i], hits));
+      if (slots[i] == Slot.EMPTY) {
+        slots[i] = slotWithTag(memory, buckets[i], keys[i].hash());
+      }
+      slabs[i] = ((ArenaPartition) partitions[i]).slabs.find(slots[i]);
     }
-    for (int i = 0; i < count; i++) {
-      slabs[i] = ((ArenaPartition) partitions[i]).slabs.find(places[i]);
-    }
-    sum += loadEntries(memory, slabs, places, MAX_ENTRY_BYTES);
-    keep(sum);
+    keep(sum + loadEntries(memory, slabs, slots, SHORT_ENTRY_BYTES));
   }
 
-  private static int withTag(Memory memory, long bucket, long hash) {
-    return Index.withTag(memory.chunk(bucket), memory.offset(bucket), hash);
+  private static long slotWithTag(Memory memory, long bucket, long hash) {
+    int hits = Index.withTag(memory.chunk(bucket), memory.offset(bucket), hash);
+    return hits == 0 ? Slot.EMPTY : memory.peek(Index.lowest(bucket, hits));
   }
 
   /** Loads the keys of the entries that these slots name. It overwrites the array. */
@@ -68,41 +74,36 @@ final class Warmer {
     for (int i = 0; i < slots.length; i++) {
       slabs[i] = partition.find(slots[i]);
     }
-    keep(loadEntries(memory, slabs, slots, LINE_BYTES / 2));
+    keep(loadEntries(memory, slabs, slots, 0));
   }
 
-  /** Turns each slot into the address of its entry, below a length, and loads that much. */
+  /**
+   * Loads entries of up to {@code wholeBytes}, and the start of others. It overwrites the slots.
+   */
   private static long loadEntries(
-      Memory memory, @Nullable Slab[] slabs, long[] slots, int maxBytes) {
+      Memory memory, @Nullable Slab[] slabs, long[] slots, int wholeBytes) {
     long sum = 0;
     for (Slab slab : slabs) {
       sum += slab == null ? 0 : slab.tableLength();
     }
-    int longest = 0;
     for (int i = 0; i < slabs.length; i++) {
       Slab slab = slabs[i];
       if (slab == null) {
         slots[i] = 0;
       } else {
         long start = slab.start(Slot.ordinal(slots[i]));
-        int lastWord = slab.run(start, Math.min(slab.strideBytes, maxBytes)) - Long.BYTES;
-        longest = Math.max(longest, lastWord);
-        slots[i] = (long) lastWord << LENGTH_SHIFT | slab.address(start);
+        int bytes = slab.strideBytes <= wholeBytes ? slab.strideBytes : START_BYTES;
+        slots[i] = (slab.run(start, bytes) - 1L) << LENGTH_SHIFT | slab.address(start);
       }
     }
-    for (int offset = 0; offset < longest + LINE_BYTES; offset += LINE_BYTES) {
-      for (long entry : slots) {
-        sum +=
-            memory.peek((entry & ADDRESS_MASK) + Math.min(offset, (int) (entry >>> LENGTH_SHIFT)));
+    for (long entry : slots) {
+      ByteBuffer chunk = memory.chunk(entry & ADDRESS_MASK);
+      int first = memory.offset(entry);
+      int length = (int) (entry >>> LENGTH_SHIFT);
+      // A loop that stopped at the entry's end would be mispredicted, which ends the overlap.
+      for (int offset = 0; offset <= SHORT_ENTRY_BYTES; offset += LINE_BYTES) {
+        sum += chunk.get(first + Math.min(offset, length));
       }
-    }
-    return sum;
-  }
-
-  private static long load(Memory memory, long[] addresses) {
-    long sum = 0;
-    for (long address : addresses) {
-      sum += memory.peek(address);
     }
     return sum;
   }
