@@ -15,9 +15,24 @@ Four ways to be stale or wrong shaped the rest.
 The headers are required, not optional, whenever there is a feed. That makes a feed more work to serve, but a missing
 header fails the first lookup, where an optional one would show up as a stale page months later.
 
-An answer from another epoch is refused too, since epochs have no order and it may be the older one. The cost is that
-misses fail between a service's restart and the next poll, and for as long as the relays are down if both happen at once.
-A log kept in the database, as in the Python example, keeps its epoch and avoids that.
+Epochs have no order. Refusing every answer from another epoch made misses fail between a service's restart and the next
+poll, so only the epoch that the feed has left is refused now; an unknown one is served and never renewed.
 
-The position check does not make replicas safe. It bounds a replica's lag by the feed's, but the engine still dates the
-value from the start of the fetch. Dating it from the feed's evidence would close that gap, and has not been built.
+## A lagging replica while the feed is silent
+
+The check above compared an answer with the feed alone, so once the feed was silent any copy that had got that far passed.
+
+| option | verdict |
+| --- | --- |
+| Date a value from the feed's evidence, not from its fetch | Sound for replicas. But 1.5 s after the feed goes silent no answer is fresh enough to serve, so a dead feed or dead relays would take the backend down. Not built. |
+| The same, only while the feed answers | Removes an overshoot of about 0.25 s, and needs a second kind of evidence in the engine for lookups that must be fresh. The silent case stays, so no promise is gained. Not built. |
+| A header by which the primary names itself | Services that follow the released protocol do not send it, so its absence proves nothing. And an operator who knows to send it knows not to read from a replica. |
+| Remember the highest position on any answer | **Chosen.** Needs nothing new of a service: on a primary, a fetch that begins after an answer has arrived cannot be behind it. |
+
+The floor is taken when the fetch begins, not when its answer arrives, since answers overtake each other. It is kept for each
+of the last eight epochs, so a copy in another epoch cannot reset it.
+
+What remains cannot be closed from the server's side. Take a primary at position P that gets no more writes, and a replica
+stuck at P whose primary gets many. With the feed silent, both send the same bytes at the same times. A server that fetches from
+the first serves the second too. So one assumption stays: while the feed is silent, fetches reach a copy that has every
+acknowledged write. Behind a balancer that also reaches the primary, the window is now the time to the next answer from it.

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request that is made on an event loop takes a connection on that loop, so that neither it
  * nor its answer wakes another thread. If the only idle ones are on other loops it takes one of
- * those, and one is opened on its own loop for next time; but not for a backend so quiet that a
- * connection for each loop would keep timing out.
+ * those. A loop that has none is then given one for next time, unless the backend is so quiet that
+ * a connection for each loop would keep timing out.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A listener hears how each dial ends.
 final class Pool implements AutoCloseable {
@@ -86,12 +86,16 @@ final class Pool implements AutoCloseable {
       dialFor(0);
     } else {
       spare.connection().start(exchange);
-      if (!spare.connection().onCallersLoop()
-          && Clock.SYSTEM.nanos() - spare.sinceNanos() < BUSY_NANOS
-          && dialer.currentLoop() != null) {
+      if (!spare.connection().onCallersLoop() && callersLoopNeedsOne(spare)) {
         dialFor(1);
       }
     }
+  }
+
+  private synchronized boolean callersLoopNeedsOne(Idle borrowed) {
+    return Clock.SYSTEM.nanos() - borrowed.sinceNanos() < BUSY_NANOS
+        && dialer.currentLoop() != null
+        && open.stream().noneMatch(Connection::onCallersLoop);
   }
 
   private Idle takeIdle() {
