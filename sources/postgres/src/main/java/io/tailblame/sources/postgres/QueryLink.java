@@ -23,20 +23,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * A connection that fetches. For one thread at a time.
  *
- * <p>A fetch is one statement: the user's query, wrapped so that the server sends no more bytes of
- * values than there is room for. The driver holds a whole result, so that room is taken from the
- * allowance beforehand. Values that did not fit come back as sizes, and go in further statements
- * with room for exactly those. The server's statement timeout is kept within the fetch's lifetime,
- * and is set again only when it no longer fits.
+ * <p>A fetch is one statement. The driver holds a whole result, so room for it is taken from the
+ * allowance beforehand, and the user's query is wrapped so that the server withholds any value over
+ * an equal part of that room. Those come back as sizes, and go in further statements with room
+ * enough. The server's statement timeout is kept within the fetch's lifetime, and is set again only
+ * when it no longer fits.
  */
 final class QueryLink implements FetchThreads.Link {
   /** Lets the server's own timeout arrive first, which keeps the connection. */
   private static final int GRACE_MILLIS = 1000;
 
-  /** The room for a statement whose values are of unknown size. */
-  private static final int FIRST_ROOM_BYTES = 4 << 20;
+  // The room for a statement whose values are of unknown size.
+  private static final long GUESS_BYTES_A_KEY = 256 << 10;
+  private static final long LEAST_GUESS_BYTES = 1 << 20;
+  private static final long MOST_GUESS_BYTES = 4 << 20;
 
-  private static final int MAX_ROOM_BYTES = 2 * Value.MAX_BYTES;
+  private static final long MAX_ROOM_BYTES = 2L * Value.MAX_BYTES;
 
   /** A key, and its value's size if an earlier statement has told that, or else -1. */
   private record Wanted(String key, Item item, int sizeBytes) {}
@@ -66,13 +68,11 @@ final class QueryLink implements FetchThreads.Link {
     String cast = shape.binaryValues() ? "" : "::text";
     String sql =
         """
-        SELECT k, CASE WHEN octet_length(v) <= %1$d AND sum(octet_length(v))
-            FILTER (WHERE octet_length(v) <= %1$d) OVER (ROWS UNBOUNDED PRECEDING) <= ? THEN v END,
-          octet_length(v), raw
-        FROM (SELECT k::text, v%2$s, pg_typeof(v) = 'bytea'::regtype FROM (%3$s
+        SELECT k, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw
+        FROM (SELECT k::text, v%s, pg_typeof(v) = 'bytea'::regtype FROM (%s
         ) q(k, v) OFFSET 0) r(k, v, raw)
         """
-            .formatted(Value.MAX_BYTES, cast, query);
+            .formatted(cast, query);
     statement = connection.prepareStatement(sql);
   }
 
@@ -116,11 +116,14 @@ final class QueryLink implements FetchThreads.Link {
   /** Returns the bytes taken, or 0 if there is no room for these values together. */
   private long takeRoom(List<Wanted> wanted) {
     if (wanted.get(0).sizeBytes() < 0) {
-      return allowance.tryTake(FIRST_ROOM_BYTES) ? FIRST_ROOM_BYTES : Allowance.SMALL_BYTES;
+      long guessBytes =
+          Math.max(
+              LEAST_GUESS_BYTES, Math.min(MOST_GUESS_BYTES, wanted.size() * GUESS_BYTES_A_KEY));
+      return allowance.tryTake(guessBytes) ? guessBytes : Allowance.SMALL_BYTES;
     }
-    long sumBytes = wanted.stream().mapToLong(Wanted::sizeBytes).sum();
-    // A value that keeps growing would otherwise never fit.
-    long roomBytes = sumBytes + Allowance.SMALL_BYTES;
+    long largestBytes = wanted.stream().mapToLong(Wanted::sizeBytes).max().orElseThrow();
+    // The extra eighth lets a value that keeps growing fit.
+    long roomBytes = wanted.size() * Math.min(Value.MAX_BYTES, largestBytes + largestBytes / 8);
     return roomBytes <= MAX_ROOM_BYTES && allowance.tryTake(roomBytes) ? roomBytes : 0;
   }
 
@@ -192,7 +195,7 @@ final class QueryLink implements FetchThreads.Link {
       statementTimeoutMillis = timeoutMillis - timeoutMillis / 10;
       Database.execute(connection, "SET statement_timeout = " + statementTimeoutMillis);
     }
-    statement.setLong(1, roomBytes);
+    statement.setInt(1, (int) Math.min(Value.MAX_BYTES, roomBytes / keys.size()));
     statement.setArray(2, connection.createArrayOf(shape.keyType().sqlName(), keys.toArray()));
     // One row too many shows that the query is wrong, and a whole table could fill the heap.
     statement.setMaxRows(keys.size() + 1);
