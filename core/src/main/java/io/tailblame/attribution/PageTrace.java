@@ -17,7 +17,6 @@ public final class PageTrace {
   private static final long LOOKUP = 1;
   private static final long HIT = 1L << Stripe.FIELD_BITS;
   private static final long COPY = 1L << (2 * Stripe.FIELD_BITS);
-  private static final long NEARLY_FULL = HIT >>> 1;
 
   /** The page's waits for one backend, or for peers if there is none. */
   private static final class Wait {
@@ -46,7 +45,7 @@ public final class PageTrace {
   /** Notes a lookup in this server's memory. The size is negative for a miss. */
   public void lookup(BackendRecorder backend, long keyHash, Tier tier, int hitSizeBytes) {
     int slot = backend.slot;
-    if (slot >= lookups.length || (lookups[slot] & NEARLY_FULL) != 0) {
+    if (slot >= lookups.length || (lookups[slot] & Stripe.NEARLY_FULL) != 0) {
       recorder.stripe().addLookups(lookups);
       lookups = new long[Math.max(lookups.length, slot + 1)];
     }

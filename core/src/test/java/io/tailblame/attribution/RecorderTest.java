@@ -108,6 +108,21 @@ class RecorderTest {
   }
 
   @Test
+  void countsMillionsOfLookupsBetweenTwoMeasurements() {
+    BackendRecorder busy = recorder.open("busy");
+    for (int page = 0; page < 30; page++) {
+      PageTrace trace = recorder.startPage();
+      for (int i = 0; i < 100_000; i++) {
+        trace.lookup(busy, 1, Tier.HOME, i % 2 == 0 ? 100 : -1);
+      }
+      trace.finish(MS, false);
+    }
+
+    assertThat(measured("busy").count(Counter.LOOKUPS)).isEqualTo(3_000_000);
+    assertThat(measured("busy").count(Counter.HITS)).isEqualTo(1_500_000);
+  }
+
+  @Test
   void startsAfreshWhenABackendIsAddedAgain() {
     PageTrace page = recorder.startPage();
     page.lookup(reviews, 1, Tier.HOME, 10);

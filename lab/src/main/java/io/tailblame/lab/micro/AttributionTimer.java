@@ -35,6 +35,7 @@ final class AttributionTimer {
         sizes[i] = values.sizeBytes(ids[i]);
         from[i] = Contender.backendOf(ids[i], backends.length);
       }
+      long beforeNanos = System.nanoTime();
       long startNanos = System.nanoTime();
       PageTrace trace = recorder.startPage();
       for (int i = 0; i < pageKeys; i++) {
@@ -44,8 +45,9 @@ final class AttributionTimer {
       trace.finish(10_000, false);
       long attributedNanos = System.nanoTime();
       int missed = session.page(ids);
+      long clockNanos = startNanos - beforeNanos;
       pageNanos.add(System.nanoTime() - attributedNanos);
-      attributionNanos.add(attributedNanos - startNanos);
+      attributionNanos.add(attributedNanos - startNanos - clockNanos);
       return missed;
     };
   }
