@@ -2,10 +2,6 @@ package io.tailblame.cluster.link;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.net.InetSocketAddress;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,35 +15,18 @@ public final class Listener implements AutoCloseable {
   private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Set<Channel> accepted = ConcurrentHashMap.newKeySet();
-  private final Channel channel;
-  private final Address address;
+  private final Network.Bound bound;
   private volatile boolean closed;
   private volatile long warnedNanos = System.nanoTime() - WARNING_GAP_NANOS;
 
   Listener(Network network, Address address, Protocol protocol, String name, LinkHandler handler) {
-    InetSocketAddress local = network.security().checkBind(address);
-    ChannelFuture bound =
-        network
-            .newServerBootstrap()
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel child) {
-                    track(
-                        child,
-                        new Connection(child, protocol, name, network.security(), false, handler));
-                  }
-                })
-            .bind(local)
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new UncheckedIOException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(),
-          new IOException(bound.cause()));
-    }
-    this.channel = bound.channel();
-    this.address =
-        new Address(address.host(), ((InetSocketAddress) channel.localAddress()).getPort());
+    this.bound =
+        network.bind(
+            address,
+            child ->
+                track(
+                    child,
+                    new Connection(child, protocol, name, network.security(), false, handler)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -80,14 +59,14 @@ public final class Listener implements AutoCloseable {
 
   /** Returns the address that was asked for, with the port that was taken. */
   public Address address() {
-    return address;
+    return bound.address();
   }
 
   /** Frees the port and closes its links. */
   @Override
   public void close() {
     closed = true;
-    channel.close().awaitUninterruptibly();
+    bound.channel().close().awaitUninterruptibly();
     accepted.stream().map(Channel::close).toList().forEach(ChannelFuture::awaitUninterruptibly);
   }
 }

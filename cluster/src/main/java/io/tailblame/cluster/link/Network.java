@@ -3,6 +3,9 @@ package io.tailblame.cluster.link;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.IoEventLoopGroup;
@@ -17,17 +20,24 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 
 /**
  * One process's event loops and security, shared by all its links. Any thread but an event loop may
  * call it. Close what was opened on it first, and then this.
  */
 public final class Network implements AutoCloseable {
+  /** A listening socket, and the address that was asked for with the port that was taken. */
+  public record Bound(Channel channel, Address address) {}
+
   /** Looks a name up, which may block. */
   @FunctionalInterface
   interface Dns {
@@ -81,18 +91,40 @@ public final class Network implements AutoCloseable {
     return loops;
   }
 
-  /** Returns the start of a listening socket on {@link #loops()}. */
-  public ServerBootstrap newServerBootstrap() {
-    return new ServerBootstrap()
-        .group(loops)
-        .channel(
-            Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
-        .option(ChannelOption.SO_REUSEADDR, true)
-        .option(
-            ChannelOption.RECVBUF_ALLOCATOR,
-            new ServerChannelRecvByteBufAllocator()
-                .respectMaybeMoreData(false)
-                .maxMessagesPerRead(ACCEPTS_A_TURN));
+  /**
+   * Listens on {@link #loops()}, and gives each connection to {@code setUp} on its own loop.
+   *
+   * @throws IllegalArgumentException if the address is not loopback and there is no secret
+   * @throws UncheckedIOException if the port is taken
+   */
+  public Bound bind(Address address, Consumer<Channel> setUp) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(
+                Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator()
+                    .respectMaybeMoreData(false)
+                    .maxMessagesPerRead(ACCEPTS_A_TURN))
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel child) {
+                    setUp.accept(child);
+                  }
+                })
+            .bind(security.checkBind(address))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "cannot listen on " + address + ": " + bound.cause().getMessage(),
+          new IOException(bound.cause()));
+    }
+    int port = ((InetSocketAddress) bound.channel().localAddress()).getPort();
+    return new Bound(bound.channel(), new Address(address.host(), port));
   }
 
   /** Returns the kind of connecting channel that suits {@link #loops()}. */
@@ -109,7 +141,7 @@ public final class Network implements AutoCloseable {
    *
    * @param name what the other ends will know this one as
    * @throws IllegalArgumentException if the address is not loopback and there is no secret
-   * @throws java.io.UncheckedIOException if the port is taken
+   * @throws UncheckedIOException if the port is taken
    */
   public Listener listen(Address address, Protocol protocol, String name, LinkHandler handler) {
     return new Listener(this, address, protocol, name, handler);

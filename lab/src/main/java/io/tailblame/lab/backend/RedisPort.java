@@ -5,10 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.redis.ArrayRedisMessage;
 import io.netty.handler.codec.redis.ErrorRedisMessage;
@@ -20,13 +18,13 @@ import io.netty.handler.codec.redis.RedisDecoder;
 import io.netty.handler.codec.redis.RedisEncoder;
 import io.netty.handler.codec.redis.RedisMessage;
 import io.netty.handler.codec.redis.SimpleStringRedisMessage;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.lab.backend.Rows.Kind;
 import io.tailblame.lab.backend.Rows.Row;
 import io.tailblame.lab.traffic.Keyspace;
-import java.net.InetAddress;
 import java.util.List;
 import java.util.Locale;
 
@@ -50,24 +48,17 @@ final class RedisPort extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   static void open(Network network, int port, String name, Table table, SimulatedBackend backend) {
-    network
-        .newServerBootstrap()
-        .childHandler(
-            new ChannelInitializer<>() {
-              @Override
-              protected void initChannel(Channel channel) {
-                channel
-                    .pipeline()
-                    .addLast(
-                        new RedisDecoder(),
-                        new RedisBulkStringAggregator(),
-                        new RedisArrayAggregator(MAX_ARGUMENTS, 1),
-                        new RedisEncoder(),
-                        new RedisPort(name, table, backend));
-              }
-            })
-        .bind(InetAddress.getLoopbackAddress(), port)
-        .syncUninterruptibly();
+    network.bind(
+        Address.loopback(port),
+        channel ->
+            channel
+                .pipeline()
+                .addLast(
+                    new RedisDecoder(),
+                    new RedisBulkStringAggregator(),
+                    new RedisArrayAggregator(MAX_ARGUMENTS, 1),
+                    new RedisEncoder(),
+                    new RedisPort(name, table, backend)));
   }
 
   @Override

@@ -1,18 +1,18 @@
 package io.tailblame.server.net;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
+import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Tls;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.ObjIntConsumer;
 
@@ -21,49 +21,48 @@ import java.util.function.ObjIntConsumer;
  * secret. Asking for the secret is up to the protocol. Any thread but an event loop may call it.
  */
 public final class Port {
+  /**
+   * A host whose default is BBR would pace replies even over loopback, with a timer for each burst.
+   * Linux lets anyone choose Reno, which does not. Other transports ignore the option.
+   */
+  private static final byte[] RENO = "reno".getBytes(US_ASCII);
+
+  private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+      new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, RENO.length);
+
   private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
-  private final Channel channel;
-  private final Address address;
+  private final Network.Bound bound;
 
   /**
    * Starts to listen. {@code setUp} is given each connection, on its event loop, and their number.
    */
   public Port(Network network, Address address, ObjIntConsumer<Channel> setUp) {
     Tls tls = network.security().tls();
-    ChannelFuture bound =
-        network
-            .newServerBootstrap()
-            .childOption(ChannelOption.SO_KEEPALIVE, true)
-            .childHandler(
-                new ChannelInitializer<>() {
-                  @Override
-                  protected void initChannel(Channel child) {
-                    accepted.add(child);
-                    if (tls != null) {
-                      child.pipeline().addLast(tls.newServerHandler(child.alloc()));
-                    }
-                    setUp.accept(child, accepted.size());
-                  }
-                })
-            .bind(network.security().checkBind(address))
-            .awaitUninterruptibly();
-    if (!bound.isSuccess()) {
-      throw new UncheckedIOException(
-          "cannot listen on " + address + ": " + bound.cause().getMessage(),
-          new IOException(bound.cause()));
+    this.bound =
+        network.bind(
+            address,
+            child -> {
+              accepted.add(child);
+              child.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+              if (tls != null) {
+                child.pipeline().addLast(tls.newServerHandler(child.alloc()));
+              }
+              setUp.accept(child, accepted.size());
+            });
+    if (!Boolean.getBoolean("bbr")
+        && ((InetSocketAddress) bound.channel().localAddress()).getAddress().isLoopbackAddress()) {
+      ByteBuffer reno = ByteBuffer.allocateDirect(RENO.length).put(RENO).flip();
+      bound.channel().config().setOption(TCP_CONGESTION, reno);
     }
-    this.channel = bound.channel();
-    this.address =
-        new Address(address.host(), ((InetSocketAddress) channel.localAddress()).getPort());
   }
 
   /** Returns the address that was asked for, with the port that was taken. */
   public Address address() {
-    return address;
+    return bound.address();
   }
 
   public void stopAccepting() {
-    channel.close().awaitUninterruptibly();
+    bound.channel().close().awaitUninterruptibly();
   }
 
   /** Frees the port, gives its connections this long to end, and closes those that have not. */
