@@ -22,10 +22,12 @@ import java.util.function.Consumer;
 final class Encoder implements ValueSink {
   private static final int FIRST_CHUNK_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
+  private static final int PIECE_BYTES = Integer.getInteger("piece", 192) << 10;
   private static final int FRAMING_BYTES = 16;
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
 
   private final ByteBufAllocator allocator;
+  private final WarmChunk warm = WarmChunk.ofThisThread();
   private final List<ByteBuf> sealed = new ArrayList<>();
   private ByteBuf chunk = Unpooled.EMPTY_BUFFER;
   private ByteBuffer view = NO_VIEW;
@@ -162,6 +164,11 @@ final class Encoder implements ValueSink {
     header(protocol == 2 ? '*' : '%', protocol == 2 ? 2 * pairs : pairs);
   }
 
+  /** Returns whether enough has been written since the last cut to be worth sending by itself. */
+  boolean hasPiece() {
+    return position - cutAt >= PIECE_BYTES;
+  }
+
   /** Hands over what was written since the last cut. The receiver must release the buffers. */
   void cut(Consumer<ByteBuf> receiver) {
     seal();
@@ -221,8 +228,13 @@ final class Encoder implements ValueSink {
   }
 
   private void reserve(int bytes) {
-    if (view.limit() - position < bytes) {
-      seal();
+    if (view.limit() - position >= bytes) {
+      return;
+    }
+    seal();
+    if (warm.fits(bytes)) {
+      replaceChunk(warm.lend(), warm.view());
+    } else {
       int capacity = Math.max(bytes, nextChunkBytes);
       ByteBuf fresh = allocator.directBuffer(capacity, capacity);
       replaceChunk(fresh, fresh.nioBuffer(0, capacity));
@@ -234,6 +246,7 @@ final class Encoder implements ValueSink {
   private void seal() {
     if (position > cutAt) {
       sealed.add(chunk.retainedSlice(cutAt, position - cutAt));
+      allocatedBytes += warm.is(chunk) ? position - cutAt : 0;
       cutAt = position;
     }
   }

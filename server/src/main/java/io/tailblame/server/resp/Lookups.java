@@ -14,6 +14,7 @@ final class Lookups {
   private final Round round;
   private final int keys;
   private final boolean array;
+  private int sentKeys;
   private long freshUntilNanos;
   private long answeredNanos;
 
@@ -23,6 +24,11 @@ final class Lookups {
     this.round = round;
     this.keys = keys;
     this.array = array;
+  }
+
+  /** Notes that the elements for this many keys have gone ahead of the rest. */
+  void sent(int keys) {
+    sentKeys = keys;
   }
 
   void answered(long nowNanos) {
@@ -36,7 +42,7 @@ final class Lookups {
 
   /** Writes what to send instead of a reply that is no longer fresh. */
   void writeLate(Encoder out) {
-    out.errors(LATE, keys, array);
+    out.errors(LATE, keys - sentKeys, array && sentKeys == 0);
   }
 
   /** Blames the time since the answer on no backend, and returns it. */

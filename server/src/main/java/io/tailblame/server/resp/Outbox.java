@@ -27,6 +27,9 @@ final class Outbox {
   private long sendingBytes;
   private int waiting;
 
+  /** Whether the kernel is known to have taken all that was written. */
+  private boolean taken = true;
+
   Outbox(Channel channel, Sidecar sidecar, Encoder out) {
     this.channel = channel;
     this.sidecar = sidecar;
@@ -86,12 +89,36 @@ final class Outbox {
       }
       reply.send(writer);
     }
+    return flush();
+  }
+
+  /**
+   * Sends what there is so far of a reply that is being written, if it is fresh and nothing is
+   * ahead of it. The client can then read one piece while the next is made, in the same memory.
+   */
+  boolean sendEarly(Reply reply, long freshUntilNanos) {
+    if (!replies.isEmpty() || !taken || sidecar.now() >= freshUntilNanos) {
+      return false;
+    }
+    reply.take(out);
+    reply.send(writer);
+    if (flush().isSuccess()) {
+      reply.forget();
+      out.rest();
+    }
+    return true;
+  }
+
+  private ChannelFuture flush() {
     ByteBuf end = last;
     last = null;
-    return channel.writeAndFlush(end);
+    ChannelFuture written = channel.writeAndFlush(end);
+    taken = written.isSuccess();
+    return written;
   }
 
   void sent() {
+    taken = true;
     sendingBytes = 0;
   }
 

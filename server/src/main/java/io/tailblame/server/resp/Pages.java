@@ -21,20 +21,31 @@ final class Pages {
   private static final byte[] NOT_LOOKED_UP =
       Encoder.errorLine("OVERLOADED this server is too far behind to look it up");
 
+  private static final byte[] NOT_FETCHED =
+      Encoder.errorLine("OVERLOADED this server is too far behind to fetch it in time");
+
   private final Sidecar sidecar;
   private final Line line;
   private final RequestReader request;
   private final Encoder out;
+  private final Outbox outbox;
   private final Consumer<Reply> answered;
   private @Nullable Page open;
   private long openedNanos;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
-  Pages(Sidecar sidecar, Line line, RequestReader request, Encoder out, Consumer<Reply> answered) {
+  Pages(
+      Sidecar sidecar,
+      Line line,
+      RequestReader request,
+      Encoder out,
+      Outbox outbox,
+      Consumer<Reply> answered) {
     this.sidecar = sidecar;
     this.line = line;
     this.request = request;
     this.out = out;
+    this.outbox = outbox;
     this.answered = answered;
   }
 
@@ -64,7 +75,8 @@ final class Pages {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);
     }
-    if (line.service() == Line.Service.HITS) {
+    boolean shedding = line.service() == Line.Service.HITS;
+    if (shedding) {
       // With no time left, each miss is refused.
       round.shortenDeadlines(BackendSettings.MAX_DEADLINE_NANOS);
     }
@@ -86,6 +98,14 @@ final class Pages {
               : round.lookup(target.backend(), target.key(), out);
       if (miss == null) {
         out.acceptValue();
+        if (out.hasPiece()
+            && i + 1 < targets.length
+            && !reply.waiting()
+            && outbox.sendEarly(reply, round.freshUntilNanos())) {
+          lookups.sent(i + 1);
+        }
+      } else if (shedding) {
+        out.errors(NOT_FETCHED, 1, false);
       } else {
         reply.await(miss, out);
       }

@@ -1,0 +1,80 @@
+package io.tailblame.server.resp;
+
+import static io.tailblame.server.RawClient.frame;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
+import static org.awaitility.Awaitility.await;
+
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.server.RawClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Phaser;
+import org.junit.jupiter.api.Test;
+
+/** What a client gets from a server that is short of time. */
+class DeadlineTest {
+  @Test
+  void anOverloadedServerCountsTheWaitAndThenServesOnlyHits() throws IOException {
+    try (Rig rig = new Rig()) {
+      Phaser gate = new Phaser(2);
+      rig.engine.addBackend(
+          BackendSettings.of(
+              "gate",
+              batch -> {
+                gate.arriveAndAwaitAdvance();
+                gate.arriveAndAwaitAdvance();
+              }));
+      rig.engine.addBackend(
+          BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
+      rig.server.backendsChanged();
+      List<RawClient> clients = new ArrayList<>();
+      for (int i = 0; i < 5; i++) {
+        clients.add(rig.connect());
+        clients.get(i).call("GET", "reviews:1");
+      }
+
+      // The pages arrive while the loop is held, so that it reads them in one turn.
+      rig.connect().send(frame("GET", "gate:1"));
+      gate.arriveAndAwaitAdvance();
+      for (int i = 0; i < clients.size(); i++) {
+        clients.get(i).send(frame("MGET", "reviews:1", "costly:" + i));
+      }
+      gate.arriveAndAwaitAdvance();
+      await().until(() -> rig.server.clients().shedPages() == 2);
+
+      // Three pages began 0, 100 and 200 ms late. All end 450 ms after they arrived.
+      rig.time.advance(Duration.ofMillis(150));
+      List<Object> replies = new ArrayList<>();
+      for (RawClient client : clients) {
+        replies.add(client.read());
+      }
+      Object late =
+          List.of("one", "-TIMEOUT backend costly: no answer within the deadline of 500 ms");
+      Object shed = List.of("one", "-OVERLOADED this server is too far behind to fetch it in time");
+      assertThat(replies).containsExactlyInAnyOrder(late, late, late, shed, shed);
+    }
+  }
+
+  @Test
+  void aReplyThatGoesStaleAfterItsStartWasSentEndsInErrors() throws IOException {
+    try (Rig rig = new Rig()) {
+      String large = "v".repeat(300 << 10);
+      rig.reviews.put("large", large);
+      rig.time.advance(Duration.ofSeconds(1));
+      RawClient client = rig.connect();
+      client.call("MGET", "reviews:large", "reviews:1");
+      rig.slow.hold();
+      client.send(frame("MGET", "reviews:large", "reviews:1", "slow:1") + frame("PING"));
+      await().until(() -> rig.slow.fetches.get() == 1);
+      rig.time.pause(Duration.ofSeconds(3));
+      rig.slow.release();
+      String late =
+          "-TIMEOUT the reply was held up until this value might have been stale; ask again";
+      assertThat(client.read()).asInstanceOf(LIST).containsExactly(large, late, late);
+      assertThat(client.read()).isEqualTo("+PONG");
+    }
+  }
+}
