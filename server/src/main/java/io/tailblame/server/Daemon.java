@@ -98,7 +98,7 @@ abstract class Daemon implements Callable<Integer> {
 
   private Running open(Resources resources) {
     FleetWatcher watcher = new FleetWatcher(file);
-    int loops = threads == null ? Math.min(defaultThreads(), MAX_THREADS) : threads;
+    int loops = threads == null ? defaultThreads() : threads;
     if (loops < 1 || loops > MAX_THREADS) {
       throw new ConfigException("--threads takes a number from 1 to " + MAX_THREADS);
     }

@@ -3,6 +3,8 @@ package io.tailblame.server;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.cluster.feed.FeedClient;
+import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -14,12 +16,14 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.resp.RespServer;
 import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.store.ArenaStore;
 import io.tailblame.time.Scheduler;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -31,6 +35,7 @@ import org.slf4j.LoggerFactory;
  * <p>A fresh JVM interprets its code, at a small fraction of its later speed. Handed a full share
  * of traffic in that state, a server falls seconds behind and misses deadlines. So the paths of a
  * page are run here until they have been compiled: hit, miss, peer, eviction, change and timeout.
+ * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
  * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
  */
 final class Rehearsal {
@@ -57,25 +62,29 @@ final class Rehearsal {
   }
 
   /** Does nothing if this JVM has rehearsed. A failure is logged, since it costs only speed. */
-  static void runOnce(Scheduler scheduler) {
+  static void runOnce(Security security, Scheduler scheduler) {
     if (DONE.getAndSet(true)) {
       return;
     }
-    try (Network network = new Network(Security.NONE, 1)) {
-      new Rehearsal(network, scheduler).run();
+    try (Network links = new Network(security, 1);
+        Network clients = new Network(Security.NONE, 1)) {
+      new Rehearsal(links, new LoopScheduler(clients.loops(), scheduler)).run(clients);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());
     }
   }
 
-  private void run() throws IOException {
-    try (Engine asker = engine();
-        Engine home = engine()) {
+  private void run(Network clients) throws IOException {
+    try (FeedServer relay = new FeedServer(network, ANY_PORT);
+        FeedClient relayed = new FeedClient(network, List.of(relay.address()));
+        Engine asker = engine(changes);
+        Engine home = engine(relayed.feed(BACKEND))) {
+      relay.offer(BACKEND, changes);
       Cell cell = Cell.join(asker, network, "asker", CellSettings.of(BACKEND, ANY_PORT));
       cell.discover(
           "home",
           Cell.join(home, network, "home", CellSettings.of(BACKEND, ANY_PORT)).advertised());
-      Address port = new RespServer(network, ANY_PORT, asker, CONNECTIONS, clients -> "").address();
+      Address port = new RespServer(clients, ANY_PORT, asker, CONNECTIONS, unused -> "").address();
       for (int i = 0; i < CONNECTIONS; i++) {
         changes.append(Key.of(Integer.toString(rank())));
         sendPages(port);
@@ -84,11 +93,11 @@ final class Rehearsal {
     }
   }
 
-  private Engine engine() {
+  private Engine engine(ChangeFeed feed) {
     Engine engine = new Engine(new ArenaStore(SMALL_BYTES), scheduler, random.nextLong());
     engine.addBackend(
         BackendSettings.of(BACKEND, batch -> scheduler.schedule(0, () -> answer(batch)))
-            .withFeed(changes)
+            .withFeed(feed)
             .withDeadlineNanos(MILLISECONDS.toNanos(20)));
     return engine;
   }

@@ -21,6 +21,9 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Runs a cache that apps read with any Redis client.")
 final class ServerCommand extends Daemon {
+  /** Each further loop adds wake-ups to every miss, and four carry far more than an app asks. */
+  private static final int MAX_DEFAULT_THREADS = 4;
+
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
@@ -97,7 +100,7 @@ final class ServerCommand extends Daemon {
 
   @Override
   int defaultThreads() {
-    return Runtime.getRuntime().availableProcessors();
+    return Math.min(Runtime.getRuntime().availableProcessors(), MAX_DEFAULT_THREADS);
   }
 
   @Override

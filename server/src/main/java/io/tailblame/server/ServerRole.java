@@ -21,6 +21,7 @@ import io.tailblame.server.status.ServerStatus;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.store.ArenaStore;
+import io.tailblame.time.Scheduler;
 import java.security.SecureRandom;
 import java.util.Map;
 import java.util.Objects;
@@ -45,11 +46,10 @@ final class ServerRole implements Role {
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = flags.membership(node);
     long capacityBytes = flags.capacityBytes(fleet);
-    Rehearsal.runOnce(node.scheduler());
+    Rehearsal.runOnce(fleet.security(), node.scheduler());
+    Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
     engine =
-        node.own(
-            new Engine(
-                new ArenaStore(capacityBytes), node.scheduler(), new SecureRandom().nextLong()));
+        node.own(new Engine(new ArenaStore(capacityBytes), timers, new SecureRandom().nextLong()));
     relays =
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
     backends = node.own(new OpenBackends(node, this::open));

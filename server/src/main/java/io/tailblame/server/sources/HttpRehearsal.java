@@ -16,12 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Makes a few fetches from a throwaway port on loopback. The HTTP client's first request loads so
- * many classes that it could otherwise miss the deadline of a real page.
+ * Fetches from a throwaway port on loopback, often enough for the HTTP client to be loaded and
+ * compiled before it has a real page's deadline to meet.
  */
 final class HttpRehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
-  private static final int KEYS = 20;
+  private static final int PAGES = 75;
+  private static final int KEYS_A_PAGE = 4;
 
   private HttpRehearsal() {}
 
@@ -40,13 +41,15 @@ final class HttpRehearsal {
           engine.addBackend(
               BackendSettings.of("rehearsal", source)
                   .withDeadlineNanos(BackendSettings.MAX_DEADLINE_NANOS));
-      Round round = engine.openPage().round();
-      for (int i = 0; i < KEYS; i++) {
-        round.lookupFresh(backend, Key.of("k" + i));
+      for (int page = 0; page < PAGES; page++) {
+        Round round = engine.openPage().round();
+        for (int i = 0; i < KEYS_A_PAGE; i++) {
+          round.lookupFresh(backend, Key.of("k" + i));
+        }
+        CompletableFuture<Boolean> answered = new CompletableFuture<>();
+        round.send(() -> answered.complete(true));
+        answered.join();
       }
-      CompletableFuture<Boolean> answered = new CompletableFuture<>();
-      round.send(() -> answered.complete(true));
-      answered.join();
     }
   }
 }
