@@ -9,6 +9,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
+| | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
 | The store | [eviction](eviction.md) | Which entries are kept? |
 | | [store layout](store-layout.md) | How do entries lie in the arena? |
