@@ -25,4 +25,5 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [clients](sidecar-clients.md) | What can a client do to it? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
+| | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |

@@ -86,3 +86,25 @@ versions at once:
 counts were first blamed on askers giving up on late homes, but refetching was on in both of these runs and may
 explain them. All of these runs also came before listeners accepted more than one connection a turn of the event
 loop, which is a likely cause of the handshakes that timed out and of some late pages. That was not run again at scale.
+
+## The policy that took 1.2 s took 0.3
+
+One timed policy in six read 1.2 s, and I put it down to a collection in a 2.2 GB heap. The 1,000 links from one process
+showed it again, and the readings fell in two heaps: 0.23 to 0.46 s, or 1.19 to 1.29 s, with nothing between. That is one
+round apart, which no pause would give. At 1,000 servers a server reports once a second, and rounds come a little oftener. When
+two policies fell between its reports, it named only the second, and the first was timed until then. A report now gives the
+times of its last five. One that was really skipped still counts until the next.
+
+## A report stays as it came
+
+Decoded, a 51 KB report took about 330 KB, as its mostly one-byte counts became longs. It lives for two rounds, just long
+enough to be copied by every young collection. Keeping whole reports as bytes would mean decoding each three times, at a third
+of a core each time. So each row of counts keeps its bytes, and the subtraction reads them in order.
+
+| 1,000 links, 100 busy backends, four cores of a busy machine | heap allowed | resident | young pauses | cores | policy on 99% |
+| --- | --- | --- | --- | --- | --- |
+| rows of longs | 4 GB | 3.7 GB | 53 to 112 ms | 1.03 | 0.23 to 1.29 s |
+| rows of bytes, and each policy timed | 1 GB, of which 360 MB live | 1.2 GB | 19 to 85 ms | 0.98 | 0.26 to 0.44 s |
+
+I expected the round to get quicker too, since it had been waiting for memory. It did not: unpacking costs what the misses did.
+The round is nearly all of a policy's time, which is counted from before the reports are merged.

@@ -71,7 +71,7 @@ final class Bench {
         Units.formatDuration(scenario.endNanos()));
     try (disturbance;
         ReportTap tap = new ReportTap(scenario, disturbance.router());
-        ProcessFleet fleet = new ProcessFleet(setup, tap, disturbance::environment)) {
+        ProcessFleet fleet = new ProcessFleet(setup, tap, disturbance::environment, null)) {
       int exitCode = -1;
       try {
         Summary summary = measure(fleet, tap, flags.report());

@@ -21,6 +21,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +49,12 @@ public final class UpCommand implements Callable<Integer> {
       description = "With --servers-on: which of the machines this is.")
   private String host = Layout.LOOPBACK;
 
+  @Option(
+      names = "--directory",
+      paramLabel = "DIR",
+      description = "Keeps logs and data here, for the next up. Default: a temporary directory.")
+  private @Nullable Path directory;
+
   @Mixin private RunFlags flags = new RunFlags();
   @Mixin private FleetFlags fleetFlags = new FleetFlags();
 
@@ -63,7 +70,7 @@ public final class UpCommand implements Callable<Integer> {
       throw new ConfigException("--as: name one of the machines that the other flags list");
     }
     try (ReportTap tap = new ReportTap(layout.scenario(), Router.DIRECT);
-        ProcessFleet fleet = new ProcessFleet(setup, tap, node -> Map.of())) {
+        ProcessFleet fleet = new ProcessFleet(setup, tap, node -> Map.of(), directory)) {
       if (layout.isSpread()) {
         // The clock of a fleet on several machines is started by the bench that drives it.
         String secret = Stage.secret(layout);

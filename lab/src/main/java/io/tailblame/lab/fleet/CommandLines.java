@@ -17,7 +17,7 @@ final class CommandLines {
   private static final int MANY_SERVERS = 200;
   private static final List<String> SMALL_HEAP =
       List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m", "-Xmx1g");
-  private static final List<String> LARGE_HEAP = List.of("-XX:+UseG1GC", "-Xmx4g");
+  private static final List<String> LARGE_HEAP = List.of("-XX:+UseG1GC", "-Xmx1g");
 
   private final Setup setup;
   private final FleetFiles files;

@@ -11,20 +11,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This machine's processes of a fleet. Any thread may call it.
  *
- * <p>Each node has a folder in a temporary directory, with its {@code fleet.yaml}, {@code log},
- * {@code pid} and {@code data}. Closing, or the end of this JVM, kills the processes and deletes
- * the directory.
+ * <p>Each node has a folder in one directory, with its {@code fleet.yaml}, {@code log}, {@code pid}
+ * and {@code data}. Closing, or the end of this JVM, kills the processes and deletes the directory
+ * if it is temporary.
  */
 public final class ProcessFleet implements Fleet, AutoCloseable {
   private static final String FLEET_FILE = "fleet.yaml";
 
   private final Layout layout;
   private final Function<Node, Map<String, String>> environment;
-  private final Path directory = Files.createTempDirectory("tailblame-");
+  private final Path directory;
   private final Map<Node, NodeProcess> processes = new LinkedHashMap<>();
   private boolean keepFiles;
 
@@ -32,9 +33,17 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
    * Starts the processes, without waiting for them to be ready.
    *
    * @param environment gives further variables for a process, each time that it starts
+   * @param kept a directory to use and leave in place, with any data from earlier processes
    */
-  public ProcessFleet(Setup setup, Router router, Function<Node, Map<String, String>> environment)
+  public ProcessFleet(
+      Setup setup,
+      Router router,
+      Function<Node, Map<String, String>> environment,
+      @Nullable Path kept)
       throws IOException {
+    this.directory =
+        kept == null ? Files.createTempDirectory("tailblame-") : Files.createDirectories(kept);
+    this.keepFiles = kept != null;
     this.layout = setup.layout();
     this.environment = environment;
     FleetFiles files = new FleetFiles(setup, router);

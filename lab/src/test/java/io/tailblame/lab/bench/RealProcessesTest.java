@@ -88,18 +88,19 @@ class RealProcessesTest {
     Process up =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                "-Djava.io.tmpdir=" + directory,
                 "-cp",
                 System.getProperty("java.class.path"),
                 Lab.class.getName(),
                 "up",
                 file,
                 "--controllers=0",
+                "--directory=" + directory.resolve("kept"),
                 "--pool=off")
             .redirectErrorStream(true)
             .start();
     try {
       String said = readUntilReady(up);
+      assertThat(directory.resolve("kept/server-1/data")).isDirectory();
       int backend = port(said, ":(\\d+) +backend a");
       int server = port(said, "server-1 .* redis [\\d.]+:(\\d+)");
       assertThat(call(server, "GET", "a:0017")).startsWith("a:17:v0:");

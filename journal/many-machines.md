@@ -1,0 +1,38 @@
+# Forty servers on several machines
+
+The first runs on forty machines missed the goal, with a p50 of 30 to 50 ms in calm traffic. The virtual machines'
+network is a tunnel, one thread on each machine, and it got the blame without being measured. One machine also sent every
+page, so its tunnel carried every byte that any server returned.
+
+## What the network costs
+
+An open-loop echo between two idle machines, with 100-byte replies over 400 connections, 3 s a row:
+
+| requests a second | 2 cores: p50, p99 | tunnel, cores | 8 cores: p50, p99 | tunnel, cores |
+| --- | --- | --- | --- | --- |
+| 200 | 2.7, 6.6 ms | 0.07 | 2.9, 3.8 ms | 0.06 |
+| 5,000 | 1.7, 4.3 ms | 0.40 | 1.6, 3.4 ms | 0.36 |
+| 10,000 | 1.8, 8.5 ms | 0.47 | 1.6, 3.3 ms | 0.49 |
+| 20,000 | 1.9, 17 ms | 0.53 | 1.7, 5.7 ms | 0.51 |
+| 80,000 | 3.9, 18 ms; 58,000 done | 0.71 | 2.6, 4.6 ms | 0.79 |
+| 10,000 with 4 KB replies | 1.7, 49 ms | 0.45 | 1.6, 54 ms | 0.45 |
+
+So a round trip is never under 1.6 ms, and a pooled miss makes two. The tunnel takes half a core long before it is full,
+which is a quarter of a 2-core machine. And bytes hurt the tail sooner than packets do.
+
+## Sending the load from several machines
+
+Staleness is the hard part: it compares a read with a write's acknowledgement, now on different clocks.
+
+| design | why not |
+| --- | --- |
+| Each machine runs its own `bench` and its own writes | A read must be judged against every machine's writes. |
+| Send every acknowledgement to every machine, and merge the verdicts | Scores, fault logs and verdicts all need a merge. A machine that hears of a write late also passes a stale read. |
+| Trust wall clocks | They agree to tens of milliseconds here, and to nothing known elsewhere. |
+
+Only the chosen one was built. A machine verifies bytes, which is the costly part, and sends about 7 bytes for each read to
+the one checker. That takes the driver 0.3 cores at 600,000 lookups a second. Each request for a batch doubles as a reading
+of the sender's clock, bounded on both sides, and reads are placed at the late bound. The bounds were 5 to 8 ms apart.
+
+Every machine generates the whole stream of pages and drops those of other machines' servers. Splitting the stream would be
+cheaper, but the pages would then depend on the layout, and would no longer be those of a run on one machine.
