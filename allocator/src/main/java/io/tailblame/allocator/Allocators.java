@@ -14,6 +14,11 @@ public final class Allocators {
 
   /** Returns a new allocator. The name must be one of {@link #NAMES}. */
   public static Allocator create(String policy, AllocatorSettings settings) {
+    Allocator space = forSpace(policy, settings);
+    return settings.pacing() ? new Paced(space, settings.goalNanos()) : space;
+  }
+
+  private static Allocator forSpace(String policy, AllocatorSettings settings) {
     return switch (policy) {
       case TAIL_BLAME -> new TailBlame(settings);
       case "robinhood" -> new RobinHood(settings);

@@ -19,9 +19,6 @@ final class BackendModel implements Memory {
   /** Harm done at a lower fetch ratio counts as done at this one, or a few misses would own all. */
   private static final double LEAST_FETCH_RATIO = 0.02;
 
-  /** Throughput is believed only if this much of the fleet was heard. */
-  private static final double ENOUGH_COVERAGE = 0.75;
-
   final MissCurve homes = new MissCurve(Series.HOME_USES, Series.HOME_BYTES);
   final MissCurve copies = new MissCurve(Series.COPY_USES, Series.COPY_BYTES);
   final Speed speed = new Speed();
@@ -45,6 +42,11 @@ final class BackendModel implements Memory {
 
   double copyBytes;
 
+  /**
+   * What a plain cache would give it: the larger of an equal share and its part of a shared one.
+   */
+  double plainBytes;
+
   /** How long it has queued, and how long a guess at its ceiling said that it would. */
   double queuedSeconds;
 
@@ -54,8 +56,13 @@ final class BackendModel implements Memory {
   private final Average curveRatio = new Average();
   private final Average harmPerCubedRatio = new Average();
 
+  /** Takes an observation, and whether servers were holding its fetches to a budget. */
   void learn(
-      BackendObservation backend, Observation fleet, double goalNanos, double turnoverSeconds) {
+      BackendObservation backend,
+      boolean paced,
+      Observation fleet,
+      double goalNanos,
+      double turnoverSeconds) {
     double seconds = fleet.seconds();
     double heardSeconds = seconds * fleet.coverage();
     double rate = backend.perSecond(Counter.LOOKUPS);
@@ -66,7 +73,7 @@ final class BackendModel implements Memory {
     homeBytes = Math.max(0, backend.heldBytes() - backend.copyBytes());
     copyBytes = backend.copyBytes();
 
-    speed.learn(backend, seconds, fleet.coverage() > ENOUGH_COVERAGE);
+    speed.learn(backend, seconds, fleet.isMostlyHeard(), paced);
     slowdowns.learn(speed.slowdown(), seconds);
     double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
     surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
@@ -75,7 +82,7 @@ final class BackendModel implements Memory {
     foreseenSeconds *= kept;
 
     if (rate > 0) {
-      learnCurves(backend, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
+      learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
     }
     learnBlame(backend, fleet, goalNanos);
   }
@@ -97,7 +104,8 @@ final class BackendModel implements Memory {
     return harmPerCubedRatio.get() * ratio * ratio * ratio;
   }
 
-  private void learnCurves(BackendObservation backend, double seconds, double memorySeconds) {
+  private void learnCurves(
+      BackendObservation backend, boolean paced, double seconds, double memorySeconds) {
     double rate = backend.perSecond(Counter.LOOKUPS);
     double copyUses = backend.perSecond(Counter.COPY_LOOKUPS);
     double peerUses = backend.perSecond(Counter.HOME_LOOKUPS);
@@ -107,6 +115,7 @@ final class BackendModel implements Memory {
 
     // Refetches stop when the backend is busy, so they are no part of its load when that matters.
     double fetches = backend.perSecond(Counter.FETCHES) - backend.perSecond(Counter.REFETCHES);
+    fetches += paced ? backend.heldBackPerSecond() : 0;
     double recent = Average.kept(seconds, RECENT_SECONDS);
     fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
     curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);

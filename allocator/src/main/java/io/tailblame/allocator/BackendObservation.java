@@ -43,6 +43,17 @@ public final class BackendObservation {
     return new Latencies(get(Series.FETCH_LATENCY));
   }
 
+  /** Returns the lookups a second that failed with no fetch to blame, as held-back ones do. */
+  double heldBackPerSecond() {
+    return Math.max(0, perSecond(Counter.FAILED_LOOKUPS) - perSecond(Counter.FETCH_FAILURES));
+  }
+
+  /** Returns {@link #heldBackPerSecond} as a part of all the fetches that were wanted. */
+  double heldPart() {
+    double held = heldBackPerSecond();
+    return held > 0 ? held / (held + perSecond(Counter.FETCHES)) : 0;
+  }
+
   /** Returns the capacity that it occupies on the mean server. */
   public double heldBytes() {
     return heldBytes;

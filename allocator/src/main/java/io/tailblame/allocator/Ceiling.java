@@ -8,12 +8,12 @@ package io.tailblame.allocator;
  * @param guess where an unmeasured ceiling is as likely to be under as over, before any proof
  */
 record Ceiling(double proven, boolean measured, double guess) {
-  /** A backend is guessed to be sized for this many times the load of an equal share. */
+  /** A backend is guessed to be sized for this many times the load under a plain cache. */
   private static final double PROVISIONING = 5;
 
-  /** Takes the fetches for each lookup that an equal share would give. */
-  static Ceiling of(BackendModel model, double equalRatio) {
-    double guess = PROVISIONING * equalRatio * model.usualLookupsPerSecond.get();
+  /** Takes the fetches for each lookup that a plain cache would give. */
+  static Ceiling of(BackendModel model, double plainRatio) {
+    double guess = PROVISIONING * plainRatio * model.usualLookupsPerSecond.get();
     return new Ceiling(model.speed.provenPerSecond(), model.speed.hasKnownCeiling(), guess + 1e-9);
   }
 

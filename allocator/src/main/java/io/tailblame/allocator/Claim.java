@@ -5,8 +5,8 @@ import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend's position in one step: what it has, what it bids, and how far it may move. Sizes are
- * parts of the cache, from 0 to 1.
+ * One backend's position in one step: what it has, what its misses cost, and how far it may move.
+ * Sizes are parts of the cache, from 0 to 1.
  */
 final class Claim {
   /** Every backend keeps this much of an equal share, so that its hottest keys never miss. */
@@ -21,39 +21,52 @@ final class Claim {
   /** Nor does a donor lose more than this each second, in case its curve is wrong. */
   private static final double FASTEST_SHRINK = 0.01;
 
-  /** A share grows this many times as fast as it can be filled, so it never holds filling back. */
-  private static final double LEAD = 4;
+  /** A share runs ahead of what is held by what would arrive in this time. */
+  private static final double LEAD_SECONDS = 4;
 
-  /** It may be this many times what the mean server holds, since servers fill unevenly. */
-  private static final double SLACK = 1.5;
+  /** Space is of no use once all the rest of the cache would cut fetches by less than this part. */
+  private static final double NEGLIGIBLE_CUT = 0.01;
+
+  /** It may hold this many times the space that is of use, since the curve is from a sample. */
+  private static final double SLACK = 2;
+
+  private static final double SLACK_OF_CACHE = 0.01;
+
+  /** Costs look at these multiples of the fetches, to see past a flat stretch to a steep one. */
+  private static final double[] NEARBY = {0.5, 0.7, 0.9, 1.2};
 
   private static final double SHORTEST_HOP_NANOS = 100_000;
 
   final BackendRule rule;
 
-  /** Its space for homes and for copies under the allocation in force. */
-  final double home;
+  final boolean pooled;
 
+  /** Its space for copies under the allocation in force. */
   final double copy;
 
   private final BackendModel model;
   private final Harm harm;
-  private final Bid homeBid;
   private final double capacityBytes;
   private final double held;
   private final double least;
+  private final double guaranteed;
 
   /** Takes the share in force, or null if there is none and what is held must stand for it. */
-  Claim(BackendModel model, BackendRule rule, @Nullable Share share, Outlook outlook) {
+  Claim(
+      BackendModel model,
+      BackendRule rule,
+      boolean pooled,
+      @Nullable Share share,
+      Outlook outlook) {
     this.model = model;
     this.rule = rule;
+    this.pooled = pooled;
     capacityBytes = outlook.capacityBytes();
     held = model.homeBytes / capacityBytes;
     least = LEAST_OF_EQUAL / outlook.backends();
     copy = share == null ? model.copyBytes / capacityBytes : Split.part(share.copyMillionths());
-    home = share == null ? held : Split.part(share.millionths()) - copy;
+    guaranteed = share == null ? held : Split.part(share.terms().leastMillionths());
     harm = new Harm(model, outlook);
-    homeBid = new Bid(size -> harm.at(fetchRatio(size)));
   }
 
   /** Puts its forecast on record, to be checked against what comes. */
@@ -62,33 +75,70 @@ final class Claim {
   }
 
   /** Returns the lot for its copies. A copy saves only a hop, but the hottest save very many. */
-  Bid.Lot copyLot(boolean pooled) {
-    double harmPerMiss = harm.ofWaits(Math.max(SHORTEST_HOP_NANOS, model.pool.hopNanos()));
+  Bid.Lot copyLot() {
+    double harmPerMiss = harmOfHops();
     var bid = new Bid(size -> harmPerMiss * model.copies.missesAt(size * capacityBytes));
     double most = pooled ? rule.ceiling() / 2 : 0;
     return new Bid.Lot(bid, Math.min(most, least / 2), most, copy);
   }
 
-  /** Returns the lot for its homes, were there no hurry, beside copies of this size. */
-  Bid.Lot idealLot(double copies) {
-    double most = Math.max(0, rule.ceiling() - copies);
-    return new Bid.Lot(homeBid, Math.min(most, Math.max(least, rule.floor() - copies)), most, home);
+  Bid.Lot homeLot() {
+    double most = Math.max(0, rule.ceiling() - copy);
+    var bid = new Bid(size -> harm.at(fetchRatio(size)));
+    return new Bid.Lot(bid, Math.min(most, Math.max(least, rule.floor() - copy)), most, held);
+  }
+
+  /** Returns the harm of one more fetch a second. */
+  double missCost() {
+    double ratio = Math.max(1e-3, fetchRatio(held));
+    double now = harm.at(ratio);
+    double steepest = 0;
+    for (double multiple : NEARBY) {
+      steepest = Math.max(steepest, (harm.at(multiple * ratio) - now) / (multiple * ratio - ratio));
+    }
+    return steepest / lookupsPerSecond();
+  }
+
+  /** Returns the harm of one more hop a second. */
+  double hopCost() {
+    return pooled ? harmOfHops() / lookupsPerSecond() : 0;
+  }
+
+  double fetchesPerSecond() {
+    return fetchRatio(held) * model.lookupsPerSecond.get();
   }
 
   /**
-   * Returns the lot for its homes in this step. It can lose at once what it has not filled, and
-   * then what its backend can bear. It can gain what it is about to fill.
+   * Returns the least that its backend can bear it to hold by the next step, with these copies.
    *
-   * @param seconds the length of the step, less for what was not heard
+   * @param seconds the time from its reports to the next step, less for what was not heard
    */
-  Bid.Lot stepLot(double copies, double seconds, double ageSeconds) {
-    double fill = model.fillPerSecond.get() / capacityBytes;
-    double lowest = shrunk(Math.min(home, held + fill * ageSeconds), seconds);
-    double reach = held * SLACK + least + fill * (LEAD + seconds + ageSeconds);
-    double highest = Math.min(reach, home + (least + fill * LEAD) * seconds);
-    Bid.Lot ideal = idealLot(copies);
-    double from = Math.max(lowest, ideal.least());
-    return new Bid.Lot(homeBid, from, Math.max(from, Math.min(highest, ideal.most())), home);
+  double bearable(double seconds, double copies) {
+    // Space that was only lent past a ceiling is not protected, unless the ceiling is new.
+    double lawful = Math.max(rule.ceiling(), guaranteed);
+    double homes = shrunk(Math.min(held, Math.max(0, lawful - copies)), seconds);
+    return Math.max(granted(), Math.min(lawful, Math.max(least, homes) + copies));
+  }
+
+  /** Returns as much of its floor as it has been given so far. */
+  double granted() {
+    return Math.min(rule.floor(), guaranteed);
+  }
+
+  /**
+   * Returns the most that it may take from others, with these copies. A store counts a key's uses,
+   * and cannot tell which were misses all the same, so it would pay for a costly backend's expired
+   * and changed keys. The miss curve can tell.
+   */
+  double most(double copies) {
+    double enough = fetchRatio(1) * (1 + NEGLIGIBLE_CUT);
+    double useful = smallestWith(enough, 0, 1);
+    return Math.min(rule.ceiling(), SLACK * useful + SLACK_OF_CACHE + copies);
+  }
+
+  /** Returns what its homes could hold soon, if every arrival were kept, at a pace from 0 to 1. */
+  double reach(double pace) {
+    return held + pace * (least + LEAD_SECONDS * model.fillPerSecond.get() / capacityBytes);
   }
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
@@ -97,7 +147,7 @@ final class Claim {
   }
 
   /** Says why its share moves from one size to another, or stays. */
-  String reason(double from, double to) {
+  String reason(double from, double to, double costOverMean) {
     if (from != to && (from < rule.floor() || from > rule.ceiling())) {
       return "moving within its configured limits";
     }
@@ -105,11 +155,14 @@ final class Claim {
     String standing =
         String.format(
             Locale.ROOT,
-            "blocks %.0f%% of tail pages, %s, and is at %.0f%% of its %s ceiling; ",
+            "blocks %.0f%% of tail pages, %s, and is at %.0f%% of its %s ceiling; a miss costs %s; ",
             100 * model.blame.get(),
             state(),
             100 * used(now),
-            harm.ceiling.measured() ? "measured" : "assumed");
+            harm.ceiling.measured() ? "measured" : "assumed",
+            costOverMean < 0.01
+                ? "next to nothing"
+                : String.format(Locale.ROOT, "%.2f times the mean", costOverMean));
     if (to <= from && isBeyondHelp()) {
       return standing + "more space will not help, since its misses are of new or changed keys";
     }
@@ -141,18 +194,29 @@ final class Claim {
     double before = fetchRatio(size);
     double used = Math.max(1e-3, used(before));
     double growth = BEARABLE_GROWTH * Math.max(1, IDLE / used) * Math.max(0.1, 1 - used);
-    double bearable = before * (1 + growth * seconds);
-    double low = Math.max(0, size - FASTEST_SHRINK * seconds);
-    double high = size;
-    for (int i = 0; i < 16 && fetchRatio(low) > bearable; i++) {
+    double lowest = Math.max(0, size - FASTEST_SHRINK * seconds);
+    return smallestWith(before * (1 + growth * seconds), lowest, size);
+  }
+
+  /** Returns about the smallest size in a range that makes no more fetches than {@code ratio}. */
+  private double smallestWith(double ratio, double low, double high) {
+    for (int i = 0; i < 16 && fetchRatio(low) > ratio; i++) {
       double middle = (low + high) / 2;
-      if (fetchRatio(middle) > bearable) {
+      if (fetchRatio(middle) > ratio) {
         low = middle;
       } else {
         high = middle;
       }
     }
     return low;
+  }
+
+  private double harmOfHops() {
+    return harm.ofWaits(Math.max(SHORTEST_HOP_NANOS, model.pool.hopNanos()));
+  }
+
+  private double lookupsPerSecond() {
+    return Math.max(1e-3, model.lookupsPerSecond.get());
   }
 
   private double used(double fetchRatio) {

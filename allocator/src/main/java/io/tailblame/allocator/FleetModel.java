@@ -1,8 +1,10 @@
 package io.tailblame.allocator;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** Each backend's model, and what they say of one another. */
@@ -34,7 +36,7 @@ final class FleetModel {
   }
 
   /** Learns from an observation that has some pages in it, and looks ahead for these backends. */
-  Outlook learn(Observation observation, List<String> backends) {
+  Outlook learn(Observation observation, List<String> backends, Set<String> paced) {
     if (observation.serversHeard() == observation.serversKnown()) {
       models.keySet().retainAll(backends);
     }
@@ -51,8 +53,11 @@ final class FleetModel {
     observation
         .backends()
         .forEach(
-            (name, backend) -> of(name).learn(backend, observation, goalNanos, turnoverSeconds));
+            (name, backend) ->
+                of(name)
+                    .learn(backend, paced.contains(name), observation, goalNanos, turnoverSeconds));
     List<BackendModel> all = backends.stream().map(this::of).toList();
+    sharePlainly(all, observation.capacityBytes());
     return new Outlook(
         goalNanos,
         observation.capacityBytes(),
@@ -70,6 +75,20 @@ final class FleetModel {
 
   void restore(byte[] bytes) {
     models = Learned.fromBytes(bytes);
+  }
+
+  /** Backends were sized before this allocator came, for equal shares or for one shared cache. */
+  private static void sharePlainly(List<BackendModel> all, double capacityBytes) {
+    List<Bid.Lot> lots = new ArrayList<>();
+    for (BackendModel model : all) {
+      double lookups = model.usualLookupsPerSecond.get();
+      var misses = new Bid(size -> lookups * model.fetchRatioAt(size * capacityBytes));
+      lots.add(new Bid.Lot(misses, 0, 1, 0));
+    }
+    double[] shared = Bid.sell(lots, 1);
+    for (int i = 0; i < shared.length; i++) {
+      all.get(i).plainBytes = Math.max(shared[i], 1.0 / shared.length) * capacityBytes;
+    }
   }
 
   private static double[] meanSlowdowns(List<BackendModel> all) {

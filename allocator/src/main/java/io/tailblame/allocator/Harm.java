@@ -11,8 +11,9 @@ import java.util.List;
  * <p>Space fills slowly, so it has to be in place before it is needed. The harm is therefore a mean
  * over the states that the backend may be in while the space lasts: each a slowdown and a rate of
  * lookups. In each state, fetches do harm if they are more than the backend can serve, or if they
- * are just slow. The present state counts for more when the cache turns over quickly, and when the
- * spell has already lasted long.
+ * are just slow. Overload is a breach, but with a {@link Throttle} only the excess makes slow
+ * pages. The present state counts for more when the cache turns over quickly, and when the spell
+ * has already lasted long.
  *
  * <p>Three terms need no model, and cover what it gets wrong: the slow pages that the backend has
  * caused, its present blame, and the mean wait, which settles what nothing else does.
@@ -24,8 +25,8 @@ final class Harm {
   private static final double ORDINARY_DAY_WEIGHT = 0.3;
 
   /**
-   * A calm record speaks only for ordinary loads: up to this many times that of an equal share.
-   * Past that, the guess at a ceiling counts in full.
+   * A calm record speaks only for ordinary loads: up to this many times that of a plain cache. Past
+   * that, the guess at a ceiling counts in full.
    */
   private static final double ORDINARY = 2;
 
@@ -33,7 +34,7 @@ final class Harm {
   private static final double NEGLIGIBLE_CHANCE = 1e-7;
 
   /** The harm of all pages being slow, on top of the breach itself. */
-  private static final double SLOW_PAGE_WEIGHT = 3;
+  private static final double SLOW_PAGE_WEIGHT = 6;
 
   private static final double PAST_WEIGHT = 0.2;
 
@@ -52,14 +53,14 @@ final class Harm {
   private final BackendModel model;
   private final Outlook outlook;
   private final double lookupsPerPage;
-  private final double equalRatio;
+  private final double plainRatio;
   private final double harmPerRatio;
 
   Harm(BackendModel model, Outlook outlook) {
     this.model = model;
     this.outlook = outlook;
-    equalRatio = model.fetchRatioAt(outlook.capacityBytes() / outlook.backends());
-    ceiling = Ceiling.of(model, equalRatio);
+    plainRatio = model.fetchRatioAt(model.plainBytes);
+    ceiling = Ceiling.of(model, plainRatio);
     lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
     double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
     harmPerRatio =
@@ -86,9 +87,8 @@ final class Harm {
 
   double at(double fetchRatio) {
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
-    double ifOverloaded = 1 + SLOW_PAGE_WEIGHT * missingPages;
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
-    double ordinaryRatio = Math.min(fetchRatio, ORDINARY * equalRatio);
+    double ordinaryRatio = Math.min(fetchRatio, ORDINARY * plainRatio);
     double harm =
         harmPerRatio * fetchRatio
             + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio);
@@ -96,8 +96,10 @@ final class Harm {
       double overload =
           ceiling.chanceOfOverload(fetchRatio * state.load)
               - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
+      double excess = 1 - Math.sqrt(Math.sqrt(1 - overload));
+      double overloaded = overload + SLOW_PAGE_WEIGHT * missingPages * excess;
       double otherwise = ofSlowPages(missingPages * state.partOverGoal);
-      harm += state.chance * (overload * ifOverloaded + (1 - overload) * otherwise);
+      harm += state.chance * (overloaded + (1 - overload) * otherwise);
     }
     return harm;
   }

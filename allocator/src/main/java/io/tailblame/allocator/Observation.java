@@ -37,6 +37,11 @@ public record Observation(
     return backend.perSecond(Counter.FILLED_BYTES) / serversKnown;
   }
 
+  /** Returns whether enough of the fleet was heard for a backend's throughput to be believed. */
+  boolean isMostlyHeard() {
+    return coverage > 0.75;
+  }
+
   public double p99Nanos() {
     return pages.quantileNanos(0.99);
   }

@@ -1,5 +1,7 @@
 package io.tailblame.allocator;
 
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntToDoubleFunction;
@@ -7,10 +9,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One step's sale of the cache, which is held twice. The first has no limits but the operator's,
- * and gives the ideal split and the space for copies. The second keeps within what each backend can
- * fill or bear to lose in this step, and gives the shares. Each result is a part of the cache, by
- * backend.
+ * One step's terms for every backend. The servers' stores decide who holds what, by the cost of a
+ * miss and within the bounds. Selling the cache to the {@link Bid}s foretells where that will end,
+ * and sets the space for copies. Each array holds parts of the cache, by backend.
  */
 final class Sale {
   /** The space for copies takes about this long to follow its ideal. */
@@ -20,60 +21,90 @@ final class Sale {
   private static final double STALE_SECONDS = 10;
 
   final double[] ideal;
-  final double[] shares;
-  final double[] copies;
 
-  Sale(List<Claim> claims, List<Bid.Lot> copyLots, Observation observation) {
+  private final List<Claim> claims;
+  private final double[] copies;
+  private final double[] least;
+  private final double[] most;
+  private final double[] shares;
+  private final double[] costs;
+  private final double dearest;
+
+  Sale(List<Claim> claims, Observation observation) {
+    this.claims = claims;
     int count = claims.size();
-    Stream<Bid.Lot> homeLots = claims.stream().map(claim -> claim.idealLot(claim.copy));
-    double[] sold = Bid.sell(Stream.concat(homeLots, copyLots.stream()).toList(), 1);
-    ideal = each(count, i -> sold[i] + sold[count + i]);
+    Stream<Bid.Lot> homeLots = claims.stream().map(Claim::homeLot);
+    List<Bid.Lot> lots = Stream.concat(homeLots, claims.stream().map(Claim::copyLot)).toList();
+    double[] sold = Bid.sell(lots, 1);
+    ideal = each(i -> Math.min(claims.get(i).rule.ceiling(), sold[i] + sold[count + i]));
 
-    double age = observation.ageSeconds();
-    double seconds = observation.seconds() * observation.coverage() / (1 + age / STALE_SECONDS);
-    double kept = Average.kept(seconds, COPY_SECONDS);
+    double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
+    double kept = Average.kept(pace * observation.seconds(), COPY_SECONDS);
     IntToDoubleFunction following = i -> kept * claims.get(i).copy + (1 - kept) * sold[count + i];
-    copies = each(count, i -> Math.min(copyLots.get(i).most(), following.applyAsDouble(i)));
+    copies = each(i -> Math.min(lots.get(count + i).most(), following.applyAsDouble(i)));
 
-    List<Bid.Lot> lots =
-        IntStream.range(0, count)
-            .mapToObj(i -> claims.get(i).stepLot(copies[i], seconds, age))
-            .toList();
-    double[] homes = Bid.sell(lots, 1 - Arrays.stream(copies).sum());
-    shares = each(count, i -> homes[i] + copies[i]);
-    makeWhole(claims);
-    // Space that nobody bid for is going nowhere, so it counts toward its holder's ideal.
-    approach(ideal, i -> Math.max(ideal[i], shares[i]));
+    double seconds = pace * (observation.seconds() + observation.ageSeconds());
+    double[] bearable = each(i -> claims.get(i).bearable(seconds, copies[i]));
+    least = each(i -> Math.max(bearable[i], claims.get(i).rule.floor()));
+    // If floors ask for more than donors can bear in one step, the floors wait.
+    cutToWhole(least, i -> bearable[i]);
+    cutToWhole(least, i -> claims.get(i).granted());
+    most = each(i -> Math.max(least[i], claims.get(i).most(copies[i])));
+
+    shares =
+        each(i -> Math.max(least[i], Math.min(ideal[i], claims.get(i).reach(pace) + copies[i])));
+    cutToWhole(shares, i -> least[i]);
+    // Space that is not about to be filled goes to who will want it, and then to all alike.
+    fillToWhole(shares, i -> ideal[i]);
+    fillToWhole(shares, i -> claims.get(i).rule.ceiling());
+    fillToWhole(ideal, i -> shares[i]);
+
+    costs = each(i -> claims.get(i).missCost());
+    dearest = Arrays.stream(costs).max().orElse(0) + Double.MIN_NORMAL;
   }
 
-  /**
-   * Makes the shares add up to the whole. If floors ask for more than donors can bear in one step,
-   * the floors wait. Space that nobody bid for goes back to who had it, then to who will want it,
-   * and then to all alike.
-   */
-  private void makeWhole(List<Claim> claims) {
-    double[] before = claims.stream().mapToDouble(claim -> claim.home + claim.copy).toArray();
-    double[] ceilings = claims.stream().mapToDouble(claim -> claim.rule.ceiling()).toArray();
-    if (Arrays.stream(shares).sum() > 1) {
-      approach(shares, i -> Math.min(shares[i], before[i]));
-      approach(shares, i -> 0);
-    } else {
-      approach(shares, i -> Math.max(shares[i], Math.min(ceilings[i], before[i])));
-      approach(shares, i -> Math.max(shares[i], Math.min(ceilings[i], ideal[i])));
-      approach(shares, i -> Math.max(shares[i], ceilings[i]));
-    }
+  Share share(int backend) {
+    Claim claim = claims.get(backend);
+    int all = Split.millionths(shares[backend]);
+    var terms =
+        new Terms(
+            Math.min(all, Split.millionths(least[backend])),
+            Math.min(Share.WHOLE, Split.millionths(most[backend])),
+            relative(costs[backend]),
+            relative(claim.hopCost()));
+    return new Share(all, Math.min(all, Split.millionths(copies[backend])), claim.pooled, terms);
+  }
+
+  /** Returns the cost of a backend's miss, over that of the fleet's mean miss. */
+  double costOverMean(int backend) {
+    double misses = claims.stream().mapToDouble(Claim::fetchesPerSecond).sum();
+    double harm = Arrays.stream(each(i -> costs[i] * claims.get(i).fetchesPerSecond())).sum();
+    return harm > 0 ? costs[backend] * misses / harm : 1;
+  }
+
+  private float relative(double cost) {
+    float part = (float) (cost / dearest);
+    return part > Terms.LEAST_COST ? Math.min(Terms.MOST_COST, part) : Terms.LEAST_COST;
+  }
+
+  private void cutToWhole(double[] parts, IntToDoubleFunction limit) {
+    approach(parts, i -> Math.min(parts[i], limit.applyAsDouble(i)));
+  }
+
+  private void fillToWhole(double[] parts, IntToDoubleFunction limit) {
+    approach(parts, i -> Math.max(parts[i], limit.applyAsDouble(i)));
   }
 
   /** Moves every part the same fraction of the way to its goal, until they add up to the whole. */
-  private static void approach(double[] parts, IntToDoubleFunction goal) {
-    double[] goals = each(parts.length, goal);
+  private void approach(double[] parts, IntToDoubleFunction goal) {
+    double[] goals = each(goal);
     double sum = Arrays.stream(parts).sum();
     double gap = Arrays.stream(goals).sum() - sum;
     double fraction = gap == 0 ? 0 : Math.max(0, Math.min(1, (1 - sum) / gap));
     Arrays.setAll(parts, i -> parts[i] + fraction * (goals[i] - parts[i]));
   }
 
-  private static double[] each(int count, IntToDoubleFunction value) {
-    return IntStream.range(0, count).mapToDouble(value).toArray();
+  private double[] each(IntToDoubleFunction value) {
+    return IntStream.range(0, claims.size()).mapToDouble(value).toArray();
   }
 }

@@ -66,9 +66,14 @@ final class Speed implements Memory {
   private double[] window = Latencies.empty();
   private double windowSeconds;
   private double windowFailures;
+  private double windowHeldBack;
 
-  /** Takes an observation. Throughput is believed only if {@code wholeFleet} was heard. */
-  void learn(BackendObservation backend, double seconds, boolean wholeFleet) {
+  /**
+   * Takes an observation. Throughput is believed only if {@code wholeFleet} was heard. Fetches that
+   * were held back while it was {@code paced} count as its queue.
+   */
+  void learn(BackendObservation backend, double seconds, boolean wholeFleet, boolean paced) {
+    windowHeldBack += paced ? backend.heldBackPerSecond() * seconds : 0;
     backend.fetchLatency().addTo(window, seconds);
     windowFailures += backend.perSecond(Counter.FETCH_FAILURES) * seconds;
     windowSeconds += seconds;
@@ -89,6 +94,7 @@ final class Speed implements Memory {
     window = Latencies.empty();
     windowSeconds = 0;
     windowFailures = 0;
+    windowHeldBack = 0;
   }
 
   /** Returns its median latency when well, or 0 before enough fetches. */
@@ -158,7 +164,7 @@ final class Speed implements Memory {
 
   /** Counts the windows in a row that look alike, and returns whether this one looks queued. */
   private boolean judgeShape(double count, double stretch, double spread) {
-    boolean failing = windowFailures > 0.01 * count;
+    boolean failing = windowFailures + windowHeldBack > 0.01 * count;
     double tolerance = Math.max(0.25, usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(count)));
     boolean sameShape = !failing && Math.abs(spread - usualSpread) < tolerance;
     boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;

@@ -2,6 +2,7 @@ package io.tailblame.allocator;
 
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.Predicate;
 /** The backends of one step, in a fixed order, and arithmetic on their parts of the cache. */
 final class Split {
   /** The part of each share that is for copies, when nothing better is known. */
-  static final double USUAL_COPIES = 0.1;
+  private static final double USUAL_COPIES = 0.1;
 
   final List<String> names;
   private final AllocatorSettings settings;
@@ -73,17 +74,25 @@ final class Split {
   /** Returns hard limits, as the baselines keep. */
   Allocation hard(double[] parts) {
     double[] fitted = fit(parts, Math.min(1, Arrays.stream(parts).sum()));
-    double[] copies = Arrays.stream(fitted).map(part -> part * USUAL_COPIES).toArray();
-    return allocation(Allocation.Mode.HARD, fitted, copies, settings::mayPool);
+    return fixed(Allocation.Mode.HARD, fitted, settings::mayPool);
   }
 
-  Allocation allocation(
-      Allocation.Mode mode, double[] parts, double[] copies, Predicate<String> isPooled) {
+  /** Returns an allocation that guarantees each part, and the usual part of that for copies. */
+  Allocation fixed(Allocation.Mode mode, double[] parts, Predicate<String> isPooled) {
+    return allocation(
+        mode,
+        i -> {
+          boolean pooled = isPooled.test(names.get(i));
+          int all = millionths(parts[i]);
+          var terms = Terms.guaranteeing(all, Math.max(all, millionths(rule(i).ceiling())));
+          return new Share(all, pooled ? millionths(parts[i] * USUAL_COPIES) : 0, pooled, terms);
+        });
+  }
+
+  Allocation allocation(Allocation.Mode mode, IntFunction<Share> share) {
     Map<String, Share> shares = new TreeMap<>();
     for (int i = 0; i < size(); i++) {
-      boolean pooled = isPooled.test(names.get(i));
-      int copy = pooled ? millionths(Math.min(parts[i], copies[i])) : 0;
-      shares.put(names.get(i), new Share(millionths(parts[i]), copy, pooled));
+      shares.put(names.get(i), share.apply(i));
     }
     return new Allocation(mode, shares);
   }

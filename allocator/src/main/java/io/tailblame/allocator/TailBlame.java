@@ -4,7 +4,6 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Allocation.Mode;
 import io.tailblame.policy.Share;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,14 +12,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code tail-blame} policy: space goes where it removes the most harm to the tail.
  *
- * <p>Each step has three parts. It learns about each backend ({@link BackendModel}). It turns that
- * into a {@link Bid}, by putting the backend's {@link MissCurve} through its {@link Harm}. And it
- * holds a {@link Sale}, within what each backend can fill or bear to lose ({@link Claim}). Shares
- * thus stay close to what is held, and the allocator, not the store, picks the donors.
+ * <p>Each step has three parts. It learns about each backend ({@link BackendModel}). It works out
+ * the {@link Harm} of one more miss there, and the bounds that the backend's space must keep to
+ * ({@link Claim}). And it sets those out as terms ({@link Sale}). Each server's store then keeps
+ * the entries that save the most harm for each byte, so it is the store that picks the donors.
  */
 final class TailBlame implements Allocator {
   /** If no share would move by this much, it is not worth a new policy on every server's disk. */
   private static final int LEAST_MOVE_MILLIONTHS = 50;
+
+  /** Nor is it if no cost would change by this factor. */
+  private static final double LEAST_COST_CHANGE = 1.05;
 
   private final AllocatorSettings settings;
   private final FleetModel fleet;
@@ -40,18 +42,16 @@ final class TailBlame implements Allocator {
         <= 0) {
       return withoutNews(split, current);
     }
-    Outlook outlook = fleet.learn(observation, split.names);
+    Outlook outlook = fleet.learn(observation, split.names, current.fetchBudgets().keySet());
     List<Claim> claims = new ArrayList<>();
-    List<Bid.Lot> copyLots = new ArrayList<>();
     for (String name : split.names) {
       Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);
-      var claim = new Claim(fleet.of(name), settings.rule(name), share, outlook);
+      var claim = new Claim(fleet.of(name), settings.rule(name), isPooled(name), share, outlook);
       claim.foresee(observation.seconds());
       claims.add(claim);
-      copyLots.add(claim.copyLot(isPooled(name)));
     }
-    var sale = new Sale(claims, copyLots, observation);
-    Allocation sold = split.allocation(Mode.LENDING, sale.shares, sale.copies, this::isPooled);
+    var sale = new Sale(claims, observation);
+    Allocation sold = split.allocation(Mode.LENDING, sale::share);
     Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
     return explain(split, claims, sale, current, next);
   }
@@ -75,8 +75,7 @@ final class TailBlame implements Allocator {
     }
     double[] shares =
         split.fit(covers(split, current) ? split.parts(current) : split.configured(), 1);
-    double[] copies = Arrays.stream(shares).map(share -> share * Split.USUAL_COPIES).toArray();
-    Allocation next = split.allocation(Mode.LENDING, shares, copies, this::isPooled);
+    Allocation next = split.fixed(Mode.LENDING, shares, this::isPooled);
     return new Decision(
         next, split.moves(current, next, i -> "set by the configuration"), Map.of());
   }
@@ -90,7 +89,8 @@ final class TailBlame implements Allocator {
       int from = Split.millionths(current, name);
       int to = Split.millionths(next, name);
       if (from != to || claims.get(i).isBeyondHelp()) {
-        String reason = claims.get(i).reason(Split.part(from), Split.part(to));
+        String reason =
+            claims.get(i).reason(Split.part(from), Split.part(to), sale.costOverMean(i));
         moves.add(new Decision.Move(name, from, to, reason));
       }
       ideal.put(name, Split.millionths(sale.ideal[i]));
@@ -113,7 +113,9 @@ final class TailBlame implements Allocator {
     BackendRule rule = settings.rule(name);
     return share.pooled() == isPooled(name)
         && share.millionths() >= Split.millionths(rule.floor())
-        && share.millionths() <= Split.millionths(rule.ceiling());
+        && share.millionths() <= Split.millionths(rule.ceiling())
+        && share.terms().leastMillionths() >= Split.millionths(rule.floor())
+        && share.terms().mostMillionths() <= Split.millionths(rule.ceiling());
   }
 
   private static boolean isNear(Allocation one, Allocation other) {
@@ -123,8 +125,20 @@ final class TailBlame implements Allocator {
 
   private static boolean isNear(Share one, @Nullable Share other) {
     return other != null
-        && Math.abs(one.millionths() - other.millionths()) < LEAST_MOVE_MILLIONTHS
-        && Math.abs(one.copyMillionths() - other.copyMillionths()) < LEAST_MOVE_MILLIONTHS;
+        && isNear(one.millionths(), other.millionths())
+        && isNear(one.copyMillionths(), other.copyMillionths())
+        && isNear(one.terms().leastMillionths(), other.terms().leastMillionths())
+        && isNear(one.terms().mostMillionths(), other.terms().mostMillionths())
+        && isAlike(one.terms().missCost(), other.terms().missCost())
+        && isAlike(one.terms().hopCost(), other.terms().hopCost());
+  }
+
+  private static boolean isNear(int millionths, int other) {
+    return Math.abs(millionths - other) < LEAST_MOVE_MILLIONTHS;
+  }
+
+  private static boolean isAlike(float cost, float other) {
+    return Math.max(cost, other) < LEAST_COST_CHANGE * Math.min(cost, other);
   }
 
   private boolean isPooled(String name) {

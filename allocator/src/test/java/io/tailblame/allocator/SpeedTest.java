@@ -70,7 +70,7 @@ class SpeedTest {
         double millis = waitMillis + 10 * slowdown * Math.exp(0.5 * random.nextGaussian());
         backend.get(Series.FETCH_LATENCY)[LatencyScale.bucket((long) (millis * 1e6))]++;
       }
-      speed.learn(backend, 1, true);
+      speed.learn(backend, 1, true, false);
     }
   }
 }

@@ -1,18 +1,23 @@
 package io.tailblame.allocator;
 
+import static java.util.Comparator.comparingDouble;
+
 import io.tailblame.attribution.Counter;
 import io.tailblame.attribution.HeatScale;
 import io.tailblame.attribution.LatencyScale;
 import io.tailblame.attribution.Series;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * Makes the observations of a fleet with no randomness in it. Each backend holds its share at once,
- * and each page calls each backend once.
+ * Makes the observations of a fleet with no randomness in it. Each page calls each backend once.
+ * Under hard limits a backend holds its share at once. Under lending, space goes where it saves the
+ * most cost, within the terms, and 2% of the cache can change hands in a second.
  */
 final class ToyFleet {
   static final long MS = 1_000_000;
@@ -30,6 +35,7 @@ final class ToyFleet {
     double filledPart = 1;
     double peerHitRatio = -1;
     double fetchesPerSecond;
+    double heldPart = -1;
   }
 
   final Map<String, Backend> backends = new LinkedHashMap<>();
@@ -39,7 +45,7 @@ final class ToyFleet {
   double coverage = 1;
 
   ToyFleet(String policy, AllocatorSettings settings, String... names) {
-    allocator = Allocators.create(policy, settings);
+    allocator = Allocators.create(policy, settings.withPacing(false));
     Arrays.stream(names).forEach(name -> backends.put(name, new Backend()));
   }
 
@@ -56,14 +62,51 @@ final class ToyFleet {
     for (int i = 0; i < seconds; i++) {
       last = allocator.step(observe(), allocation);
       allocation = last.allocation();
+      for (int slice = 0; slice < 200 && allocation.mode() == Allocation.Mode.LENDING; slice++) {
+        trade(1e-4);
+      }
     }
     return this;
+  }
+
+  double held(String name) {
+    boolean lent = allocation.mode() == Allocation.Mode.LENDING;
+    Backend backend = backend(name);
+    backend.heldPart = lent && backend.heldPart >= 0 ? backend.heldPart : part(name);
+    return backend.heldPart;
+  }
+
+  Terms terms(String name) {
+    return allocation.shares().get(name).terms();
+  }
+
+  private void trade(double slice) {
+    String receiver = Collections.max(backends.keySet(), comparingDouble(n -> worth(n, slice)));
+    String donor = Collections.min(backends.keySet(), comparingDouble(n -> worth(n, -slice)));
+    if (worth(receiver, slice) > worth(donor, -slice)) {
+      backend(receiver).heldPart += slice;
+      backend(donor).heldPart -= slice;
+    }
+  }
+
+  /** Returns the worth to a backend of the slice above what it holds, or below. */
+  private double worth(String name, double slice) {
+    double part = held(name) + Math.min(0, slice);
+    if (part < terms(name).leastMillionths() / 1e6) {
+      return Double.POSITIVE_INFINITY;
+    }
+    Backend backend = backend(name);
+    double rank =
+        Math.floor(Math.log(part * CAPACITY_BYTES / backend.dataBytes * 65536 + 1) / Math.log(2));
+    boolean wanted = rank < 16 && part < terms(name).mostMillionths() / 1e6;
+    double usesPerByte = (1 - backend.incurable) / (backend.dataBytes * Math.pow(2, rank));
+    return wanted ? terms(name).missCost() * usesPerByte : 0;
   }
 
   Observation observe() {
     double[] pages = Latencies.empty();
     Map<String, BackendObservation> observed = new LinkedHashMap<>();
-    backends.forEach((name, backend) -> observed.put(name, observe(backend, part(name))));
+    backends.forEach((name, backend) -> observed.put(name, observe(backend, held(name))));
     double waiting = backends.values().stream().mapToDouble(b -> b.fetchesPerSecond).sum();
     double scale = Math.min(1, PAGES_PER_SECOND / waiting);
     for (BackendObservation backend : observed.values()) {

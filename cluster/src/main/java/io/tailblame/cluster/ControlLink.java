@@ -3,8 +3,6 @@ package io.tailblame.cluster;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.control.ControlCodec;
@@ -39,6 +37,7 @@ import org.slf4j.LoggerFactory;
  */
 final class ControlLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
+  private static final int REPORT_BYTES = 16 << 10;
 
   private final Engine engine;
   private final PolicyKeeper keeper;
@@ -85,10 +84,11 @@ final class ControlLink implements AutoCloseable {
   private synchronized void report(boolean last) {
     try {
       if (!links.isEmpty() && !left) {
-        ByteBuf encoded = Unpooled.buffer();
-        ControlCodec.writeReport(encoded, nextReport(last));
-        byte[] bytes = ByteBufUtil.getBytes(encoded);
-        links.forEach(link -> link.send(bytes.length, out -> out.writeBytes(bytes)));
+        Report report = nextReport(last);
+        links.forEach(
+            link ->
+                link.send(
+                    REPORT_BYTES, out -> ControlCodec.writeReport(out, report, link.format())));
       }
     } catch (RuntimeException e) {
       LOG.error("A report failed", e);
@@ -127,7 +127,7 @@ final class ControlLink implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
-      Directive directive = ControlCodec.readDirective(frame);
+      Directive directive = ControlCodec.readDirective(frame, link.format());
       synchronized (reporter) {
         reporter.receive(directive, Clock.SYSTEM.nanos());
       }

@@ -120,7 +120,8 @@ public final class ControllerNode implements AutoCloseable {
 
   private void send(String server, Directive directive) {
     Link link = links.get(server);
-    if (link != null && !link.send(1024, out -> ControlCodec.writeDirective(out, directive))) {
+    if (link != null
+        && !link.send(1024, out -> ControlCodec.writeDirective(out, directive, link.format()))) {
       links.remove(server, link);
     }
   }
@@ -134,7 +135,7 @@ public final class ControllerNode implements AutoCloseable {
   private final class Handler implements LinkHandler {
     @Override
     public void received(Link link, ByteBuf frame) {
-      Report report = ControlCodec.readReport(frame);
+      Report report = ControlCodec.readReport(frame, link.format());
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),

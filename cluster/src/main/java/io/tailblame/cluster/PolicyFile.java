@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 final class PolicyFile {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyFile.class);
   private static final int MAGIC = 0x54424c50;
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
   private static final int MAX_BYTES = 1 << 20;
 
   private final Path directory;
@@ -68,7 +68,7 @@ final class PolicyFile {
 
   static ByteBuffer encode(Policy policy) {
     ByteBuf out = Unpooled.buffer().writeInt(MAGIC).writeByte(FORMAT);
-    ControlCodec.writePolicy(out, policy);
+    ControlCodec.writePolicy(out, policy, FORMAT);
     return out.writeInt(checksum(out.nioBuffer())).nioBuffer();
   }
 
@@ -81,10 +81,10 @@ final class PolicyFile {
       throw new IllegalArgumentException("it is damaged");
     }
     int format = in.readUnsignedByte();
-    if (format != FORMAT) {
-      throw new IllegalArgumentException("it is in format " + format + ", not " + FORMAT);
+    if (format < 1 || format > FORMAT) {
+      throw new IllegalArgumentException("it is in format " + format + ", not 1 to " + FORMAT);
     }
-    return ControlCodec.readPolicy(in);
+    return ControlCodec.readPolicy(in, format);
   }
 
   private static int checksum(ByteBuffer bytes) {

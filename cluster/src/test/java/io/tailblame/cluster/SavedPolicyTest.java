@@ -79,13 +79,26 @@ class SavedPolicyTest {
   }
 
   @Test
+  void loadsAFileThatVersionOneSaved() throws IOException {
+    String saved =
+        "54424c5001000000000000000c0163fffffffffffffffb00020161e0dc2af0a204010162e0a712000001f056c8";
+    Files.write(directory.resolve("policy"), ByteBufUtil.decodeHexDump(saved));
+    var shares = Map.of("a", new Share(700_000, 70_000, true), "b", new Share(300_000, 0, false));
+
+    assertThat(new PolicyFile(directory).load())
+        .isEqualTo(
+            new Policy(
+                new PolicyVersion(12, "c", -5), new Allocation(Allocation.Mode.LENDING, shares)));
+  }
+
+  @Test
   void namesAFormatFromALaterRelease() {
-    ByteBuffer later = ByteBuffer.wrap(saved()).put(4, (byte) 2);
+    ByteBuffer later = ByteBuffer.wrap(saved()).put(4, (byte) 3);
     CRC32C crc = new CRC32C();
     crc.update(later.array(), 0, later.limit() - 4);
     later.putInt(later.limit() - 4, (int) crc.getValue());
 
-    assertThatThrownBy(() -> PolicyFile.decode(later.array())).hasMessageContaining("format 2");
+    assertThatThrownBy(() -> PolicyFile.decode(later.array())).hasMessageContaining("format 3");
   }
 
   @Test

@@ -27,7 +27,7 @@ public final class Backend {
   final Scheduler scheduler;
   final Hop hop = new Hop();
 
-  private final Refetcher refetcher;
+  final Refetcher refetcher;
   private final long addedNanos;
   private final @Nullable FeedFollower follower;
   private volatile @Nullable Pool pool;
@@ -148,7 +148,7 @@ public final class Backend {
 
   /** Returns a changed key to fetch ahead of need, or null. Copies are left to their homes. */
   @Nullable Key nextRefetch() {
-    return settings.refresh() ? refetcher.take(key -> homeOf(key) == null) : null;
+    return settings.refresh() ? refetcher.take(key -> homeOf(key) == null, scheduler) : null;
   }
 
   void tick() {

@@ -81,10 +81,10 @@ final class Dispatch {
   }
 
   private void send(Group group) {
-    if (group.peer() == null) {
-      SourceBatch.send(group.flights(), this);
-    } else {
+    if (group.peer() != null) {
       group.peer().asker.ask(group.peer(), group.flights());
+    } else if (group.flights().get(0).backend.flights.admit(group.flights(), this)) {
+      SourceBatch.send(group.flights(), this);
     }
   }
 

@@ -145,13 +145,19 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Applies a policy and returns true, unless it is no newer than the one in force. */
-  public synchronized boolean apply(Policy next) {
-    if (!next.version().isAfter(policy.version())) {
-      return false;
+  public boolean apply(Policy next) {
+    Dispatch dispatch = new Dispatch();
+    synchronized (this) {
+      if (!next.version().isAfter(policy.version())) {
+        return false;
+      }
+      store.allocate(next.allocation());
+      policy = next;
+      publish(backends);
+      Map<String, Float> budgets = next.allocation().fetchBudgets();
+      backends.forEach((name, each) -> each.flights.pace(budgets.getOrDefault(name, 0f), dispatch));
     }
-    store.allocate(next.allocation());
-    policy = next;
-    publish(backends);
+    dispatch.run();
     return true;
   }
 

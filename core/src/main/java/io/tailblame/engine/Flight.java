@@ -70,6 +70,11 @@ final class Flight {
     }
   }
 
+  /** Returns whether it renews a key that is being hit, or has been asked for more than once. */
+  boolean isHot() {
+    return waiters == null || waiters.next != null;
+  }
+
   boolean hasDirectWaiter() {
     for (Waiter waiter = waiters; waiter != null; waiter = waiter.next) {
       if (waiter.direct) {

@@ -9,15 +9,16 @@ import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
  * One backend's keys in flight, and so the keeper of promise 5. Lookups, refreshes and peers'
  * requests all pass through it, and a key has one {@link Flight} with at most one fetch.
  *
- * <p>Fetches beyond the cap wait in a queue that is served newest first: when a backend cannot keep
- * up, some lookups are then quick and the rest fail, where oldest first would make all of them
- * late.
+ * <p>Fetches beyond the cap, or the {@link Pacer}'s budget, wait in a queue that is served newest
+ * first: when a backend cannot keep up, some lookups are then quick and the rest fail, where oldest
+ * first would make all of them late.
  *
  * <p>Any thread may call any method. Each only decides, under the table's lock, and leaves the
  * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.
@@ -30,6 +31,7 @@ final class FlightTable {
   private final Map<Key, Flight> flights = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
   private final Deque<SourceBatch> sent = new ArrayDeque<>();
+  private final Pacer pacer;
   private BackendSettings settings;
   private Reach reach;
   private int fetchesInFlight;
@@ -39,6 +41,7 @@ final class FlightTable {
     this.settings = settings;
     this.recorder = recorder;
     this.clock = clock;
+    this.pacer = new Pacer(clock);
     this.reach = new Reach(settings.deadlineNanos());
   }
 
@@ -49,6 +52,27 @@ final class FlightTable {
 
   synchronized int fetchesInFlight() {
     return fetchesInFlight;
+  }
+
+  /** See {@link Pacer#limit}. */
+  synchronized void pace(double budget, Dispatch dispatch) {
+    pacer.limit(budget);
+    drainQueue(dispatch);
+  }
+
+  /** Returns whether a batch may be sent. If not, its flights go to wait in the queue. */
+  boolean admit(List<Flight> batch, Dispatch dispatch) {
+    if (!pacer.isOn()) {
+      return true;
+    }
+    synchronized (this) {
+      if (pacer.admits(batch, fetchesInFlight - batch.size())) {
+        return true;
+      }
+      countInFlight(-batch.size());
+      batch.forEach(flight -> enqueue(flight, dispatch));
+      return false;
+    }
   }
 
   /** Adds a waiter to its key's flight, starting one if need be. */
@@ -62,13 +86,14 @@ final class FlightTable {
       dispatch.fail(waiter, failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
       return;
     }
-    if (flight.fetch == Fetch.QUEUED) {
-      // Back to the top, or a hot key would sink under newer ones and fail every lookup.
+    boolean wasQueued = flight.fetch == Fetch.QUEUED;
+    if (wasQueued) {
+      // It starts afresh, or a hot key would sink under newer ones and fail every lookup.
       queued.remove(flight);
-      queued.add(flight);
+      flight.fetch = Fetch.NONE;
     }
     flight.add(waiter);
-    seek(flight, waiter.direct, dispatch);
+    seek(flight, waiter.direct || wasQueued, dispatch);
   }
 
   /** Joins a peer's request, unless the peer would do better to fetch for itself. */
@@ -95,7 +120,7 @@ final class FlightTable {
 
   /** Starts one of the {@link Refetcher}'s fetches, if this server has no other at the backend. */
   synchronized void refetchIfIdle(Backend backend, Dispatch dispatch) {
-    Key key = fetchesInFlight == 0 ? backend.nextRefetch() : null;
+    Key key = fetchesInFlight == 0 && !pacer.isOn() ? backend.nextRefetch() : null;
     if (key != null && !flights.containsKey(key)) {
       recorder.count(Counter.REFETCHES);
       refresh(backend, key, true, dispatch);
@@ -104,7 +129,7 @@ final class FlightTable {
 
   /** Takes the backend's answer. */
   synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
-    reach.answered(clock.nanos(), tookNanos, fetchesInFlight > 1);
+    noteAnswer(flight, tookNanos);
     hand(flight, answer, flight.wastedOnPeerNanos > tookNanos, dispatch);
     endFetch(flight, dispatch);
     refetchIfIdle(flight.backend, dispatch);
@@ -113,7 +138,7 @@ final class FlightTable {
   /** Takes the backend's refusal. */
   synchronized void fetchFailed(
       Flight flight, LookupException failure, long tookNanos, Dispatch dispatch) {
-    reach.answered(clock.nanos(), tookNanos, fetchesInFlight > 1);
+    noteAnswer(flight, tookNanos);
     failWaiters(flight, failure, dispatch);
     endFetch(flight, dispatch);
   }
@@ -126,7 +151,7 @@ final class FlightTable {
 
   /** Ends a fetch, and goes on for any waiters that are left. */
   synchronized void endFetch(Flight flight, Dispatch dispatch) {
-    fetchesInFlight--;
+    countInFlight(-1);
     flight.fetch = Fetch.NONE;
     flight.wastedOnPeerNanos = 0;
     carryOn(flight, false, dispatch);
@@ -186,6 +211,8 @@ final class FlightTable {
       }
       flight = newer;
     }
+    pacer.lapseIfDue(nowNanos);
+    drainQueue(dispatch);
   }
 
   synchronized void close(Dispatch dispatch) {
@@ -208,25 +235,43 @@ final class FlightTable {
     } else if (fetchesInFlight < settings.maxFetches()) {
       startFetch(flight, dispatch);
     } else {
-      Flight oldest = queued.oldest();
-      if (oldest != null && queued.size() == MAX_QUEUED) {
-        failWaiters(oldest, failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
-        abandon(oldest);
-      }
-      flight.fetch = Fetch.QUEUED;
-      queued.add(flight);
+      enqueue(flight, dispatch);
     }
+  }
+
+  private void enqueue(Flight flight, Dispatch dispatch) {
+    Flight oldest = queued.oldest();
+    if (oldest != null && queued.size() == MAX_QUEUED) {
+      failWaiters(oldest, failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
+      abandon(oldest);
+    }
+    flight.fetch = Fetch.QUEUED;
+    queued.add(flight);
+  }
+
+  private void noteAnswer(Flight flight, long tookNanos) {
+    long nowNanos = clock.nanos();
+    reach.answered(nowNanos, tookNanos, fetchesInFlight > 1);
+    pacer.answered(tookNanos);
+    flight.backend.refetcher.answered(tookNanos, nowNanos);
+  }
+
+  private void countInFlight(int more) {
+    pacer.settle(fetchesInFlight);
+    fetchesInFlight += more;
   }
 
   private void startFetch(Flight flight, Dispatch dispatch) {
     flight.fetch = Fetch.SENT;
-    fetchesInFlight++;
+    countInFlight(1);
     dispatch.fetch(flight);
   }
 
   private void drainQueue(Dispatch dispatch) {
     Flight flight;
-    while (fetchesInFlight < settings.maxFetches() && (flight = queued.newest()) != null) {
+    while (fetchesInFlight < settings.maxFetches()
+        && (flight = queued.newest()) != null
+        && pacer.hasRoomToSpare(fetchesInFlight)) {
       if (wanted(flight)) {
         queued.remove(flight);
         startFetch(flight, dispatch);

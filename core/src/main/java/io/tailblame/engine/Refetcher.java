@@ -3,6 +3,7 @@ package io.tailblame.engine;
 import io.tailblame.attribution.BackendRecorder;
 import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
+import io.tailblame.time.Clock;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -32,6 +33,14 @@ final class Refetcher {
   /** A mean latency this many times the usual one is slow. */
   private static final double SLOW = 2;
 
+  /**
+   * One answer this many times slower than usual may have queued, behind other servers' refetches.
+   */
+  private static final double QUEUED = 3;
+
+  /** Refetches then rest for this many times as long as it took. */
+  private static final double REST = 8;
+
   private static final int ENOUGH_FETCHES = 16;
 
   private final BackendRecorder recorder;
@@ -46,7 +55,8 @@ final class Refetcher {
   private long judgedFetches;
   private long judgedMicros;
   private long judgedFailures;
-  private double usualMicros = Double.MAX_VALUE;
+  private volatile long restUntilNanos = Long.MIN_VALUE;
+  private volatile double usualMicros = Double.MAX_VALUE;
   private boolean slow;
 
   Refetcher(BackendRecorder recorder) {
@@ -70,9 +80,18 @@ final class Refetcher {
     }
   }
 
-  /** Returns the next key to fetch, or null if there is none or the ration is spent. */
-  @Nullable Key take(Predicate<Key> wanted) {
-    return mayBeWaiting ? takeOldest(wanted) : null;
+  /** Notes how long any fetch took. */
+  void answered(long tookNanos, long nowNanos) {
+    if (tookNanos > QUEUED * 1000 * usualMicros) {
+      restUntilNanos = nowNanos + (long) (REST * tookNanos);
+    }
+  }
+
+  /**
+   * Returns the next key to fetch, or null if there is none, or it rests, or the ration is spent.
+   */
+  @Nullable Key take(Predicate<Key> wanted, Clock clock) {
+    return mayBeWaiting && clock.nanos() >= restUntilNanos ? takeOldest(wanted) : null;
   }
 
   private synchronized @Nullable Key takeOldest(Predicate<Key> wanted) {

@@ -8,16 +8,18 @@ import java.util.TreeMap;
  * A split of capacity. One whose shares sum to more than the whole cannot be constructed.
  *
  * @param shares by backend name. A backend that is not named has a share of nothing.
+ * @param fetchBudgets for each backend that is past its ceiling, the mean fetches that one server
+ *     may have in flight. These lapse a few seconds after they are applied.
  */
-public record Allocation(Mode mode, Map<String, Share> shares) {
+public record Allocation(Mode mode, Map<String, Share> shares, Map<String, Float> fetchBudgets) {
   /** No split at all. */
   public static final Allocation SHARED = new Allocation(Mode.SHARED, Map.of());
 
   /** How a store holds backends to their shares. */
   public enum Mode {
     /**
-     * A share is a target, reached lazily: a donor gives up space only when a receiver has
-     * something to put in it, and idle space is lent.
+     * Backends compete for space on their {@link Terms}. A donor gives up space only when a
+     * receiver has something to put in it, and idle space is lent.
      */
     LENDING,
 
@@ -34,5 +36,18 @@ public record Allocation(Mode mode, Map<String, Share> shares) {
     if (sum > Share.WHOLE) {
       throw new IllegalArgumentException("shares sum to " + sum + " millionths of the capacity");
     }
+    fetchBudgets = Collections.unmodifiableMap(new TreeMap<>(fetchBudgets));
+    if (!fetchBudgets.values().stream().allMatch(budget -> budget > 0 && Float.isFinite(budget))) {
+      throw new IllegalArgumentException("fetch budgets must be above zero: " + fetchBudgets);
+    }
+  }
+
+  /** Makes a split with no fetch budgets. */
+  public Allocation(Mode mode, Map<String, Share> shares) {
+    this(mode, shares, Map.of());
+  }
+
+  public Allocation withFetchBudgets(Map<String, Float> budgets) {
+    return new Allocation(mode, shares, budgets);
   }
 }

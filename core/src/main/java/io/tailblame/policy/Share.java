@@ -4,11 +4,12 @@ package io.tailblame.policy;
  * One backend's part of each server's capacity, in millionths, so that one policy fits servers of
  * any size.
  *
- * @param millionths all the space that the backend may hold
+ * @param millionths the backend's part of the cache. Under lending, a store holds it to its terms
+ *     and not to this, which is then where the controller expects it to be.
  * @param copyMillionths how much of that space is for local copies of keys whose home is elsewhere
  * @param pooled whether a local miss should ask the key's home before the backend
  */
-public record Share(int millionths, int copyMillionths, boolean pooled) {
+public record Share(int millionths, int copyMillionths, boolean pooled, Terms terms) {
   /** The whole of a server's capacity. */
   public static final int WHOLE = 1_000_000;
 
@@ -17,6 +18,15 @@ public record Share(int millionths, int copyMillionths, boolean pooled) {
       throw new IllegalArgumentException(
           "a share of " + millionths + " millionths cannot keep " + copyMillionths + " for copies");
     }
+    if (terms.leastMillionths() > millionths) {
+      throw new IllegalArgumentException(
+          "a share of " + millionths + " millionths cannot guarantee " + terms.leastMillionths());
+    }
+  }
+
+  /** Makes a share that is guaranteed in full. */
+  public Share(int millionths, int copyMillionths, boolean pooled) {
+    this(millionths, copyMillionths, pooled, Terms.guaranteeing(millionths, WHOLE));
   }
 
   /** Returns {@code millionths} of {@code capacityBytes}, rounded down. */

@@ -1,10 +1,15 @@
 package io.tailblame.store;
 
+import io.tailblame.policy.Terms;
+
 /**
  * The space of one backend and tier. The index is charged to the home tier. Any thread may read the
  * fields, as hints; each has one writer at a time.
  */
 final class Account {
+  /** Puts the best entry of a backend over its ceiling below the worst of any other. */
+  private static final double UNWANTED = 1e-30;
+
   final ArenaPartition partition;
   final Tier tier;
 
@@ -17,6 +22,15 @@ final class Account {
   /** Written under the ledger's lock. */
   volatile long targetBytes;
 
+  /** Under lending, what no other account may take. Written under the ledger's lock. */
+  volatile long leastBytes;
+
+  /** Past this its partition gives way to all others. Written under the ledger's lock. */
+  volatile long mostBytes = Long.MAX_VALUE;
+
+  /** What one of its misses costs. Written under the ledger's lock. */
+  volatile float missCost = Terms.MOST_COST;
+
   /**
    * The worth of the entry that would be evicted next, or infinity if none is known. Written under
    * the partition's lock.
@@ -26,5 +40,10 @@ final class Account {
   Account(ArenaPartition partition, Tier tier) {
     this.partition = partition;
     this.tier = tier;
+  }
+
+  /** Returns what its entries' worth is multiplied by, to compare them with another account's. */
+  double weight() {
+    return partition.heldBytes() > mostBytes ? missCost * UNWANTED : missCost;
   }
 }

@@ -3,6 +3,7 @@ package io.tailblame.store;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Allocation.Mode;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.Arrays;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,9 +23,10 @@ final class Ledger {
   private static final int NEARLY_PARTS = 128;
 
   private static final float NEAR_TIE = 1.5f;
+  private static final Share NO_SHARE = new Share(0, 0, false);
 
   /** A hint, so races on it are harmless: the result of the last search, for homes and copies. */
-  private final float[] lastLeastWorth = new float[2];
+  private final double[] lastLeastWorth = new double[2];
 
   private final long capacityBytes;
   private final int segmentShift;
@@ -65,15 +67,22 @@ final class Ledger {
     for (Account account : accounts) {
       account.number = number++;
       Share share = next.shares().get(account.partition.backend);
-      if (share == null || next.mode() == Mode.SHARED) {
-        account.targetBytes = 0;
-      } else {
-        long all = Share.bytes(share.millionths(), capacityBytes);
-        long copies = Share.bytes(share.copyMillionths(), capacityBytes);
-        account.targetBytes = account.tier == Tier.COPY ? copies : all - copies;
-      }
+      assign(account, share == null || next.mode() == Mode.SHARED ? NO_SHARE : share);
     }
+    forgetCheapest();
     allocation = next;
+  }
+
+  private void assign(Account account, Share share) {
+    Terms terms = share.terms();
+    long all = Share.bytes(share.millionths(), capacityBytes);
+    long least = Share.bytes(terms.leastMillionths(), capacityBytes);
+    long copies = Share.bytes(share.copyMillionths(), capacityBytes);
+    boolean copy = account.tier == Tier.COPY;
+    account.targetBytes = copy ? copies : all - copies;
+    account.leastBytes = copy ? Math.min(least, copies) : Math.max(0, least - copies);
+    account.mostBytes = Share.bytes(terms.mostMillionths(), capacityBytes);
+    account.missCost = copy ? terms.hopCost() : terms.missCost();
   }
 
   /** Charges for a region's growth, unless there is no space for it. */
@@ -129,7 +138,8 @@ final class Ledger {
   /** Returns the worth that a new entry needs if it is to be let in. */
   float price(Account writer, int entryBytes) {
     long wantedBytes = writer.heldBytes + roundUp(entryBytes);
-    boolean nearlyFull = wantedBytes > writer.targetBytes - writer.targetBytes / NEARLY_PARTS;
+    long ownBytes = isHard() ? writer.targetBytes : writer.leastBytes;
+    boolean nearlyFull = wantedBytes > ownBytes - ownBytes / NEARLY_PARTS;
     Account rival;
     if (isHard()) {
       rival = nearlyFull ? writer : null;
@@ -144,7 +154,10 @@ final class Ledger {
       rival = nearlyFull ? writer : null;
     }
     float worth = rival == null ? 0 : rival.victimWorth;
-    return worth == Float.POSITIVE_INFINITY ? 0 : worth;
+    if (rival == null || worth == Float.POSITIVE_INFINITY) {
+      return 0;
+    }
+    return (float) (worth * rival.weight() / writer.weight());
   }
 
   /** Returns the account that should give up an entry for {@code writer}. */
@@ -162,10 +175,10 @@ final class Ledger {
     return copyBytes - capacityBytes / SHARED_COPY_PARTS;
   }
 
-  /** Targets are scaled down by the reserve, so that when space runs out someone is borrowing. */
+  /** Guarantees are cut by the reserve, so that when space runs out someone is borrowing. */
   private static boolean isBorrowing(Account account) {
-    long targetBytes = account.targetBytes;
-    return account.heldBytes > targetBytes - 2 * targetBytes / RESERVE_PARTS;
+    long leastBytes = account.leastBytes;
+    return account.heldBytes > leastBytes - 2 * leastBytes / RESERVE_PARTS;
   }
 
   /** Makes writers compare themselves with the other accounts afresh. */
@@ -174,19 +187,19 @@ final class Ledger {
   }
 
   /**
-   * Returns an account with a victim of about the least worth, among a tier's or else among
-   * borrowers. Each writer starts the search at itself and settles for a near tie, or all of them
-   * would queue for one partition's lock.
+   * Returns an account with a victim of about the least weighted worth, among a tier's or else
+   * among borrowers. Each writer starts the search at itself and settles for a near tie, or all of
+   * them would queue for one partition's lock.
    */
   private @Nullable Account cheapest(Account writer, @Nullable Tier tier) {
     int group = tier == Tier.COPY ? 1 : 0;
-    float goodEnough = NEAR_TIE * lastLeastWorth[group];
+    double goodEnough = NEAR_TIE * lastLeastWorth[group];
     Account[] all = accounts;
     Account cheapest = null;
-    float least = Float.POSITIVE_INFINITY;
+    double least = Double.POSITIVE_INFINITY;
     for (int i = 0; i < all.length; i++) {
       Account account = all[(writer.number + i) % all.length];
-      float worth = account.victimWorth;
+      double worth = account.victimWorth * account.weight();
       if (worth < least && isAmong(account, tier)) {
         if (worth < goodEnough) {
           return account;

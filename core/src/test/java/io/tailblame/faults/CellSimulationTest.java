@@ -181,9 +181,12 @@ class CellSimulationTest {
     }
     PolicyVersion version =
         new PolicyVersion(++policies - random.nextInt(20), any(NAMES), policies);
+    Map<String, Float> budgets =
+        policies % 3 == 0 ? Map.of(any(origins).name, policies % 7 + 0.1f) : Map.of();
     offer(
         anyServer(),
-        new Policy(version, new Allocation(any(List.of(Allocation.Mode.values())), shares)));
+        new Policy(
+            version, new Allocation(any(List.of(Allocation.Mode.values())), shares, budgets)));
   }
 
   private void offer(Server server, Policy policy) {

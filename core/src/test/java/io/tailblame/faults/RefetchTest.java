@@ -69,6 +69,20 @@ class RefetchTest {
   }
 
   @Test
+  void oneAnswerThatMayHaveQueuedBringsARest() {
+    Server server = warm(true);
+    server.fetchReplies.delay(200 * MS, 0);
+    server.read(origin, "other");
+    server.fetchReplies.heal();
+    writeAll();
+    time.pass(1200 * MS);
+    assertThat(server.fetches).isEqualTo(101);
+
+    time.pass(SECOND);
+    assertThat(server.fetches).isGreaterThan(120);
+  }
+
+  @Test
   void writesAloneCauseNoFetches() {
     Server server = warm(true);
     time.pass(60 * SECOND);

@@ -7,6 +7,7 @@ import io.tailblame.data.Value;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Allocation.Mode;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -43,10 +44,18 @@ final class Samples {
     for (int i = 0, first = random.nextInt(backends); i < backends; i++) {
       int share = random.nextInt(6) == 0 ? 0 : random.nextInt(left + 1);
       left -= share;
+      int least = random.nextBoolean() ? share : random.nextInt(share + 1);
+      var terms =
+          new Terms(least, random.nextInt(least, Share.WHOLE + 1), cost(random), cost(random));
       shares.put(
-          backend((first + i) % backends), new Share(share, random.nextInt(share + 1), true));
+          backend((first + i) % backends),
+          new Share(share, random.nextInt(share + 1), true, terms));
     }
     return new Allocation(List.of(Mode.values()).get(random.nextInt(3)), shares);
+  }
+
+  private static float cost(SplittableRandom random) {
+    return (float) Math.pow(10, -random.nextInt(9));
   }
 
   static void assertWithinCapacity(Store store) {

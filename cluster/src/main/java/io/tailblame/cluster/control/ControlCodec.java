@@ -10,13 +10,20 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do. */
+/**
+ * The bytes of reports, directives and policies, in the format that the caller gives. Readers throw
+ * as those of {@link Wire} do.
+ *
+ * <p>Format 1 has no terms and no fetch budgets, so a policy that passes through it keeps only its
+ * shares, each guaranteed in full. Nor do its reports list earlier policies.
+ */
 public final class ControlCodec {
-  public static final Protocol PROTOCOL = new Protocol("control", 1, 4 << 20);
+  public static final Protocol PROTOCOL = new Protocol("control", 2, 4 << 20);
 
   /** In the order of their numbers on the wire. */
   private static final List<Allocation.Mode> MODES =
@@ -24,84 +31,118 @@ public final class ControlCodec {
 
   private ControlCodec() {}
 
-  public static void writeReport(ByteBuf out, Report report) {
+  public static void writeReport(ByteBuf out, Report report, int format) {
     writeServer(out, report.server());
-    writePolicy(out.writeLong(report.sequence()), report.applied());
+    writePolicy(out.writeLong(report.sequence()), report.applied(), format);
     out.writeLong(report.appliedForNanos());
     Wire.writeList(out, report.echoes(), ControlCodec::writeEcho);
     Wire.writeBytes(out, report.measurements().toBytes());
     out.writeLong(report.learnedSteps());
     Wire.writeOptional(out, report.learned(), ControlCodec::writeLearned);
     out.writeBoolean(report.leaving());
-    Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
+    if (format > 1) {
+      Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
+    }
   }
 
-  public static Report readReport(ByteBuf in) {
+  public static Report readReport(ByteBuf in, int format) {
     return new Report(
         readServer(in),
         Wire.readNonNegative(in),
-        readPolicy(in),
+        readPolicy(in, format),
         Wire.readNonNegative(in),
         Wire.readList(in, Reporter.MAX_CONTROLLERS, ControlCodec::readEcho),
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
-        // Release 0.1 ends its reports here, and ignores the rest of ours.
-        in.isReadable()
+        format > 1
             ? Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied)
             : List.of());
   }
 
-  public static void writeDirective(ByteBuf out, Directive directive) {
+  public static void writeDirective(ByteBuf out, Directive directive, int format) {
     writeController(out, directive.controller());
     Wire.writeCount(out, directive.leads());
     out.writeLong(directive.tickNanos()).writeLong(directive.reportEveryNanos());
-    Wire.writeOptional(out, directive.policy(), ControlCodec::writePolicy);
+    Wire.writeOptional(out, directive.policy(), (to, policy) -> writePolicy(to, policy, format));
     Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
     out.writeBoolean(directive.wantsLearned());
     Wire.writeList(out, directive.cell(), ControlCodec::writeServer);
   }
 
-  public static Directive readDirective(ByteBuf in) {
+  public static Directive readDirective(ByteBuf in, int format) {
     return new Directive(
         readController(in),
         Wire.readCount(in, Integer.MAX_VALUE),
         Wire.readNonNegative(in),
         Wire.readNonNegative(in),
-        Wire.readOptional(in, ControlCodec::readPolicy),
+        Wire.readOptional(in, from -> readPolicy(from, format)),
         Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
         Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer));
   }
 
-  public static void writePolicy(ByteBuf out, Policy policy) {
+  public static void writePolicy(ByteBuf out, Policy policy, int format) {
     writeVersion(out, policy.version());
     Wire.writeCount(out, MODES.indexOf(policy.allocation().mode()));
-    Wire.writeList(out, policy.allocation().shares().entrySet(), ControlCodec::writeShare);
+    Wire.writeList(
+        out, policy.allocation().shares().entrySet(), (to, share) -> writeShare(to, share, format));
+    if (format > 1) {
+      Wire.writeList(out, policy.allocation().fetchBudgets().entrySet(), ControlCodec::writeBudget);
+    }
   }
 
   /** Reads a policy. One whose shares do not fit in a cache is malformed. */
-  public static Policy readPolicy(ByteBuf in) {
+  public static Policy readPolicy(ByteBuf in, int format) {
     PolicyVersion version = readVersion(in);
     Allocation.Mode mode = MODES.get(Wire.readCount(in, MODES.size() - 1));
     Map<String, Share> shares = new TreeMap<>();
     for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
-      shares.put(Wire.readText(in), readShare(in));
+      shares.put(Wire.readText(in), readShare(in, format));
     }
-    return new Policy(version, new Allocation(mode, shares));
+    Map<String, Float> budgets = new TreeMap<>();
+    for (int left = format > 1 ? Wire.readCount(in, Measurements.MAX_BACKENDS) : 0;
+        left > 0;
+        left--) {
+      budgets.put(Wire.readText(in), in.readFloat());
+    }
+    return new Policy(version, new Allocation(mode, shares, budgets));
   }
 
-  private static void writeShare(ByteBuf out, Map.Entry<String, Share> share) {
+  private static void writeShare(ByteBuf out, Map.Entry<String, Share> share, int format) {
     Wire.writeText(out, share.getKey());
     Wire.writeCount(out, share.getValue().millionths());
     Wire.writeCount(out, share.getValue().copyMillionths());
     out.writeBoolean(share.getValue().pooled());
+    if (format > 1) {
+      Terms terms = share.getValue().terms();
+      Wire.writeCount(out, terms.leastMillionths());
+      Wire.writeCount(out, terms.mostMillionths());
+      out.writeFloat(terms.missCost()).writeFloat(terms.hopCost());
+    }
   }
 
-  private static Share readShare(ByteBuf in) {
-    return new Share(
-        Wire.readCount(in, Share.WHOLE), Wire.readCount(in, Share.WHOLE), in.readBoolean());
+  private static Share readShare(ByteBuf in, int format) {
+    int millionths = Wire.readCount(in, Share.WHOLE);
+    int copyMillionths = Wire.readCount(in, Share.WHOLE);
+    boolean pooled = in.readBoolean();
+    return format > 1
+        ? new Share(millionths, copyMillionths, pooled, readTerms(in))
+        : new Share(millionths, copyMillionths, pooled);
+  }
+
+  private static Terms readTerms(ByteBuf in) {
+    return new Terms(
+        Wire.readCount(in, Share.WHOLE),
+        Wire.readCount(in, Share.WHOLE),
+        in.readFloat(),
+        in.readFloat());
+  }
+
+  private static void writeBudget(ByteBuf out, Map.Entry<String, Float> budget) {
+    Wire.writeText(out, budget.getKey());
+    out.writeFloat(budget.getValue());
   }
 
   private static void writeVersion(ByteBuf out, PolicyVersion version) {

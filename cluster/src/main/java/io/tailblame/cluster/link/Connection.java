@@ -83,6 +83,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
   }
 
   @Override
+  public int format() {
+    return handshake.version();
+  }
+
+  @Override
   public boolean send(int expectedBytes, Consumer<ByteBuf> writer) {
     if (failure != null || !channel.isActive()) {
       return false;

@@ -11,6 +11,9 @@ public interface Link {
   /** Returns the name that the other end gave for itself. */
   String remoteName();
 
+  /** Returns the newest format that both ends know, which all its frames are in. */
+  int format();
+
   /**
    * Sends one frame, which must not be empty. Frames sent close together share one system call. A
    * link whose other end has fallen too far behind is closed instead.

@@ -16,6 +16,7 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import io.tailblame.store.ArenaStore;
 import io.tailblame.store.Store;
 import io.tailblame.store.Tier;
@@ -24,6 +25,8 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ControlCodecTest {
+  private static final int FORMAT = ControlCodec.PROTOCOL.version();
+  private static final Terms TERMS = new Terms(600_000, 900_000, 0.5f, 1e-4f);
   private static final long SECOND = 1_000_000_000L;
   private static final ControllerId CONTROLLER = new ControllerId("c", -5);
   private static final ServerId SERVER = new ServerId("s", 9, "east", Address.loopback(7300));
@@ -33,7 +36,8 @@ class ControlCodecTest {
           new PolicyVersion(12, "c", -5),
           new Allocation(
               Allocation.Mode.LENDING,
-              Map.of("a", new Share(700_000, 1, true), "é", new Share(300_000, 0, false))));
+              Map.of("a", new Share(700_000, 1, true, TERMS), "é", new Share(300_000, 0, false)),
+              Map.of("a", 0.25f)));
 
   private static byte[] report(long second) {
     Store store = ArenaStore.sizesOnly(64 << 20);
@@ -59,28 +63,28 @@ class ControlCodecTest {
             LEARNED,
             false,
             List.of(new Report.Applied(PolicyVersion.NONE, 5)));
-    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report));
+    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report, FORMAT));
   }
 
   @Test
   void aReportSurvivesTheWire() {
     byte[] bytes = report(1);
-    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes));
+    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes), FORMAT);
 
     assertThat(read.server()).isEqualTo(SERVER);
     assertThat(read.applied()).isEqualTo(POLICY);
-    assertThat(Fuzz.bytes(out -> ControlCodec.writeReport(out, read))).isEqualTo(bytes);
+    assertThat(Fuzz.bytes(out -> ControlCodec.writeReport(out, read, FORMAT))).isEqualTo(bytes);
   }
 
   @Test
   void noReportThatParsesCanStopAControllersRound() {
-    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1)));
+    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1)), FORMAT);
     var settings =
         new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(SECOND), false);
     Fuzz.parser(
         List.of(report(2)),
         input -> {
-          Report second = ControlCodec.readReport(input);
+          Report second = ControlCodec.readReport(input, FORMAT);
           try {
             Controller controller = new Controller(CONTROLLER, settings, (to, directive) -> {}, 0);
             controller.receive(first, 0);
@@ -98,12 +102,21 @@ class ControlCodecTest {
   void aDirectiveSurvivesTheWireAndFuzzing() {
     Directive directive =
         new Directive(CONTROLLER, 40, 77, SECOND, POLICY, LEARNED, true, List.of(SERVER));
-    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive));
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, FORMAT));
 
-    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes)))
+    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes), FORMAT))
         .usingRecursiveComparison()
         .isEqualTo(directive);
-    Fuzz.parser(List.of(bytes), ControlCodec::readDirective);
+    Fuzz.parser(List.of(bytes), input -> ControlCodec.readDirective(input, FORMAT));
+  }
+
+  @Test
+  void aProcessThatKnowsOnlyFormatOneGetsTheShares() {
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writePolicy(out, POLICY, 1));
+    var shares = Map.of("a", new Share(700_000, 1, true), "é", new Share(300_000, 0, false));
+
+    assertThat(ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), 1))
+        .isEqualTo(new Policy(POLICY.version(), new Allocation(Allocation.Mode.LENDING, shares)));
   }
 
   @Test
@@ -120,7 +133,7 @@ class ControlCodecTest {
               }
             });
 
-    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes)))
+    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), 1))
         .hasMessageContaining("shares sum to 1000002");
   }
 }

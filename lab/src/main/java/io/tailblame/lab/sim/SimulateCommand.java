@@ -77,6 +77,12 @@ public final class SimulateCommand implements Callable<Integer> {
   private @Nullable Switch refresh;
 
   @Option(
+      names = "--pacing",
+      paramLabel = "on|off",
+      description = "Fetch budgets in overload. Default: off with LRU or Caffeine, otherwise on.")
+  private @Nullable Switch pacing;
+
+  @Option(
       names = "--replay",
       paramLabel = "FILE",
       description = "Takes the pages from this JSON Lines log.")
@@ -202,7 +208,7 @@ public final class SimulateCommand implements Callable<Integer> {
     LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;
     return new Setup(
         caffeine ? "shared-lru" : policy,
-        allocatorSettings(scenario),
+        allocatorSettings(scenario).withPacing(pacing == null ? ours : pacing == Switch.ON),
         (int) (cycleNanos / SECOND_NANOS),
         ours ? ArenaStore::sizesOnly : rival,
         refresh == null ? ours : refresh == Switch.ON,

@@ -1,0 +1,140 @@
+package io.tailblame.allocator;
+
+import static io.tailblame.allocator.ToyFleet.MS;
+import static io.tailblame.allocator.ToyFleet.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.LatencyScale;
+import io.tailblame.attribution.Series;
+import io.tailblame.policy.Allocation;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
+
+/** One backend with 40 workers, as a fluid, behind 40 servers that keep to their budgets. */
+class ThrottleTest {
+  private static final int SERVERS = 40;
+  private static final double WANTED_PER_SECOND = 2000;
+  private static final double DEADLINE_SECONDS = 0.5;
+
+  private Allocator allocator = Allocators.create("shared-lru", SETTINGS);
+  private Decision last = Decision.keep(Allocation.SHARED);
+  private double workers = 40;
+  private double serviceSeconds = 0.005;
+  private double networkSeconds;
+  private double ageSeconds = 0.5;
+
+  /** Parts of the wanted fetches, over the last run. */
+  private double quickPart;
+
+  private double heldPart;
+
+  @ParameterizedTest
+  @FieldSource("io.tailblame.allocator.Allocators#NAMES")
+  void pastItsCeilingOnlyTheExcessIsLate(String policy) {
+    allocator = Allocators.create(policy, SETTINGS);
+    run(30);
+    serviceSeconds = 0.025;
+    run(5);
+
+    assertThat(run(60).quickPart).isBetween(0.72, 0.8);
+    assertThat(last.moves())
+        .singleElement()
+        .satisfies(move -> assertThat(move.reason()).contains("hold back 20% of its fetches"));
+  }
+
+  @Test
+  void withoutPacingAllAreLate() {
+    allocator = Allocators.create("shared-lru", SETTINGS.withPacing(false));
+    run(30).serviceSeconds = 0.025;
+
+    assertThat(run(60).quickPart).isZero();
+  }
+
+  @Test
+  void followsABackendThatKeepsSlowingDown() {
+    run(30);
+    for (int ms = 20; ms <= 50; ms++) {
+      serviceSeconds = ms / 1000.0;
+      run(1);
+    }
+    run(10);
+
+    assertThat(run(30).quickPart).isBetween(0.33, 0.4);
+  }
+
+  @Test
+  void holdsNothingBackOnceItRecoversAndThenLiftsTheBudget() {
+    run(30).serviceSeconds = 0.025;
+    run(30).serviceSeconds = 0.005;
+
+    assertThat(run(10).heldPart).isZero();
+    assertThat(last.allocation().fetchBudgets()).isEmpty();
+  }
+
+  @Test
+  void leavesAMerelySlowBackendAlone() {
+    workers = 4000;
+    run(30).serviceSeconds = 0.3;
+
+    assertThat(run(60).heldPart).isZero();
+  }
+
+  @Test
+  void soonGivesUpOnADelayThatOnlyLooksLikeAQueue() {
+    run(30).networkSeconds = 0.2;
+
+    assertThat(run(20).heldPart).isPositive().isLessThan(0.2);
+    assertThat(run(300).heldPart).isZero();
+  }
+
+  @Test
+  void doesNotSteerByLateReports() {
+    ageSeconds = 10;
+    run(30).serviceSeconds = 0.025;
+
+    assertThat(run(30).heldPart).isZero();
+  }
+
+  private ThrottleTest run(int seconds) {
+    quickPart = 0;
+    heldPart = 0;
+    for (int i = 0; i < seconds; i++) {
+      BackendObservation seen = observe();
+      Latencies fetches = seen.fetchLatency();
+      quickPart +=
+          (fetches.perSecond() - fetches.perSecondOver(150 * MS)) / WANTED_PER_SECOND / seconds;
+      heldPart += seen.heldPart() / seconds;
+      var none = new Latencies(Latencies.empty());
+      var fleet =
+          new Observation(
+              1, SERVERS, SERVERS, 1, ageSeconds, 1e9, fetches, 0, none, none, Map.of("a", seen));
+      last = allocator.step(fleet, last.allocation());
+    }
+    return this;
+  }
+
+  private BackendObservation observe() {
+    double allowed = SERVERS * last.allocation().fetchBudgets().getOrDefault("a", 1e6f);
+    double bareSeconds = serviceSeconds + networkSeconds;
+    double ceiling = workers / serviceSeconds;
+    double served = Math.min(Math.min(WANTED_PER_SECOND, ceiling), allowed / bareSeconds);
+    double waitSeconds =
+        served < ceiling ? 0 : Math.min(DEADLINE_SECONDS, allowed / served - bareSeconds);
+    double sent = Math.min(WANTED_PER_SECOND, allowed / (bareSeconds + waitSeconds) + 1e-6);
+    var seen = new BackendObservation();
+    for (int i = 0; i < 100; i++) {
+      double z = Math.log((i + 0.5) / (99.5 - i)) / 1.7;
+      double seconds = serviceSeconds * Math.exp(0.5 * z - 0.125) + networkSeconds + waitSeconds;
+      seen.get(Series.FETCH_LATENCY)[LatencyScale.bucket((long) (seconds * 1e9))] += served / 100;
+    }
+    seen.counters[Counter.LOOKUPS.index()] = WANTED_PER_SECOND;
+    seen.counters[Counter.FETCHES.index()] = sent;
+    seen.counters[Counter.FETCH_MICROS.index()] = served * (bareSeconds + waitSeconds) * 1e6;
+    seen.counters[Counter.FETCH_FAILURES.index()] = sent - served;
+    seen.counters[Counter.FAILED_LOOKUPS.index()] = WANTED_PER_SECOND - served;
+    return seen;
+  }
+}

@@ -1,0 +1,79 @@
+package io.tailblame.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Allocation.Mode;
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/** Two backends with the same traffic compete for space by the cost of a miss, within bounds. */
+class TermsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final HeapSink sink = new HeapSink();
+  private final Store store = ArenaStore.sizesOnly(4 << 20);
+  private final Partition a = store.open("a");
+  private final Partition b = store.open("b");
+
+  @Test
+  void spaceFollowsTheCostOfAMissWhateverTheShares() {
+    assertThat(percentOfA(terms(0, 100, 1), terms(0, 100, 1))).isBetween(42.0, 58.0);
+    assertThat(percentOfA(terms(0, 100, 1), terms(0, 100, 0.1f))).isBetween(70.0, 90.0);
+    assertThat(percentOfA(terms(0, 100, 0.1f), terms(0, 100, 1))).isBetween(10.0, 30.0);
+  }
+
+  @Test
+  void noCostTakesWhatIsGuaranteed() {
+    assertThat(percentOfA(terms(30, 100, Terms.LEAST_COST), terms(0, 100, 1)))
+        .isBetween(29.0, 31.0);
+  }
+
+  @Test
+  void noCostBuysSpacePastTheCeilingButIdleSpaceIsLent() {
+    allocate(terms(0, 20, 1), terms(0, 100, Terms.LEAST_COST));
+    for (int i = 0; i < 50_000; i++) {
+      use(a);
+    }
+    assertThat(heldPercent()).isGreaterThan(98);
+
+    assertThat(percentOfA(terms(0, 20, 1), terms(0, 100, Terms.LEAST_COST))).isBetween(19.0, 21.0);
+  }
+
+  private static Terms terms(int leastPercent, int mostPercent, float cost) {
+    return new Terms(leastPercent * 10_000, mostPercent * 10_000, cost, cost);
+  }
+
+  private void allocate(Terms forA, Terms forB) {
+    Share shareA = new Share(Share.WHOLE / 2, 0, false, forA);
+    Share shareB = new Share(Share.WHOLE / 2, 0, false, forB);
+    store.allocate(new Allocation(Mode.LENDING, Map.of("a", shareA, "b", shareB)));
+  }
+
+  private double percentOfA(Terms forA, Terms forB) {
+    allocate(forA, forB);
+    for (int i = 0; i < 100_000; i++) {
+      use(a);
+      use(b);
+    }
+    Samples.assertWithinCapacity(store);
+    return heldPercent();
+  }
+
+  private double heldPercent() {
+    return 100.0 * store.usage().get("a").heldBytes() / store.capacityBytes();
+  }
+
+  /** Reads a key by Zipf's law, and writes it on a miss. */
+  private void use(Partition partition) {
+    Key key = Key.of(Long.toString((long) Math.pow(50_000, random.nextDouble())));
+    if (partition.read(key, sink) == Partition.ABSENT) {
+      partition.write(key, Value.standIn(new byte[8], 2000), 0, Tier.HOME);
+    }
+  }
+}
