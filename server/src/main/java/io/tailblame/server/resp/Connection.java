@@ -200,9 +200,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
       inLine = true;
       line.join(this);
     }
-    if (!outbox.anyWaiting()) {
-      out.rest();
-    }
+    out.rest();
     account();
     boolean read = ending || (starved && !suspended) || request.unparsedBytes() < READ_AHEAD_BYTES;
     if (read != channel.config().isAutoRead()) {

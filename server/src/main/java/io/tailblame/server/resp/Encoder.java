@@ -178,6 +178,30 @@ final class Encoder implements ValueSink {
     sealed.clear();
   }
 
+  /**
+   * Replaces each of {@code parts} that is in the warm chunk with a copy, so that a reply that must
+   * wait takes just the memory that it needs, and the chunk is free for the next.
+   */
+  void setAside(List<Object> parts) {
+    int bytes = 0;
+    for (Object part : parts) {
+      bytes += part instanceof ByteBuf slice && warm.is(slice.unwrap()) ? slice.readableBytes() : 0;
+    }
+    if (bytes == 0) {
+      return;
+    }
+    ByteBuf copy = allocator.directBuffer(bytes, bytes);
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i) instanceof ByteBuf slice && warm.is(slice.unwrap())) {
+        int length = slice.readableBytes();
+        copy.writeBytes(slice);
+        parts.set(i, copy.retainedSlice(copy.writerIndex() - length, length));
+        slice.release();
+      }
+    }
+    copy.release();
+  }
+
   /** Returns how much memory this has taken since the last call. */
   long takeAllocatedBytes() {
     long bytes = allocatedBytes;

@@ -47,6 +47,11 @@ final class Reply {
     parts.add(gaps.add(miss));
   }
 
+  /** Moves what has been encoded to memory of its own, as it is not going to be sent at once. */
+  void setAside(Encoder out) {
+    out.setAside(parts);
+  }
+
   /** Sets how many bytes its misses may bring. Call it before the round is sent. */
   void setRoom(int bytes) {
     Objects.requireNonNull(gaps).setRoom(bytes);
