@@ -1,6 +1,7 @@
 package io.tailblame.attribution;
 
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 
 /**
  * Measures a miss curve, for sizes above the present one as well as below, in a fixed space.
@@ -10,13 +11,14 @@ import java.util.Arrays;
  * that its key had just before, so the curve is a forecast that came true and not a fit in
  * hindsight. Each server has its own salt, so a fleet's samples add up to a larger one.
  *
- * <p>Any thread may call any method. A key that is not sampled costs a multiplication, and a hot
- * one an unlocked probe that writes nothing. A probe that races with a rebuild may count one use
- * wrongly, which is harmless.
+ * <p>Any thread may call any method. A key that is not sampled costs a multiplication. Sampled hits
+ * wait with their thread and are counted in a batch, which takes the lock once and overlaps their
+ * waits for memory. Their order matters only beside a change of the key, so they catch up then.
  */
 final class KeySample {
   private static final int SLOTS = 1 << 13;
   private static final int MAX_KEYS = SLOTS * 3 / 4;
+  private static final int STRIPES = 16;
   private static final int MAX_SHIFT = 30;
   private static final float HOT_USES = 64;
   private static final float FORGOTTEN_USES = 0.1f;
@@ -41,10 +43,15 @@ final class KeySample {
   private long after0, after1, after2, after3, after4, after5, after6;
   private final long[] usesByHeat = new long[HeatScale.CLASSES];
   private final long[] bytesByHeat = new long[HeatScale.CLASSES];
+  private final AtomicReferenceArray<PendingHits> pending = new AtomicReferenceArray<>(STRIPES);
   private SampledKeys table = new SampledKeys(16);
   private int keys;
 
   private long filledBytes;
+
+  /** Written only so that the loads which it sums are not dropped. */
+  @SuppressWarnings("UnusedVariable")
+  private int loadedTags;
 
   KeySample(long salt) {
     this.salt = salt;
@@ -53,12 +60,24 @@ final class KeySample {
   /** Notes a lookup. The size is negative if the lookup missed. */
   void use(long keyHash, int sizeBytes) {
     long mixed = mix(keyHash);
-    if (isSampled(mixed)) {
-      SampledKeys seen = table;
-      int slot = seen.slot(tag(mixed));
-      if (seen.uses(slot) < HOT_USES || seen.isChanged(slot)) {
-        count(tag(mixed), sizeBytes);
-      }
+    if (!isSampled(mixed)) {
+      return;
+    }
+    if (sizeBytes < 0) {
+      countMiss(tag(mixed));
+    } else {
+      addHit((long) sizeBytes << Integer.SIZE | Integer.toUnsignedLong(tag(mixed)));
+    }
+  }
+
+  private void addHit(long hit) {
+    int stripe = Recorder.threadNumber() & (STRIPES - 1);
+    if (pending.get(stripe) == null) {
+      pending.compareAndSet(stripe, null, new PendingHits());
+    }
+    PendingHits own = pending.get(stripe);
+    while (!own.offer(hit)) {
+      countHits(own);
     }
   }
 
@@ -78,6 +97,7 @@ final class KeySample {
 
   /** Notes that no value fetched so far may be served again, so none is worth its space. */
   synchronized void expireAll() {
+    catchUp();
     for (int slot = 0; slot < table.slots(); slot++) {
       if (table.tag(slot) != 0) {
         table.set(slot, table.tag(slot), table.uses(slot), 0, true);
@@ -96,6 +116,7 @@ final class KeySample {
       return;
     }
     filledBytes = 0;
+    catchUp();
     rebuild(table.slots(), AGEING_STEP);
     if (shift > 0 && keys < MAX_KEYS / 8) {
       shift--;
@@ -104,10 +125,12 @@ final class KeySample {
   }
 
   synchronized Counts usesByHeat() {
+    catchUp();
     return Counts.of(usesByHeat);
   }
 
   synchronized Counts bytesByHeat() {
+    catchUp();
     return Counts.of(bytesByHeat);
   }
 
@@ -125,8 +148,37 @@ final class KeySample {
     return (zeros + 1) << 27 | ((int) (mixed >>> 8) & ((1 << 27) - 1));
   }
 
-  private synchronized void count(int tag, int sizeBytes) {
+  private void catchUp() {
+    for (int stripe = 0; stripe < STRIPES; stripe++) {
+      PendingHits hits = pending.get(stripe);
+      if (hits != null) {
+        countHits(hits);
+      }
+    }
+  }
+
+  private synchronized void countHits(PendingHits from) {
+    long[] hits = from.takeAll();
+    int tags = 0;
+    for (long hit : hits) {
+      tags += table.tag((int) hit & (table.slots() - 1));
+    }
+    loadedTags = tags;
+    for (long hit : hits) {
+      count((int) hit, (int) (hit >>> Integer.SIZE));
+    }
+  }
+
+  private synchronized void countMiss(int tag) {
+    count(tag, -1);
+  }
+
+  private void count(int tag, int sizeBytes) {
     int slot = table.slot(tag);
+    // The sample may have been thinned since the key was let in.
+    if (tag >>> 27 <= shift || (table.uses(slot) >= HOT_USES && !table.isChanged(slot))) {
+      return;
+    }
     int heat = table.isChanged(slot) ? HeatScale.CHANGED : heat(slot);
     usesByHeat[heat] += 1L << shift;
     boolean isNew = table.tag(slot) == 0;
@@ -139,6 +191,9 @@ final class KeySample {
 
   private synchronized void update(int tag, int sizeBytes, boolean changed) {
     filledBytes += (long) Math.max(0, sizeBytes) << shift;
+    if (changed || table.isChanged(table.slot(tag))) {
+      catchUp();
+    }
     int slot = table.slot(tag);
     if (table.tag(slot) != 0) {
       set(slot, tag, table.uses(slot), sizeBytes, changed);

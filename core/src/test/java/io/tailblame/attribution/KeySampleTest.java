@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class KeySampleTest {
@@ -43,6 +44,17 @@ class KeySampleTest {
     sample.use(1, 952);
 
     assertThat(sample.usesByHeat().get(HeatScale.of(1, 1000))).isOne();
+  }
+
+  @Test
+  void anotherThreadsHitStaysBeforeTheChangeThatFollowedIt() {
+    sample.use(1, -1);
+    sample.filled(1, 952);
+    CompletableFuture.runAsync(() -> sample.use(1, 952), task -> new Thread(task).start()).join();
+    sample.changed(1);
+
+    assertThat(sample.usesByHeat().get(HeatScale.of(1, 1000))).isOne();
+    assertThat(sample.usesByHeat().get(HeatScale.CHANGED)).isZero();
   }
 
   @Test
