@@ -4,6 +4,9 @@ const SHARE = 0,
   BLAME = 1,
   HITS = 2,
   FEED_AGE = 3;
+const MAX_POINTS = 12000;
+const mean = (values) => values.reduce((sum, value) => sum + value) / values.length;
+const highest = (values) => Math.max(...values);
 const byId = (id) => document.getElementById(id);
 const percent = (part) => `${(100 * part).toFixed(1)}%`;
 const count = (value) => Math.round(value).toLocaleString("en");
@@ -28,6 +31,20 @@ function coloursOf(frames) {
   );
 }
 
+/** Splits frames into periods long enough that a chart of all backends has a bounded size. */
+function periodsOf(frames, backends) {
+  if (frames.length * backends <= MAX_POINTS) return frames.map((frame) => [frame]);
+  const seconds = frames.at(-1).seconds - frames[0].seconds;
+  // A power of two, so that the periods stay put as frames are added.
+  const length = 2 ** Math.ceil(Math.log2((seconds * backends) / MAX_POINTS));
+  const periods = new Map();
+  for (const frame of frames) {
+    const start = Math.floor(frame.seconds / length);
+    periods.set(start, [...(periods.get(start) ?? []), frame]);
+  }
+  return [...periods.values()];
+}
+
 function drawCharts(data, colours) {
   const { frames, measured } = data;
   const times = [...frames, ...measured].map((point) => point.seconds);
@@ -41,12 +58,16 @@ function drawCharts(data, colours) {
   const fleet = (name, points, read) => [
     { name, colour: "var(--ink)", points: points.map((p) => [p.seconds, read(p)]) },
   ];
-  const backends = (field) =>
+  const periods = periodsOf(frames, colours.size);
+  const backends = (field, merge = mean) =>
     [...colours].map(([name, colour]) => ({
       name,
       colour,
       isBackend: true,
-      points: frames.map((frame) => [frame.seconds, frame.backends[name]?.[field] ?? 0]),
+      points: periods.map((period) => [
+        period.at(-1).seconds,
+        merge(period.map((frame) => frame.backends[name]?.[field] ?? 0)),
+      ]),
     }));
 
   const goalMs = data.status.goal_seconds * 1000;
@@ -58,7 +79,7 @@ function drawCharts(data, colours) {
   chart("blame", 1000, thousandths).stack(backends(BLAME));
   chart("share", 1000, thousandths).stack(backends(SHARE));
   chart("hits", 1000, thousandths).lines(backends(HITS));
-  const withFeeds = backends(FEED_AGE).filter((series) => series.points.at(-1)[1] >= 0);
+  const withFeeds = backends(FEED_AGE, highest).filter((series) => series.points.at(-1)[1] >= 0);
   chart("feed", 2000, millis).lines(withFeeds);
   chart("heard", 1000, thousandths).lines(fleet("heard", frames, (frame) => frame.coverage));
 }
