@@ -28,11 +28,11 @@ and no tuning of it could matter. At best the run would take 50 minutes.
 | option | verdict |
 | --- | --- |
 | Simulate a few servers and multiply | Kept as `--servers`, for previews only. Queues of a few workers behave differently, and a pool of 5 is not a pool of 40. |
-| Run each server for 50 ms at a time, against the queue length of the step before | Not built. It would parallelise well, but the onset of overload is the thing being measured, and it cannot carry peer messages. |
+| Run each server for 50 ms at a time, against the queue of the step before | Rejected at first, for fear of blurring the onset of overload. It is the third design, and runs now. |
 | Optimistic execution with rollback | Not built: the shipping code has no undo. |
-| Conservative steps of one message delay | Built. It is exact. |
+| Conservative steps of one message delay | The second design. It is exact, and peers still move this way. |
 
-## What runs now
+## Second design: exact steps of one hop (commit d517d37)
 
 No machine can affect another in less than 0.25 ms, so within such a step they can run on different threads. Each step
 has two phases, servers and then services (backends, controller, clients), so the tables that one side writes and the
@@ -54,9 +54,70 @@ With the pool on, the same 120 s took 40 s. A page's 17 or so peer replies reach
 their writes to its store take about 50 µs that no other thread can share or prepare. More threads would not remove
 that.
 
-Threads spin, since a step is shorter than a wake-up. So that a busy machine does not stall every step, the caller
-takes over any job that has not started within a few microseconds. At a load average of 48 on 32 cores, one simulated
-minute took 50 s on 1 thread, 18 s on 4 and 15 s on 8.
+Threads spun, since a step is shorter than a wake-up. True size took 14 to 47 minutes with the pool off, and 36 to 47
+with it on.
+
+## Third design: servers run 50 ms at a time
+
+On the machine at hand a pointer chase took 19 ns over 1 MB and 207 ns over 2 MB: whatever left L2 went to memory. A
+page touches some twenty backends' tables, and its server's next page comes forty pages later. So the cure was to let
+one server make several pages in a row, which also removes nearly every barrier. Servers that do not pool meet only at
+the backends' queues and the controller.
+
+- **Writes and pages** depend on nothing, so they are made a step ahead. Readers see only those before their own time.
+- **The controller** ticks at the ends of steps, so policies are on time.
+- **Queues** are the approximation. After each step a backend puts that step's jobs through its queue in order, and
+  records the waits each millisecond. A fetch in the next step reads its wait from the record. Pages are Poisson, so
+  they see the queue's time average whichever instant they look at. A batch queues behind itself on a private copy.
+
+| larkspur, cold caches, shared 32-core machine | second design | third |
+| --- | --- | --- |
+| pool off, CPU for a lookup, first minute with compilation | 6.5 µs on 1 thread | 3 to 4 µs on 4 threads |
+| pool off, threads waiting | 51% of 8 | 5% of 4 |
+
+### The mistake: a queue that judged for itself (commit 57bbfbf)
+
+At first the backend took only arrival times, drew its own service times, and refused what it found overdue. Larkspur
+agreed window by window, and I landed it. Then `generated-50005` gave 1.06% slow pages against the exact 4.19%, on
+every seed. Under overload arrivals are not Poisson: servers hit their cap on fetches, and release them in bursts as
+earlier ones fail. Several bursts saw the same short wait and were all served, while the queue charged for one, so a
+backend served more than its capacity. Even steps of 1 ms gave 3.48%. Now the server decides each fetch's fate, and the
+queue is charged for exactly the work served. Any excess lengthens the next step's waits, so capacity is conserved.
+
+### How close it is
+
+Windows over goal / slow pages, pool off, with the same pages but other service times.
+
+| run | exact | 50 ms steps |
+| --- | --- | --- |
+| `generated-50005`, `shared-lru`, seeds 1 to 3 | 14.6% / 4.19, 4.24, 4.18% | 14.6% / 4.18, 4.30, 4.15% |
+| `generated-50003`, `shared-lru`, mean of 4 seeds | 65.1% / 32.5% | 63.8% / 32.0% |
+| `generated-50001`, `shared-lru` | 19.8% / 8.61% | 20.8% / 8.75% |
+| `generated-50002`, `shared-lru` | 6.3% / 0.157% | 3.1% / 0.152% |
+| `larkspur-quick`, `robinhood` with LRU (exact: 3 seeds) | 0% / 0.114% | 0% / 0.114% |
+| `larkspur-quick`, `shared-lru` with LRU (exact: 3 seeds) | 28.7% / 14.0% | 27.8% / 14.0% |
+
+A test also compares the waits of one worker with the formula for an M/D/1 queue.
+
+### With the pool on
+
+A peer answers in 0.25 ms, so servers still move together a hop at a time. They gain only the loss of the second phase,
+and stealing: each thread starts on its own servers, takes what others have not begun, and sleeps after 0.3 ms idle.
+A hop holds about 300 µs of work, of which half is in two or three jobs of 70 µs: a page, or its replies. Those cannot
+be split, and 21.6 million hops of 70 µs are 25 minutes on any number of threads. So 15 minutes needs faster memory.
+
+| tried or weighed | result |
+| --- | --- |
+| Idle threads preload their servers' next pages, as in the second design | Built and dropped: 2.5 to 3.1 s for 5 simulated seconds, against 1.9 to 2.8 s without. |
+| Steps of 250 ms, pool off | A quarter faster. Too near the deadline to trust. |
+| Biased locks, JDK 25 with compact headers, deeper inlining | Within the noise. A young generation of 64 MB was 40% slower. |
+| Store copies in a batch at the end of a step, or show homes each ask a step early | Not built. It would no longer be the pool that ships. |
+
+## Seeding Caffeine
+
+Caffeine admits one losing candidate in 128 by `ThreadLocalRandom`, which has no public seed and adds the thread's id at
+each draw. Seeding before each call therefore fixes only the first draw. But Caffeine hashes the candidate just before
+it draws, so the key's `hashCode` sets the thread's seed from the entry. It is a trick, and a test holds it in place.
 
 ## Checking every read
 
@@ -68,7 +129,7 @@ break the store in three ways and assert that each is caught.
 ## Smaller choices
 
 - A backend's queue is a heap of the times at which workers fall free. Service is first come, first served, so a
-  fetch's fate is known when it arrives, and it needs one event rather than three.
+  fetch's fate is known when it leaves, and it needs one event rather than three.
 - Zipf draws use an alias table over bands of ranks, with rejection inside a band. It is exact, a few KB for any key
   count, and 0.2% of the profile.
 - A longer controller cycle was first made by holding back the controller's ticks. Its election takes a gap of over
