@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
     showDefaultValues = true)
 public final class VersusCommand implements Callable<Integer> {
   private static final int ROUNDS = 3;
-  private static final int WARM_UP_ROUNDS = 2;
+  private static final int WARM_UP_ROUNDS = 3;
 
   @Option(names = "--values", split = ",", paramLabel = "SIZE", description = "Value sizes.")
   private List<String> values = List.of("200B", "2KB", "20KB");
