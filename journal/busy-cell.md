@@ -70,5 +70,12 @@ Sixteen servers on 8 cores, at `5f19801` and the commit after it. Other work too
 
 Only the first pair is a comparison. The price is in its last column: the backends take what the cell gives up.
 
+## Where it stops
+
+Fourteen servers on 4 cores fill them even unpooled, when 7% of pages are slow. Pooled, 62 to 74% are, and 7 to 8% fail. Taking
+the queues' own delay off what a hop saves gave up all the hops that it may, and was no better: 62 to 84% slow, and 13% failed. The
+pool was then a tenth of a profile, but a full machine has no tenth to give, and a page with one hop waits its turn for the
+processor twice more. That change was not kept.
+
 An earlier try, [phasing the hop in over 6 s](real-processes.md#cold-jvms), had shown nothing. It was measured while the listener
 accepted one connection at a time, which hid everything else.
