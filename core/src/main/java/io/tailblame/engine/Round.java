@@ -38,6 +38,7 @@ public final class Round {
   private @Nullable MeasuringSink measured;
   private long oldestHitNanos;
   private long lostNanos;
+  private long stallNanos;
 
   // Guarded by this once the round is sent.
   private long oldestAnswerNanos;
@@ -65,6 +66,14 @@ public final class Round {
    */
   public void shortenDeadlines(long lostNanos) {
     this.lostNanos = lostNanos;
+  }
+
+  /**
+   * Fails each later miss this much earlier, in case the caller stalls for that long. It is only a
+   * guess, so a miss keeps half its deadline whatever this says.
+   */
+  public void allowForStalls(long stallNanos) {
+    this.stallNanos = stallNanos;
   }
 
   /**
@@ -108,8 +117,9 @@ public final class Round {
   private Miss miss(Backend backend, Key key, Tier tier, long neededNanos) {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
     long deadlineNanos = backend.settings.deadlineNanos();
-    long expiresNanos =
-        beganNanos - lostNanos + deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
+    long marginNanos =
+        Math.min(deadlineNanos / DEADLINE_MARGIN_DIVISOR + stallNanos, deadlineNanos / 2);
+    long expiresNanos = beganNanos - lostNanos + deadlineNanos - marginNanos;
     boolean direct = neededNanos > oldestNanos || backend.skipsHop(key, lostNanos);
     Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, direct);
     misses.add(miss);
@@ -230,10 +240,22 @@ public final class Round {
     long nowNanos = scheduler.nanos();
     for (Miss miss : misses) {
       if (miss.expiresNanos <= nowNanos && !miss.ended()) {
-        miss.fail(tooLate(miss.backend));
+        miss.fail(overdue(miss.backend, nowNanos - beganNanos + lostNanos));
       }
     }
     scheduleDeadline();
+  }
+
+  private static LookupException overdue(Backend backend, long waitedNanos) {
+    long deadlineNanos = backend.settings.deadlineNanos();
+    if (waitedNanos >= deadlineNanos - 2 * deadlineNanos / DEADLINE_MARGIN_DIVISOR) {
+      return tooLate(backend);
+    }
+    String reason =
+        "no answer in "
+            + NANOSECONDS.toMillis(waitedNanos)
+            + " ms, and this server is stalling too often to wait longer";
+    return new LookupException(Kind.DEADLINE, backend.name(), reason);
   }
 
   private static LookupException tooLate(Backend backend) {

@@ -53,6 +53,7 @@ final class CommandLines {
                 "-XX:+ExitOnOutOfMemoryError",
                 "-XX:-UsePerfData",
                 "-XX:CICompilerCount=2",
+                "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED"));
     // A controller's heap grows with the fleet.
     boolean large =

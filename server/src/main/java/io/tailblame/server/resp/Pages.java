@@ -70,6 +70,7 @@ final class Pages {
     }
     Page page = open == null ? sidecar.engine().openPage() : open;
     Round round = page.round();
+    round.allowForStalls(sidecar.stalls().expectedNanos(round.beganNanos()));
     long waitedNanos = round.beganNanos() - line.joinedNanos();
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
       round.shortenDeadlines(waitedNanos);

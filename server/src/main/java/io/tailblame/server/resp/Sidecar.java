@@ -17,6 +17,7 @@ final class Sidecar {
   private final Clients clients;
   private final Function<Clients, String> info;
   private final Map<EventLoop, Line> lines = new ConcurrentHashMap<>();
+  private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
 
   Sidecar(Engine engine, Security security, Limits limits, Function<Clients, String> info) {
@@ -25,6 +26,7 @@ final class Sidecar {
     this.limits = limits;
     this.clients = new Clients(limits);
     this.info = info;
+    this.stalls = ThreadLocal.withInitial(() -> new Stalls(engine.scheduler()));
     this.backends = new BackendTable(engine.backends());
   }
 
@@ -41,6 +43,11 @@ final class Sidecar {
     return lines.computeIfAbsent(
         loop,
         unused -> new Line(engine.scheduler(), loop, turn -> loop.schedule(turn, 0, NANOSECONDS)));
+  }
+
+  /** Returns those of the calling event loop. */
+  Stalls stalls() {
+    return stalls.get();
   }
 
   Security security() {
