@@ -23,6 +23,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [fleet file](fleet-file.md) | How is it read, and what may an edit change? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
+| | [deadlines](deadlines.md) | Why were pages late under chaos? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |

@@ -34,7 +34,8 @@ application sees of that: delay, silence, a reset, or a connection that never re
 ## Deadlines were the hard part
 
 No run of the real code has shown a wrong or stale value, a breach of capacity or order, or a duplicate fetch. Lateness was
-another matter, because a dozen JVMs and their judge share one machine.
+another matter, because a dozen JVMs and their judge share one machine. Both allowances below were later removed, and
+[deadlines](deadlines.md) has the rest of the story.
 
 ### The client was late
 

@@ -1,0 +1,96 @@
+# Why were pages late under chaos?
+
+## The problem
+
+The campaign at e0f34d4 had 2,019 late pages in 6 runs of 40, and forgave 10,390 more because the driver had not looked in
+time. Each late run began in a write storm, so the storm was blamed, and the plan was to move its writer to another machine.
+That would have changed the test and left the server as it was.
+
+## Where the processor time went
+
+Seed 10, pooled, on 8 cores. The figures are cores, from the kernel's counts for each thread, a second at a time.
+
+| | calm | in a storm | why |
+| --- | --- | --- | --- |
+| Servers' event loops | 2.0 | 2.1 | 1.3 ms a page: the lab runs them on the quick compiler, and they wake for each answer |
+| Servers' feed threads | 0.03 | 0.55 | about 1 µs a change, in each of six servers |
+| Backends | 0.55 | 1.2 | a frame each way and a system call for each write |
+| The driver's load threads | 0.5 | 1.2 | the checker; see below |
+| The driver's writer | 0.02 | 0.2 | |
+| The proxies | 0.65 | 0.5 | |
+| A JVM that is starting | | 1.3 each | |
+
+So the first guess was wrong. The machine is over half full with no storm, and the servers' part in a storm was the small one.
+Lateness came when a storm, a restart or two and a hung backend met.
+
+The driver's lag was a bug of the checker's. It kept a list of each key's writes, and a read walked back to its version. In a
+storm the hottest key is written 2,000 times a second and may lawfully be 1.5 s old, so the commonest reads were the longest walks.
+The history is now searched, and a storm's writes travel in one frame for each backend and step: the same keys at the same times.
+
+## What a change costs
+
+`micro storm` on two 8-core virtual machines, with the last row on a shared 32-core one. Nanoseconds of processor time a write, with
+a million entries:
+
+| | server, skewed writes | server, even writes | relay, skewed | relay, even |
+| --- | --- | --- | --- | --- |
+| Before | 810, 936 | 1,111, 1,260 | 341, 370 | 307, 354 |
+| Repeats left out of answers | 484, 586 | 1,020, 1,110 | 401, 463 | 552, 594 |
+| And entries loaded 32 at a time | 389 | 819 | 405 | 629 |
+
+Leaving out repeats is a trade. The log pays for a hash table, which makes a relay dearer, and by two thirds when nothing repeats. But
+this relay has one reader, and a real one has dozens, each of which saves. The table loses keys on a collision, which is safe, since a
+repeat is harmless. Removing the *earlier* entry instead, as log compaction does, was rejected on paper: an answer that is cut short
+would then miss a change that lies inside its range.
+
+## What made a page late
+
+With the lab cheaper, 8 cores seldom showed a late page, so the same runs were squeezed onto 3 to 6. A probe thread timed each
+server's loop, read its scheduling counts, and took its stack while it stalled. Taking a stack lengthens a stall, so later runs took none.
+One late spell, on 6 cores:
+
+| when | what |
+| --- | --- |
+| 0 ms | A server that restarted 2 s ago, in a storm, while two controllers start. A collection takes 37 ms. |
+| 230 ms | A turn of its loop takes 81 ms: 16 running, 68 waiting for a core. |
+| 280 to 535 ms | The next takes 257 ms: 54 running, 177 waiting. It is accepting clients, and zeroing a new buffer. |
+| 500 to 1,200 ms | 122 pages end after 540 to 880 ms. Some timed out during that turn, and some were not read until after it. |
+
+Three things followed.
+
+1. **A waiting page held far more memory than its reply.** By far the commonest stack was `Unsafe.setMemory`: behind a hung backend
+   Netty kept adding chunks of megabytes, and zeroed each on the loop. A waiting page now keeps an exact copy.
+2. **The lab's servers ran with Netty's leak detector on**, which real ones do not.
+3. **A starved loop loses time that it cannot see.** It knows how long a page waited after it was read. It does not know how long the page
+   lay in the kernel, or how late the deadline's timer will run. A margin of 50 ms covers neither when a turn takes 100.
+
+The collector was a suspect and is a small part: the longest pause seen was 68 ms, on too few cores. Stalls were about three quarters
+waiting for a core.
+
+## A margin that follows the stalls
+
+A page meets three turns of its loop: to be accepted, to be read, and to be failed. So a miss fails earlier by three times a recent stall, but
+keeps at least half its deadline. The first version here used the longest stall of the last 2 s, and had 57 late pages in 15 squeezed runs, before
+waiting pages were made smaller. But then one pause would fail lookups early on a healthy machine, which an earlier estimate of lag
+was suspected of. So it uses the *second* longest.
+
+Pooled runs of 40 s, each pair on one machine with one seed, all with the loop's line and shedding already in:
+
+| cores | runs | fixed margin: late pages (runs) | longest | following margin: late pages (runs) | longest |
+| --- | --- | --- | --- | --- | --- |
+| 4 or 5 | 12 | 1,615 (8) | 855 ms | 0 | 597 ms |
+| 3 | 3 | 1,310 (3) | 978 ms | 82 (3) | 895 ms |
+
+On 4 or 5 cores it failed no more pages: 14.2% against 14.6%. On 3 it failed 21% against 14%. What remains is the first
+long stall after a calm, which nothing foretells. No server can answer while it has no core.
+
+## Forgiving nothing
+
+The driver's lag had been excused: a page was late only if the driver had looked after the deadline and found nothing. That hid
+exactly the pages in question, since the driver lags when the servers do. A driver that never lags cannot be promised on a shared
+machine. But the kernel knows when a socket last received data, and a connection carries one page. So a reply that looks late is timed
+by `TCP_INFO`, rounded against the server. The allowance for a healed server's backlog went too, now that a loop sheds its backlog. The rule is the first one again.
+
+Before these mends, on the same machines, four of the six bad runs were repeated. They had 1 late page and 65 forgiven, against the campaign's
+2,019. These machines were less busy than the campaign's, so a clean campaign alone would prove little, which is why the runs on fewer cores matter more.
+Seed 10 on 4 cores that other builds shared had 5,693 late pages and 16,617 forgiven.
