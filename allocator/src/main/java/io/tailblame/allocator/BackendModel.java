@@ -10,6 +10,9 @@ final class BackendModel implements Memory {
   static final double RECENT_SECONDS = 3;
   private static final double USUAL_SECONDS = 3600;
 
+  /** A queue this early is from empty caches, and says nothing of how backends are sized. */
+  private static final double COLD_SECONDS = 60;
+
   /** Traffic within this factor of the usual is noise. */
   private static final double CALM_TRAFFIC = 1.15;
 
@@ -78,7 +81,8 @@ final class BackendModel implements Memory {
     double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
     surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
     double kept = Average.kept(seconds, Spells.MEMORY_SECONDS);
-    queuedSeconds = queuedSeconds * kept + (speed.isQueueing() ? seconds : 0);
+    boolean overloaded = speed.isQueueing() && slowdowns.watchedSeconds() > COLD_SECONDS;
+    queuedSeconds = queuedSeconds * kept + (overloaded ? seconds : 0);
     foreseenSeconds *= kept;
 
     if (rate > 0) {

@@ -60,9 +60,14 @@ final class Spells implements Memory {
     return presentSeconds;
   }
 
+  /** Returns how much time it remembers. */
+  double watchedSeconds() {
+    return Arrays.stream(seconds).sum();
+  }
+
   /** Returns the part of the time spent at each degree. With little history it is the prior. */
   double[] history() {
-    double total = Arrays.stream(seconds).sum() + PRIOR_SECONDS;
+    double total = watchedSeconds() + PRIOR_SECONDS;
     double[] parts = new double[DEGREES];
     Arrays.setAll(parts, degree -> (seconds[degree] + PRIOR_SECONDS * prior(degree)) / total);
     return parts;
