@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.FixedRecvByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -32,41 +33,44 @@ import org.jspecify.annotations.Nullable;
 /**
  * Opens one source's or feed's sockets. Any thread may call it.
  *
- * <p>Name lookups and the arithmetic of TLS handshakes run on threads of its own, which exist only
- * while they have work, so neither holds up an event loop or another backend.
+ * <p>Name lookups and the arithmetic of TLS handshakes run on a thread of its own, which ends when
+ * it has long had no work, so neither holds up an event loop or another backend.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Nothing waits for a close or a shutdown.
 final class Dialer implements AutoCloseable {
   private static final int CONNECT_MILLIS = 2000;
-  private static final int HELPER_THREADS = 2;
+
+  /** What a connection reads in one turn of its loop, so that a flood cannot hold up the pages. */
+  private static final int BYTES_A_TURN = 128 << 10;
 
   private final EventLoopGroup loops;
   private final Class<? extends SocketChannel> channelType;
 
   /** Its queue holds at most one task for each connection. */
-  private final ThreadPoolExecutor helpers;
+  private final ThreadPoolExecutor helper;
 
   private Dialer(
       EventLoopGroup loops, Class<? extends SocketChannel> channelType, boolean ownsLoops) {
     this.loops = loops;
     this.channelType = channelType;
-    helpers =
+    helper =
         new ThreadPoolExecutor(
-            HELPER_THREADS,
-            HELPER_THREADS,
-            10,
+            1,
+            1,
+            60,
             SECONDS,
             new LinkedBlockingQueue<>(),
             new DefaultThreadFactory("tailblame-http-dial", true),
             new ThreadPoolExecutor.DiscardPolicy()) {
           @Override
-          protected void terminated() { // No sooner, since a helper hands its result to a loop.
+          protected void terminated() { // No sooner, since the helper hands its result to a loop.
             if (ownsLoops) {
               loops.shutdownGracefully(0, 5, SECONDS);
             }
           }
         };
-    helpers.allowCoreThreadTimeOut(true);
+    helper.allowCoreThreadTimeOut(true);
+    helper.prestartCoreThread(); // Or the first page would wait for one to start for each backend.
   }
 
   static Dialer on(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
@@ -94,7 +98,7 @@ final class Dialer implements AutoCloseable {
     EventLoop current = currentLoop();
     EventLoop loop = current == null ? loops.next() : current;
     Promise<Channel> opened = loop.newPromise();
-    helpers.execute(
+    helper.execute(
         () -> {
           try {
             List<InetAddress> addresses = List.of(InetAddress.getAllByName(origin.host()));
@@ -121,7 +125,7 @@ final class Dialer implements AutoCloseable {
       int port,
       @Nullable SSLEngine tls,
       Promise<Channel> opened) {
-    if (helpers.isShutdown()) {
+    if (helper.isShutdown()) {
       return;
     }
     ChannelFuture connecting =
@@ -129,6 +133,9 @@ final class Dialer implements AutoCloseable {
             .group(loop)
             .channel(channelType)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new FixedRecvByteBufAllocator(BYTES_A_TURN).maxMessagesPerRead(1))
             .handler(new UntilOpened(opened))
             .connect(addresses.get(0), port);
     connecting.addListener(
@@ -148,7 +155,7 @@ final class Dialer implements AutoCloseable {
       opened.setSuccess(channel);
       return;
     }
-    SslHandler handler = new SslHandler(tls, helpers);
+    SslHandler handler = new SslHandler(tls, helper);
     channel.pipeline().addFirst(handler);
     handler
         .handshakeFuture()
@@ -165,7 +172,7 @@ final class Dialer implements AutoCloseable {
 
   @Override
   public void close() {
-    helpers.shutdown();
+    helper.shutdown();
   }
 
   /** Keeps a failed handshake, which its caller reports, out of Netty's log. */
