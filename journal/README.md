@@ -16,7 +16,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
 | Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
-| | [backend clients](backend-clients.md) | Which library does each source use? |
+| | [backend clients](backend-clients.md) | Which library does each source use, and what bounds its memory? |
 | The fleet | [controllers](controllers.md) | How do they manage with no disk and no quorum? |
 | | [links](links.md) | Why one kind of link? |
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
