@@ -20,6 +20,7 @@ public record Fleet(
     String policy,
     boolean observeOnly,
     boolean pool,
+    boolean pacing,
     Security security,
     @Nullable Path trust,
     List<Address> controllers,
@@ -56,7 +57,8 @@ public record Fleet(
 
   /** Returns what a controller needs of this file. */
   public AllocatorSettings allocatorSettings() {
-    AllocatorSettings settings = AllocatorSettings.of(goalNanos).withPooling(pool);
+    AllocatorSettings settings =
+        AllocatorSettings.of(goalNanos).withPooling(pool).withPacing(pacing);
     for (BackendConfig backend : backends.values()) {
       settings = settings.withRule(backend.name(), backend.rule());
     }
@@ -81,6 +83,7 @@ public record Fleet(
         top.get("policy").or(Allocators.TAIL_BLAME).choice(Allocators.NAMES),
         top.get("observe_only").or("false").flag(),
         pool,
+        top.get("pacing").or("true").flag(),
         security(top, file),
         top.get("tls").ifPresent(tls -> pem(tls.get("trust"), file)),
         addresses(top.get("controllers")),

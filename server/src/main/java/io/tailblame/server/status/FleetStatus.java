@@ -54,6 +54,7 @@ public record FleetStatus(
    * @param idealShare where its share is heading: the advice, when only observing
    * @param heldBytes on the mean server
    * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
+   * @param fetchBudget the mean fetches that one server may have in flight, or 0 for no limit
    */
   public record BackendStatus(
       double share,
@@ -66,7 +67,8 @@ public record FleetStatus(
       double expiredRatio,
       double fetchesPerSecond,
       double fetchP99Seconds,
-      double feedAgeSeconds) {}
+      double feedAgeSeconds,
+      double fetchBudget) {}
 
   /** A change of share that the allocator chose. It took effect only if the controller led. */
   public record Move(String backend, double from, double to, String reason) {}
@@ -126,7 +128,8 @@ public record FleetStatus(
         lookups > 0 ? backend.perSecond(Counter.EXPIRED) / lookups : 0,
         backend.perSecond(Counter.FETCHES),
         backend.fetchLatency().quantileNanos(0.99) / 1e9,
-        backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9);
+        backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
+        view.policy().allocation().fetchBudgets().getOrDefault(name, 0f));
   }
 
   private static double part(int millionths) {
@@ -154,6 +157,7 @@ public record FleetStatus(
             meters
                 .backend(name)
                 .gauge("tailblame.fleet.share", each.share())
+                .gauge("tailblame.fleet.fetch.budget", each.fetchBudget())
                 .gauge("tailblame.fleet.blame", each.blame())
                 .gauge("tailblame.fleet.hit.ratio", each.hitRatio()));
   }

@@ -29,8 +29,9 @@ class DashboardTest {
   Path folder;
 
   private static FleetStatus status(double p99Seconds, Move... moves) {
-    var reviews = new BackendStatus(0.625, 0.7, false, 3L << 30, 0.9, 1e4, 0.8, 0, 2e3, 0.04, 0.2);
-    var ads = new BackendStatus(0.375, 0.3, false, 1L << 20, 0.1, 1e4, 0.1, 0, 9e3, 0.01, -1);
+    var reviews =
+        new BackendStatus(0.625, 0.7, false, 3L << 30, 0.9, 1e4, 0.8, 0, 2e3, 0.04, 0.2, 0);
+    var ads = new BackendStatus(0.375, 0.3, false, 1L << 20, 0.1, 1e4, 0.1, 0, 9e3, 0.01, -1, 0);
     return new FleetStatus(
         "c1",
         Role.LEADING,
