@@ -14,6 +14,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | The store | [eviction](eviction.md) | Which entries are kept? |
 | | [store layout](store-layout.md) | How do entries lie in the arena? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
+| | [embedded speed](embedded-speed.md) | Where does a lookup's time go? |
 | Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
 | | [backend clients](backend-clients.md) | Which library does each source use, and what bounds its memory? |
