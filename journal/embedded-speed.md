@@ -11,7 +11,7 @@ process, in turns of 50 ms, and we compared medians of 20 to 90 turns.
 
 ## The guess was wrong
 
-In a profile of the miss path, waiting for locks was 8% of a miss. The rest was flat: some forty cache lines, each last written by
+In a profile of four threads, waiting for locks was 8% of a miss. The rest was flat: by our count some thirty cache lines, each last written by
 another core. No lock was split, and the freshness rules stand as they were.
 
 Plotting the rate against time showed the larger thing. For the first seconds the cache was filling, then the compiler was redoing the
@@ -32,7 +32,7 @@ rows: the old one ("at first"), the settled one, and one in which every miss mus
 | Load 1 KB or all of a 2 KB entry ahead | 3.8 and 2.9 million, against 4.7. The processor's own prefetcher does it better, during the copy. |
 | Touch a 20 KB value every 64 B to 4 KB before copying it | Nothing, in C: 2.0 to 2.7 µs either way. That is one core's bandwidth. |
 | A second read path for entries within one segment, which works out the address once and not five times | 10.1 against 10.2 million. Dropped. |
-| Decline a write without the lock, or hand writes to another thread as Caffeine does | Not built. The first saves two cache lines of the forty. The second keeps fetched values on the heap for longer, and takes from the store its lack of threads, which the simulator needs. |
+| Decline a write without the lock, or hand writes to another thread as Caffeine does | Not built. The first saves two cache lines of the thirty. The second keeps fetched values on the heap for longer, and takes from the store its lack of threads, which the simulator needs. |
 
 At 20 KB both caches wait for memory, and a miss costs both the making of the value. Twice Caffeine's rate with misses would be more
 than we reach with none.
@@ -64,7 +64,7 @@ fewer would cure that, and cost the allocator precision to save 5 µs a page, so
 
 Under G1, p99.9 of hits was 1.8 to 2.7 ms. We suspected garbage from the hits. It is about a fifth of what is allocated; the rest comes with fetched
 values. And there was only one collection every two seconds. But each took 3 ms, and 0.1% of two seconds is 2 ms. It copied the same 3 MB of survivors
-every time, until they were fifteen collections old, and woke 23 threads to do it.
+every time, until they were fifteen collections old, and could wake 23 threads to do it.
 
 | 32 GB, 2 KB values, a quiet machine | usual pause | longest | p99.9 of hits |
 | --- | --- | --- | --- |
