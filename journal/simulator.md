@@ -97,6 +97,17 @@ Windows over goal / slow pages, pool off, with the same pages but other service 
 | `larkspur-quick`, `robinhood` with LRU (exact: 3 seeds) | 0% / 0.114% | 0% / 0.114% |
 | `larkspur-quick`, `shared-lru` with LRU (exact: 3 seeds) | 28.7% / 14.0% | 27.8% / 14.0% |
 
+Pacing closes a faster loop: a server reacts to its own fetches' latency. With it, slow pages under `tail-blame` were:
+
+| run | steps of 2 ms | 10 ms | 50 ms |
+| --- | --- | --- | --- |
+| `generated-50003`, 4 servers, mean of 4 seeds | 0.83% | 0.89% | 0.66% |
+| `generated-50005`, 4 servers, mean of 4 seeds (2.4% to 3.9%) | 3.38% | 2.80% | 3.24% |
+| five generated scenarios of 16 servers or more, mean | 1.93% | | 1.93% |
+| `larkspur-quick` under `static`, first 4 minutes | 0.192% | 0.190% | 0.195% |
+
+So a long step flatters a fleet of four by a fifth. Small fleets and pooled ones gain no speed from it, and use 10 ms.
+
 A test also compares the waits of one worker with the formula for an M/D/1 queue.
 
 ### With the pool on

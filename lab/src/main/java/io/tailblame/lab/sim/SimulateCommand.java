@@ -54,6 +54,9 @@ public final class SimulateCommand implements Callable<Integer> {
   /** With fewer pages a second than this, a thread would mostly wait for the others. */
   private static final int PAGES_A_THREAD = 1000;
 
+  /** Fewer stay in the processor's cache anyway, and each one's pacing visibly moves the queues. */
+  private static final int SERVERS_FOR_LONG_STEPS = 16;
+
   enum Eviction {
     DEFAULT,
     LRU
@@ -122,8 +125,8 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--step",
       paramLabel = "T",
-      description = "How late fetches see their backend's queue. Less is slower. Default: 50ms.")
-  private String step = "50ms";
+      description = "How late fetches see their backend's queue. Default: 10ms or 50ms.")
+  private @Nullable String step;
 
   @Option(
       names = "--threads",
@@ -200,10 +203,6 @@ public final class SimulateCommand implements Callable<Integer> {
     if (cycleNanos == 0 || cycleNanos % SECOND_NANOS != 0) {
       throw new ConfigException("--cycle: write a whole number of seconds, such as 5s");
     }
-    long stepNanos = RunFlags.nanos("--step", step);
-    if (stepNanos < VirtualTime.HOP_NANOS || Controller.TICK_NANOS % stepNanos != 0) {
-      throw new ConfigException("--step: write 0.25ms or more that divides 250ms, such as 1ms");
-    }
     boolean ours = !caffeine && eviction == Eviction.DEFAULT;
     LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;
     return new Setup(
@@ -212,7 +211,16 @@ public final class SimulateCommand implements Callable<Integer> {
         (int) (cycleNanos / SECOND_NANOS),
         ours ? ArenaStore::sizesOnly : rival,
         refresh == null ? ours : refresh == Switch.ON,
-        stepNanos);
+        stepNanos(scenario));
+  }
+
+  private long stepNanos(Scenario scenario) {
+    boolean gains = !flags.pooled() && scenario.servers() >= SERVERS_FOR_LONG_STEPS;
+    long nanos = RunFlags.nanos("--step", step != null ? step : gains ? "50ms" : "10ms");
+    if (nanos < VirtualTime.HOP_NANOS || Controller.TICK_NANOS % nanos != 0) {
+      throw new ConfigException("--step: write 0.25ms or more that divides 250ms, such as 1ms");
+    }
+    return nanos;
   }
 
   private AllocatorSettings allocatorSettings(Scenario scenario) {
