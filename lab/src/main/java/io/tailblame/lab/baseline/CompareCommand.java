@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
 public final class CompareCommand implements Callable<Integer> {
   private static final String LRU = "+lru";
   private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final Pattern BEFORE_FLAG = Pattern.compile("\\s+(?=--)");
 
   @Parameters(arity = "1..*", paramLabel = "SCENARIO", description = "Scenario files.")
   private List<Path> files;
@@ -129,7 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
           (contender, own) -> {
             for (long seed : seeds) {
               Path stem = folder.resolve(label(file) + "." + contender + "." + seed);
-              runs.add(pool.submit(() -> run(file, own + " " + flags + " --seed " + seed, stem)));
+              runs.add(pool.submit(() -> run(file, merged(flags, own, "--seed " + seed), stem)));
             }
           });
     }
@@ -150,6 +151,15 @@ public final class CompareCommand implements Callable<Integer> {
       System.out.println("A promise was broken: see 'violations' in the logs in " + folder);
     }
     return exitCode;
+  }
+
+  /** Joins lines of flags. Where two give the same flag, the later one wins. */
+  private static String merged(String... lines) {
+    Map<String, String> byName = new LinkedHashMap<>();
+    BEFORE_FLAG
+        .splitAsStream(String.join(" ", lines).strip())
+        .forEach(flag -> byName.put(flag.split("[\\s=]", 2)[0], flag));
+    return String.join(" ", byName.values());
   }
 
   private JsonNode run(Path scenario, String runFlags, Path stem)

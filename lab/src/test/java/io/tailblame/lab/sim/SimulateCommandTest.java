@@ -71,6 +71,14 @@ class SimulateCommandTest {
     assertThat(folder.resolve("runs/small.static.7.json")).content().contains("\"off\"");
   }
 
+  @Test
+  void aColumnsOwnFlagsWinOverThoseForEveryRun() throws IOException {
+    String flags = "--policies static --seeds 7 --results @runs --flags=--pool=on";
+    assertThat(run("compare", flags + " --also off=--pool=off")).isZero();
+    assertThat(folder.resolve("runs/small.static.7.json")).content().doesNotContain("\"off\"");
+    assertThat(folder.resolve("runs/small.off.7.json")).content().contains("\"off\"");
+  }
+
   @ParameterizedTest
   @CsvSource({
     "--policy lfu, write one of",
