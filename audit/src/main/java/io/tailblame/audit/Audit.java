@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -50,6 +51,12 @@ public final class Audit implements Callable<Integer> {
       description = "Connections to each server, up to " + MAX_READERS + ".")
   int readers = MAX_READERS;
 
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "DIR",
+      description = "In place of the faults, starts on the release in DIR and upgrades in turn.")
+  @Nullable Path upgradeFrom;
+
   @Option(names = "--help", usageHelp = true, description = "Shows this.")
   boolean help;
 
@@ -71,10 +78,15 @@ public final class Audit implements Callable<Integer> {
   }
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws Exception {
     if (seconds < 1 || seconds > MAX_SECONDS || readers < 1 || readers > MAX_READERS) {
       System.err.println(
           "--seconds must be 1 to " + MAX_SECONDS + ", and --readers 1 to " + MAX_READERS);
+      return 2;
+    }
+    Release release = upgradeFrom == null ? Release.current() : Release.in(upgradeFrom);
+    if (!Files.isExecutable(Path.of(release.launcher()))) {
+      System.err.println("There is no launcher at " + release.launcher());
       return 2;
     }
     Path root = Files.createTempDirectory("tailblame-audit-");
@@ -85,12 +97,16 @@ public final class Audit implements Callable<Integer> {
     var verdict = new Verdict();
     var seeds = new SplittableRandom(seed);
 
-    var fleet = new Fleet(root, pool == Pool.ON, history, verdict);
-    fleet.redis.awaitAnswer();
+    var fleet = new Fleet(root, pool == Pool.ON, release, history, verdict);
     fleet.start();
     var load = new Load(fleet, history);
     load.start(seeds.split(), readers);
-    Faults.run(fleet, history, seeds.split(), seconds);
+    if (upgradeFrom == null) {
+      Faults.run(fleet, history, seeds.split(), seconds);
+    } else {
+      Upgrade.run(fleet, history, seeds.split(), seconds);
+    }
+    Overload.run(fleet, history, seeds.split());
     Threads.sleep(CALM_MS);
     load.stop();
     load.readBack();
@@ -124,15 +140,16 @@ public final class Audit implements Callable<Integer> {
     long failed =
         history.pages.stream()
             .flatMap(page -> page.answers().stream())
-            .filter(answer -> answer.version() == Answer.ERROR)
+            .filter(Answer::failed)
             .count();
     System.out.printf(
-        "%,d faults, %,d writes, %,d pages, %,d failed lookups, %,d policies%n",
+        "%,d faults, %,d writes, %,d pages, %,d failed lookups, %,d policies, %,d pages shed by one server%n",
         history.faults.size(),
         history.writes.size(),
         history.pages.size(),
         failed,
-        history.infos.stream().map(Info::policy).distinct().count());
+        history.infos.stream().map(Info::policy).distinct().count(),
+        history.infos.stream().mapToLong(Info::shedPages).max().orElse(0));
   }
 
   /** Lists a directory's contents before the directory. */

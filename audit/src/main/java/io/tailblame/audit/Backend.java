@@ -14,9 +14,14 @@ enum Backend {
   /** Redis, with a feed through the relays. */
   STOCK(10_000, 2048),
   /** The same Redis under another prefix, with a direct feed. */
-  PRICES(10_000, 256);
+  PRICES(10_000, 256),
+  /** HTTP with no feed, and values of up to 15 MB that are never written. */
+  MEDIA(64, 7_500_000);
 
   static final List<Backend> ALL = List.of(values());
+
+  /** Those that are read and written throughout. */
+  static final List<Backend> STEADY = List.of(CATALOG, ACCOUNTS, RATES, STOCK, PRICES);
 
   final int keys;
   final int meanBytes;

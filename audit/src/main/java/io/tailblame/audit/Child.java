@@ -4,10 +4,14 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A process that can be signalled and started again. One thread at a time may drive it. */
 final class Child {
@@ -18,8 +22,8 @@ final class Child {
   private final ProcessBuilder builder;
   private final BooleanSupplier answers;
   private final Verdict verdict;
-  private int starts;
-  private Process process;
+  private final AtomicInteger starts = new AtomicInteger();
+  private @Nullable Process process;
 
   Child(
       Path directory,
@@ -33,23 +37,38 @@ final class Child {
     this.answers = answers;
     this.verdict = verdict;
     builder =
-        new ProcessBuilder(command)
+        new ProcessBuilder(new ArrayList<>(command))
             .directory(directory.toFile())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(directory.resolve("log").toFile()));
     builder.environment().putAll(environment);
-    process = launch();
+  }
+
+  /** Takes effect at the next start. */
+  void use(Release release) {
+    builder.command().set(0, release.launcher());
+    builder.environment().put("TAILBLAME_LIB", release.jars());
+  }
+
+  void start() throws IOException {
+    builder.environment().put("AUDIT_PROCESS", name + "." + starts.incrementAndGet());
+    process = builder.start();
+  }
+
+  /** Any thread may ask. */
+  int starts() {
+    return starts.get();
   }
 
   void restart() throws IOException {
-    process = launch();
+    start();
     awaitAnswer();
   }
 
   void awaitAnswer() throws IOException {
     double giveUp = History.now() + PATIENCE_S * 1000;
     while (!answers.getAsBoolean()) {
-      if (!process.isAlive() || History.now() > giveUp) {
+      if (!process().isAlive() || History.now() > giveUp) {
         throw new IOException(name + " does not answer; see " + directory);
       }
       Threads.sleep(10);
@@ -57,19 +76,18 @@ final class Child {
   }
 
   void signal(String signal) throws IOException, InterruptedException {
-    verdict.check(Promise.CLEAN_EXIT, process.isAlive(), () -> name + " died by itself");
-    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid()).start().waitFor();
+    verdict.check(Promise.CLEAN_EXIT, process().isAlive(), () -> name + " died by itself");
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process().pid()).start().waitFor();
   }
 
   void end(String signal) throws IOException, InterruptedException {
     signal(signal);
-    boolean ended = process.waitFor(PATIENCE_S, TimeUnit.SECONDS);
+    boolean ended = process().waitFor(PATIENCE_S, TimeUnit.SECONDS);
     verdict.check(Promise.CLEAN_EXIT, ended, () -> name + " outlived SIG" + signal);
-    process.destroyForcibly().waitFor();
+    process().destroyForcibly().waitFor();
   }
 
-  private Process launch() throws IOException {
-    builder.environment().put("AUDIT_PROCESS", name + "." + ++starts);
-    return builder.start();
+  private Process process() {
+    return Objects.requireNonNull(process, "not started");
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,10 @@ import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 
-/** One Jedis connection, which is dialled again after it breaks. For one thread. */
+/**
+ * One Jedis connection, which is dialled again after it breaks, or once the audit has replaced the
+ * process that it led to. Any other broken connection is the server's doing. For one thread.
+ */
 final class Client implements AutoCloseable {
   /** Longer than any pause, so that a write is never both given up and applied later. */
   private static final int TIMEOUT_MS = 20_000;
@@ -32,10 +36,14 @@ final class Client implements AutoCloseable {
   private final String name;
   private final int port;
   private final String password;
+  private final IntSupplier starts;
   private @Nullable Connection connection;
   private int dials;
+  private int startsAtDial;
 
-  Client(String name, int port, String password) {
+  /** {@code starts} counts the processes that have had that port. */
+  Client(String name, int port, String password, IntSupplier starts) {
+    this.starts = starts;
     this.name = name;
     this.port = port;
     this.password = password;
@@ -56,13 +64,14 @@ final class Client implements AutoCloseable {
   /** Sends all the pages, and only then reads their replies. */
   List<Page> read(Read read, List<List<Key>> pages) {
     List<Page> replies = new ArrayList<>();
-    byte[] command = (read == Read.SKIPPING ? "TB.FRESH" : "MGET").getBytes(UTF_8);
     double sent = History.now();
     try {
       Connection open = open();
       sent = History.now();
       for (List<Key> keys : pages) {
-        open.sendCommand(() -> command, keys.stream().map(Key::toString).toArray(String[]::new));
+        String command = read == Read.SKIPPING ? "TB.FRESH" : keys.size() == 1 ? "GET" : "MGET";
+        open.sendCommand(
+            () -> command.getBytes(UTF_8), keys.stream().map(Key::toString).toArray(String[]::new));
       }
       for (List<Key> keys : pages) {
         Object reply = open.getMany(1).get(0);
@@ -88,12 +97,19 @@ final class Client implements AutoCloseable {
       if (element instanceof byte[] value) {
         version = key.versionOf(value);
       } else if (element instanceof JedisDataException e) {
-        version = Answer.ERROR;
+        version = failure(String.valueOf(e.getMessage()));
         error = error.isEmpty() ? key + " " + e.getMessage() : error;
       }
       answers.add(new Answer(key, version));
     }
     return new Page(name, read, sent, arrived, answers, error);
+  }
+
+  private static int failure(String message) {
+    if (message.startsWith("TIMEOUT ")) {
+      return Answer.TIMEOUT;
+    }
+    return message.startsWith("OVERLOADED ") ? Answer.OVERLOADED : Answer.ERROR;
   }
 
   Optional<Info> info() {
@@ -109,7 +125,10 @@ final class Client implements AutoCloseable {
           new Use(count.apply("target_bytes"), count.apply("held_bytes"), count.apply("fetches")));
     }
     long capacityBytes = Long.parseLong(field(info, "capacity_bytes"));
-    return new Info(name, History.now(), field(info, "policy_version"), capacityBytes, uses);
+    // A release that is being upgraded from may not count them.
+    long shedPages = info.contains("shed_pages") ? Long.parseLong(field(info, "shed_pages")) : 0;
+    return new Info(
+        name, History.now(), field(info, "policy_version"), capacityBytes, shedPages, uses);
   }
 
   private static String field(String text, String name) {
@@ -125,8 +144,13 @@ final class Client implements AutoCloseable {
   }
 
   private Connection open() {
+    int started = starts.getAsInt();
+    if (started != startsAtDial) {
+      close();
+    }
     if (connection == null) {
       dials++;
+      startsAtDial = started;
       var config = DefaultJedisClientConfig.builder().password(password).timeoutMillis(TIMEOUT_MS);
       connection = new Connection(new HostAndPort("127.0.0.1", port), config.build());
     }

@@ -3,7 +3,7 @@ package io.tailblame.audit;
 import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
-import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.HttpService.Manner;
 import io.tailblame.audit.Threads.Task;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -16,18 +16,18 @@ import java.util.SplittableRandom;
  * time, so faults of different lanes overlap. A seed fixes each lane's order, lengths and gaps.
  */
 final class Faults {
+  private static final int STORM_KEYS_PER_SECOND = 100_000;
+
   private interface Lane {
     void strike(Faults faults) throws Exception;
   }
 
   private final Fleet fleet;
-  private final History history;
-  private final SplittableRandom random;
+  private final Striker striker;
 
-  private Faults(Fleet fleet, History history, SplittableRandom random) {
+  private Faults(Fleet fleet, Striker striker) {
     this.fleet = fleet;
-    this.history = history;
-    this.random = random;
+    this.striker = striker;
   }
 
   /** Returns once the time is up and the last fault has been undone. */
@@ -42,170 +42,142 @@ final class Faults {
             lane -> lane.relay(fleet.relays.get(0)),
             lane -> lane.relay(fleet.relays.get(1)),
             Faults::http,
-            Faults::redis);
-    List<Thread> threads = new ArrayList<>();
+            Faults::redis,
+            Faults::storm);
+    List<Task> tasks = new ArrayList<>();
     for (Lane lane : lanes) {
-      var faults = new Faults(fleet, history, seeds.split());
-      threads.add(
-          Threads.start(
-              () -> {
-                while (History.now() < end) {
-                  lane.strike(faults);
-                }
-              }));
+      var faults = new Faults(fleet, new Striker(history, seeds.split()));
+      tasks.add(
+          () -> {
+            while (History.now() < end) {
+              lane.strike(faults);
+            }
+          });
     }
-    for (Thread thread : threads) {
-      thread.join();
-    }
+    Threads.runAll(tasks);
   }
 
   private void server(List<Server> servers) throws Exception {
-    rest(1, 5);
-    Server server = pick(servers);
+    striker.rest(1, 5);
+    Server server = striker.pick(servers);
     Child child = server.child();
-    switch (random.nextInt(10)) {
-      case 0 -> end(child, "KILL", Effect.SERVER_DOWN, length());
-      case 1 -> end(child, "TERM", Effect.SERVER_DOWN, length());
+    String name = child.name;
+    double millis = striker.length();
+    switch (striker.random.nextInt(10)) {
+      case 0 -> striker.end(child, "KILL", Effect.SERVER_DOWN, millis);
+      case 1 -> striker.end(child, "TERM", Effect.SERVER_DOWN, millis);
       case 2 -> {
         Task wipe =
             () -> {
               child.end("KILL");
               Files.deleteIfExists(child.directory.resolve("state/policy"));
             };
-        hold(child.name, "killed, disk lost", Effect.DISK_LOST, length(), wipe, child::restart);
+        striker.hold(name, "killed, disk lost", Effect.DISK_LOST, millis, wipe, child::restart);
       }
-      case 3, 4 -> pause(child, Effect.SERVER_DOWN, length());
-      case 5, 6 -> cut(child.name, "peers", List.of(server.peers()), Effect.NONE, length());
-      case 7 -> cut(child.name, "relays", server.relays(), Effect.NONE, length());
+      case 3, 4 -> striker.pause(child, Effect.SERVER_DOWN, millis);
+      case 5, 6 -> striker.cut(name, "peers", List.of(server.peers()), Effect.NONE, millis);
+      case 7 -> striker.cut(name, "relays", server.relays(), Effect.NONE, millis);
       case 8 ->
-          hold(child.name, "file edited", Effect.NONE, 1500, () -> Fleet.edit(child), () -> {});
-      default -> cut(child.name, "controllers", server.controllers(), Effect.UNHEARD, length());
+          striker.hold(name, "file edited", Effect.NONE, 1500, () -> Fleet.edit(child), () -> {});
+      default -> striker.cut(name, "controllers", server.controllers(), Effect.UNHEARD, millis);
     }
   }
 
   private void controller() throws Exception {
-    rest(4, 6);
+    striker.rest(4, 6);
     int index = fleet.leads(fleet.controllers.get(0)) ? 0 : 1;
     Child child = fleet.controllers.get(index).child();
     Child other = fleet.controllers.get(1 - index).child();
-    switch (random.nextInt(5)) {
-      case 0 -> end(child, "KILL", Effect.LEADER_DOWN, 6000);
-      case 1 -> pause(child, Effect.LEADER_DOWN, 6000);
-      case 2 -> pause(child, Effect.NONE, random.nextDouble(200, 3000));
+    switch (striker.random.nextInt(5)) {
+      case 0 -> striker.end(child, "KILL", Effect.LEADER_DOWN, 6000);
+      case 1 -> striker.pause(child, Effect.LEADER_DOWN, 6000);
+      case 2 -> striker.pause(child, Effect.NONE, striker.random.nextDouble(200, 3000));
       case 3 -> {
         Task killBoth =
             () -> {
               child.end("KILL");
-              end(other, "KILL", Effect.NONE, 5000);
+              striker.end(other, "KILL", Effect.NONE, 5000);
             };
-        hold(child.name, "KILL", Effect.NONE, 0, killBoth, child::restart);
+        striker.hold(child.name, "KILL", Effect.NONE, 0, killBoth, child::restart);
       }
       default -> {
         List<Link> links =
             fleet.servers.stream().map(server -> server.controllers().get(index)).toList();
-        cut(child.name, "servers", links, Effect.LEADER_DOWN, 6000);
+        striker.cut(child.name, "servers", links, Effect.LEADER_DOWN, 6000);
       }
     }
   }
 
   private void relay(Relay relay) throws Exception {
-    rest(1, 6);
-    switch (random.nextInt(3)) {
-      case 0 -> end(relay.child(), "KILL", Effect.NONE, length());
-      case 1 -> pause(relay.child(), Effect.NONE, length());
+    striker.rest(1, 6);
+    double millis = striker.length();
+    switch (striker.random.nextInt(3)) {
+      case 0 -> striker.end(relay.child(), "KILL", Effect.NONE, millis);
+      case 1 -> striker.pause(relay.child(), Effect.NONE, millis);
       default -> {
         String name = relay.child().name;
         Set<String> unanswered = fleet.service(Backend.CATALOG).unanswered;
-        hold(
-            name,
-            "cut from catalog",
-            Effect.NONE,
-            length(),
-            () -> unanswered.add(name),
-            () -> unanswered.remove(name));
+        Task cut = () -> unanswered.add(name);
+        Task heal = () -> unanswered.remove(name);
+        striker.hold(name, "cut from catalog", Effect.NONE, millis, cut, heal);
       }
     }
   }
 
   private void http() throws Exception {
-    rest(1, 3);
+    striker.rest(1, 3);
     Backend backend =
-        pick(List.of(Backend.CATALOG, Backend.CATALOG, Backend.ACCOUNTS, Backend.RATES));
+        striker.pick(List.of(Backend.CATALOG, Backend.CATALOG, Backend.ACCOUNTS, Backend.RATES));
     HttpService service = fleet.service(backend);
     String name = backend.host();
     Effect down = Effect.BACKEND_DOWN;
-    switch (random.nextInt(6)) {
+    double millis = striker.length();
+    switch (striker.random.nextInt(8)) {
       case 0, 1, 2 -> {
-        int delayMs = pick(List.of(30, 300, 1700, 60_000));
+        int delayMs = striker.pick(List.of(30, 300, 1700, 2300, 60_000));
         Task slow = () -> service.delayMs = delayMs;
-        hold(name, "takes " + delayMs + " ms", down, length(), slow, () -> service.delayMs = 1);
+        Task mend = () -> service.delayMs = 1;
+        striker.hold(name, "takes " + delayMs + " ms", down, millis, slow, mend);
       }
-      case 3 ->
-          hold(
-              name,
-              "gives 500",
-              down,
-              length(),
-              () -> service.failing = true,
-              () -> service.failing = false);
-      case 4 -> hold(name, "new epoch", down, 0, service::newEpoch, () -> {});
+      case 3, 4 -> {
+        Manner manner = striker.pick(List.of(Manner.FAILING, Manner.STALLING, Manner.CUT_SHORT));
+        Task mend = () -> service.manner = Manner.WELL;
+        striker.hold(name, manner.name(), down, millis, () -> service.manner = manner, mend);
+      }
+      case 5 -> striker.hold(name, "closed", down, millis, service::close, service::listen);
+      case 6 -> striker.during(name, "new epoch", down, service::newEpoch);
       default -> {
         Task silence = () -> service.feedSilent = true;
-        hold(name, "feed silent", Effect.NONE, length(), silence, () -> service.feedSilent = false);
+        Task mend = () -> service.feedSilent = false;
+        striker.hold(name, "feed silent", Effect.NONE, millis, silence, mend);
       }
     }
   }
 
   private void redis() throws Exception {
-    rest(8, 20);
-    if (random.nextBoolean()) {
-      end(fleet.redis, "KILL", Effect.BACKEND_DOWN, length());
+    striker.rest(8, 20);
+    if (striker.random.nextBoolean()) {
+      striker.end(fleet.redis, "KILL", Effect.BACKEND_DOWN, striker.length());
     } else {
-      pause(fleet.redis, Effect.BACKEND_DOWN, length());
+      striker.pause(fleet.redis, Effect.BACKEND_DOWN, striker.length());
     }
   }
 
-  private void end(Child child, String signal, Effect effect, double millis) throws Exception {
-    hold(child.name, signal, effect, millis, () -> child.end(signal), child::restart);
-  }
-
-  private void pause(Child child, Effect effect, double millis) throws Exception {
-    Task resume =
+  /** Buries the real changes among others, of keys that nobody reads, so that none hides a loss. */
+  private void storm() throws Exception {
+    striker.rest(8, 20);
+    Backend backend = striker.pick(List.of(Backend.CATALOG, Backend.ACCOUNTS));
+    double end = History.now() + striker.length();
+    int distinct = striker.pick(List.of(100, 1_000_000));
+    SplittableRandom random = striker.random.split();
+    Task storm =
         () -> {
-          child.signal("CONT");
-          child.awaitAnswer();
+          for (double due = History.now(); due < end; due += 10) {
+            Threads.sleep(due - History.now());
+            var ranks = random.ints(STORM_KEYS_PER_SECOND / 100, 1, distinct + 1);
+            fleet.service(backend).announce(ranks.map(rank -> backend.keys + rank));
+          }
         };
-    hold(child.name, "STOP", effect, millis, () -> child.signal("STOP"), resume);
-  }
-
-  private void cut(String name, String from, List<Link> links, Effect effect, double millis)
-      throws Exception {
-    String what = pick(List.of("requests", "replies", "both"));
-    var cut = new Link.Cut(!what.equals("replies"), !what.equals("requests"));
-    Task begin = () -> links.forEach(link -> link.cuts.add(cut));
-    Task heal = () -> links.forEach(link -> link.cuts.remove(cut));
-    hold(name, "cut from " + from + " (" + what + ")", effect, millis, begin, heal);
-  }
-
-  private void hold(String target, String what, Effect effect, double millis, Task begin, Task undo)
-      throws Exception {
-    double from = History.now();
-    begin.run();
-    Threads.sleep(millis);
-    undo.run();
-    history.faults.add(new Fault(target, what, effect, from, History.now()));
-  }
-
-  /** Half are shorter than the 2 s lease, and half longer. */
-  private double length() {
-    return random.nextBoolean() ? random.nextDouble(100, 2000) : random.nextDouble(2000, 6000);
-  }
-
-  private void rest(int minSeconds, int maxSeconds) {
-    Threads.sleep(1000 * random.nextDouble(minSeconds, maxSeconds));
-  }
-
-  private <T> T pick(List<T> choices) {
-    return choices.get(random.nextInt(choices.size()));
+    striker.during(backend.host(), "storm on " + distinct + " keys", Effect.NONE, storm);
   }
 }

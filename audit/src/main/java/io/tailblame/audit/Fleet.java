@@ -47,21 +47,25 @@ final class Fleet {
   private final Map<Backend, HttpService> services = new EnumMap<>(Backend.class);
   private final Path root;
   private final boolean pool;
+  private final Release release;
   private final Verdict verdict;
   private final int redisPort;
 
   /** Below any ephemeral range, so that no connection takes a dead process's port. */
   private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 40;
 
-  Fleet(Path root, boolean pool, History history, Verdict verdict) throws IOException {
+  Fleet(Path root, boolean pool, Release release, History history, Verdict verdict)
+      throws IOException {
     this.root = root;
     this.pool = pool;
+    this.release = release;
     this.verdict = verdict;
     Set<Backend> pooled = pool ? EnumSet.complementOf(EnumSet.of(Backend.ACCOUNTS)) : Set.of();
+    Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys).forEach(key -> key.value(0));
     leaks = new Leaks(List.of(secret, redisPassword), pooled, verdict);
     for (Backend backend : Backend.ALL) {
       if (!backend.isRedis()) {
-        services.put(backend, new HttpService(backend, history));
+        services.put(backend, new HttpService(backend, freePort(), history));
       }
     }
     redisPort = freePort();
@@ -70,10 +74,13 @@ final class Fleet {
     String flags = "--bind 127.0.0.1 --appendonly yes --appendfsync no --port " + redisPort;
     List<String> command = new ArrayList<>(List.of(("redis-server " + flags).split(" ")));
     command.addAll(List.of("--save", "", "--dir", data.toString(), "--requirepass", redisPassword));
-    redis = new Child(data, command, Map.of(), () -> answers(redisClient(), "DBSIZE"), verdict);
+    redis =
+        new Child(
+            data, command, Map.of(), () -> answers(redisPort, redisPassword, "DBSIZE"), verdict);
   }
 
   void start() throws IOException {
+    redis.restart();
     for (int i = 0; i < 2; i++) {
       int port = freePort();
       int http = freePort();
@@ -100,7 +107,7 @@ final class Fleet {
   private Server startServer(int index) throws IOException {
     int port = freePort();
     int peerPort = freePort();
-    var peers = new Link(peerPort, leaks::onPeerLink);
+    var peers = new Link(peerPort, leaks.peerTap("server-" + index));
     List<Link> toControllers = new ArrayList<>();
     for (Controller controller : controllers) {
       toControllers.add(new Link(controller.port(), leaks::onLink));
@@ -113,8 +120,7 @@ final class Fleet {
         "--listen %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
             .formatted(port, peerPort, peers.address(), 8 + 2 * index);
     String file = file(toControllers, toRelays);
-    Child child =
-        launch("server", index, file, flags, () -> answers(new Client("", port, secret), "INFO"));
+    Child child = launch("server", index, file, flags, () -> answers(port, secret, "INFO"));
     return new Server(child, port, peers, toControllers, toRelays);
   }
 
@@ -132,11 +138,11 @@ final class Fleet {
   }
 
   Client client(Server server) {
-    return new Client(server.child().name, server.port(), secret);
+    return new Client(server.child().name, server.port(), secret, server.child()::starts);
   }
 
   Client redisClient() {
-    return new Client("redis", redisPort, redisPassword);
+    return new Client("redis", redisPort, redisPassword, redis::starts);
   }
 
   boolean leads(Controller controller) {
@@ -160,10 +166,13 @@ final class Fleet {
     String id = role + "-" + index;
     Path directory = Files.createDirectories(root.resolve(id));
     Files.writeString(directory.resolve("fleet.yaml"), file);
-    List<String> command = new ArrayList<>(List.of(System.getProperty("tailblame.launcher")));
-    command.addAll(List.of((role + " fleet.yaml --id " + id + " " + flags).split(" ")));
+    var command =
+        List.of("tailblame %s fleet.yaml --id %s %s".formatted(role, id, flags).split(" "));
     var environment = Map.of("AUDIT_SECRET", secret, "AUDIT_PASSWORD", redisPassword);
-    return new Child(directory, command, environment, answers, verdict);
+    var child = new Child(directory, command, environment, answers, verdict);
+    child.use(release);
+    child.start();
+    return child;
   }
 
   private String file(List<Link> toControllers, List<Link> toRelays) throws IOException {
@@ -187,8 +196,8 @@ final class Fleet {
     return links.stream().map(Link::address).collect(joining(", "));
   }
 
-  private static boolean answers(Client client, String command) {
-    try (client) {
+  private static boolean answers(int port, String password, String command) {
+    try (var client = new Client("", port, password, () -> 0)) {
       return client.call(command).isPresent();
     }
   }

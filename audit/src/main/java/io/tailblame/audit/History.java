@@ -34,25 +34,38 @@ final class History {
     FINAL
   }
 
-  /** One MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
+  /** One GET, MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
   record Page(
       String server, Read read, double sent, double arrived, List<Answer> answers, String error) {}
 
   /** A version, or one of the constants. */
   record Answer(Key key, int version) {
     static final int NIL = -1;
-    static final int ERROR = -2;
-    static final int WRONG = -3;
+    static final int WRONG = -2;
+    static final int TIMEOUT = -3;
+    static final int OVERLOADED = -4;
+
+    /** Any other error. */
+    static final int ERROR = -5;
 
     /** The connection broke, or nothing came back. */
-    static final int LOST = -4;
+    static final int LOST = -6;
+
+    boolean failed() {
+      return version <= TIMEOUT;
+    }
   }
 
   /** A key that an HTTP backend was asked for by one process, until it answered or gave up. */
   record Fetch(String process, Key key, double arrived, double ended) {}
 
   record Info(
-      String server, double arrived, String policy, long capacityBytes, Map<String, Use> uses) {
+      String server,
+      double arrived,
+      String policy,
+      long capacityBytes,
+      long shedPages,
+      Map<String, Use> uses) {
     long counter() {
       return Long.parseLong("0" + policy.replaceFirst("\\D.*", ""));
     }
@@ -71,6 +84,8 @@ final class History {
     DISK_LOST,
     /** The target server cannot reach its controllers. */
     UNHEARD,
+    /** The target server is asked for more than it can fetch. It must still answer in time. */
+    SURGE,
     /** The target backend cannot answer in time. */
     BACKEND_DOWN,
     /** The target was the leading controller, and the other is well. */

@@ -7,27 +7,50 @@ import com.sun.net.httpserver.HttpServer;
 import io.tailblame.audit.History.Fetch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * An HTTP backend, as docs/http-protocol.md describes one. It reads a value first and then takes
- * its time, so that changes overtake fetches. Any thread may call it.
+ * its time, so that changes overtake fetches. Even when well it uses what the protocol allows:
+ * chunks, records in any order, and closing after an answer. Any thread may call it.
  */
 final class HttpService {
   private static final Pattern SINCE = Pattern.compile("since=(\\d+)(?::|%3A)(\\d+)");
   private static final int MAX_CHANGES = 8192;
+  private static final int STALL_MS = 200;
+  private static final int SLICE_BYTES = 64 * 1024;
+
+  /** An answer may come this long after its fetch's lifetime. Any slower, and none comes. */
+  private static final int OVERRUN_MS = 500;
+
+  /** How it answers a fetch. */
+  enum Manner {
+    WELL,
+    /** With status 500. */
+    FAILING,
+    /** With a pause half way through the body. */
+    STALLING,
+    /** With half of the body, and then it closes the connection. */
+    CUT_SHORT
+  }
 
   volatile double delayMs = 1;
-  volatile boolean failing;
+  volatile Manner manner = Manner.WELL;
   volatile boolean feedSilent;
 
   /** The names of the processes to which the feed is silent. */
@@ -35,25 +58,32 @@ final class HttpService {
 
   private final Backend backend;
   private final History history;
-  private final HttpServer server;
+  private final int port;
+  private final Executor threads = Executors.newCachedThreadPool();
   private final AtomicIntegerArray versions;
   private final List<Integer> changes = new ArrayList<>();
   private long epoch = 1;
+  private volatile HttpServer server;
 
-  HttpService(Backend backend, History history) throws IOException {
+  HttpService(Backend backend, int port, History history) throws IOException {
     this.backend = backend;
+    this.port = port;
     this.history = history;
     versions = new AtomicIntegerArray(backend.keys + 1);
-    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024);
-    server.setExecutor(Executors.newCachedThreadPool());
-    server.createContext("/keys/", this::one);
-    server.createContext("/batch", this::batch);
-    server.createContext("/changes", this::feed);
-    server.start();
+    server = open();
   }
 
   String url() {
-    return "http://127.0.0.1:" + server.getAddress().getPort();
+    return "http://127.0.0.1:" + port;
+  }
+
+  /** Drops every connection and refuses new ones, but keeps the log and goes on taking writes. */
+  void close() {
+    server.stop(0);
+  }
+
+  void listen() throws IOException {
+    server = open();
   }
 
   synchronized void write(Key key, int version) {
@@ -61,10 +91,25 @@ final class HttpService {
     changes.add(key.rank());
   }
 
+  synchronized void announce(IntStream ranks) {
+    ranks.forEach(changes::add);
+  }
+
   /** Loses the log, as a restart would. */
   synchronized void newEpoch() {
     epoch++;
     changes.clear();
+  }
+
+  private HttpServer open() throws IOException {
+    var opened =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 1024);
+    opened.setExecutor(threads);
+    opened.createContext("/keys/", this::one);
+    opened.createContext("/batch", this::batch);
+    opened.createContext("/changes", this::feed);
+    opened.start();
+    return opened;
   }
 
   private synchronized String position() {
@@ -77,7 +122,9 @@ final class HttpService {
     exchange.getResponseHeaders().set("Tailblame-Position", position());
     exchange.getResponseHeaders().set("Tailblame-Key", rank);
     int version = versions.get(key.rank());
-    answer(exchange, List.of(key), key.isAbsent(version) ? 404 : 200, key.value(version));
+    boolean absent = key.isAbsent(version);
+    byte[] body = absent ? "not found".getBytes(UTF_8) : key.value(version);
+    answer(exchange, List.of(key), absent ? 404 : 200, body);
   }
 
   private void batch(HttpExchange exchange) throws IOException {
@@ -86,7 +133,8 @@ final class HttpService {
             .lines()
             .skip(1)
             .map(rank -> new Key(backend, Integer.parseInt(rank)))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
+    Collections.shuffle(keys, ThreadLocalRandom.current());
     exchange.getResponseHeaders().set("Tailblame-Position", position());
     var body = new ByteArrayOutputStream();
     body.writeBytes("tailblame-batch/1\n".getBytes(UTF_8));
@@ -101,7 +149,7 @@ final class HttpService {
     answer(exchange, keys, 200, body.toByteArray());
   }
 
-  /** Gives a fetch up when its lifetime ends, as promise 5 assumes. */
+  /** A fetch is outstanding until its answer begins or its lifetime ends. */
   private void answer(HttpExchange exchange, List<Key> keys, int status, byte[] body)
       throws IOException {
     double arrived = History.now();
@@ -109,13 +157,14 @@ final class HttpService {
     int lifetimeMs =
         Integer.parseInt(exchange.getRequestHeaders().getFirst("Tailblame-Timeout-Ms"));
     double delay = delayMs;
-    Threads.sleep(Math.min(delay, lifetimeMs));
+    boolean hung = delay > lifetimeMs + OVERRUN_MS;
+    Threads.sleep(hung ? lifetimeMs : delay);
     double ended = Math.min(History.now(), arrived + lifetimeMs);
     keys.forEach(key -> history.fetches.add(new Fetch(process, key, arrived, ended)));
-    if (delay >= lifetimeMs) {
+    if (hung) {
       exchange.close();
     } else {
-      send(exchange, failing ? 500 : status, body);
+      send(exchange, status, body, manner);
     }
   }
 
@@ -124,7 +173,7 @@ final class HttpService {
     while (feedSilent || unanswered.stream().anyMatch(caller(exchange)::startsWith)) {
       Threads.sleep(5);
     }
-    send(exchange, 200, ("tailblame-changes/1 " + reply).getBytes(UTF_8));
+    send(exchange, 200, ("tailblame-changes/1 " + reply).getBytes(UTF_8), Manner.WELL);
   }
 
   private synchronized String changesSince(Matcher since) {
@@ -144,10 +193,35 @@ final class HttpService {
     return credential.substring(0, credential.indexOf(' '));
   }
 
-  private static void send(HttpExchange exchange, int status, byte[] body) throws IOException {
-    try (exchange) {
-      exchange.sendResponseHeaders(status, body.length);
-      exchange.getResponseBody().write(body);
+  /** If this throws, the JDK's server drops the connection, and sends no last chunk. */
+  private static void send(HttpExchange exchange, int status, byte[] body, Manner manner)
+      throws IOException {
+    var random = ThreadLocalRandom.current();
+    if (random.nextInt(100) == 0) {
+      exchange.getResponseHeaders().set("Connection", "close");
+    }
+    boolean chunked = random.nextInt(8) == 0;
+    exchange.sendResponseHeaders(
+        manner == Manner.FAILING ? 500 : status, chunked ? 0 : body.length);
+    OutputStream out = exchange.getResponseBody();
+    int sent = 0;
+    if (manner == Manner.STALLING || manner == Manner.CUT_SHORT) {
+      sent = body.length / 2;
+      write(out, body, 0, sent);
+      out.flush();
+      if (manner == Manner.CUT_SHORT) {
+        throw new IOException("cut short");
+      }
+      Threads.sleep(STALL_MS);
+    }
+    write(out, body, sent, body.length);
+    exchange.close();
+  }
+
+  /** In slices, since the JDK's server keeps a buffer of twice the largest write. */
+  private static void write(OutputStream out, byte[] body, int from, int to) throws IOException {
+    for (int at = from; at < to; at += SLICE_BYTES) {
+      out.write(body, at, Math.min(SLICE_BYTES, to - at));
     }
   }
 }

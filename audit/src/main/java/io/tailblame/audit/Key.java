@@ -3,13 +3,26 @@ package io.tailblame.audit;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** A key, and what each of its versions holds. Version 0 is there before the first write. */
 record Key(Backend backend, int rank) {
   /** Starts every value, so that one can be spotted on a wire or in a log. */
   static final String MARK = "val!";
+
+  /** Made once, since making dozens at a time would hold up the threads that time replies. */
+  private static final Map<Key, byte[]> LARGE = new ConcurrentHashMap<>();
+
+  static List<Key> range(Backend backend, int fromRank, int count) {
+    return IntStream.range(fromRank, fromRank + count)
+        .mapToObj(rank -> new Key(backend, rank))
+        .toList();
+  }
 
   /** Draws a rank with a chance of about 1/rank. */
   static Key skewed(Backend backend, RandomGenerator random) {
@@ -22,6 +35,12 @@ record Key(Backend backend, int rank) {
   }
 
   byte[] value(int version) {
+    return backend == Backend.MEDIA && version == 0
+        ? LARGE.computeIfAbsent(this, key -> generate(0))
+        : generate(version);
+  }
+
+  private byte[] generate(int version) {
     byte[] head = (MARK + this + ":" + version + ":").getBytes(ISO_8859_1);
     var random = new SplittableRandom(Arrays.hashCode(head));
     int meanBytes = rank % 500 == 499 ? 100_000 : backend.meanBytes;

@@ -1,14 +1,16 @@
 package io.tailblame.audit;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Looks for secrets and values where they must not be. Any thread may call it. */
 final class Leaks {
   private final List<String> secrets;
   private final Set<Backend> pooled;
-  private final Set<Backend> seen = ConcurrentHashMap.newKeySet();
+  private final Map<String, Set<Backend>> seenByServer = new ConcurrentHashMap<>();
   private final Verdict verdict;
 
   Leaks(List<String> secrets, Set<Backend> pooled, Verdict verdict) {
@@ -21,7 +23,13 @@ final class Leaks {
     verdict.check(Promise.SECRETS, !holdsSecret(bytes), () -> "a secret crossed a link");
   }
 
-  void onPeerLink(String bytes) {
+  Consumer<String> peerTap(String server) {
+    Set<Backend> seen = ConcurrentHashMap.newKeySet();
+    seenByServer.put(server, seen);
+    return bytes -> onPeerLink(bytes, seen);
+  }
+
+  private void onPeerLink(String bytes, Set<Backend> seen) {
     onLink(bytes);
     List<Backend> found =
         Backend.ALL.stream().filter(backend -> bytes.contains(Key.MARK + backend.label)).toList();
@@ -33,9 +41,19 @@ final class Leaks {
     verdict.check(Promise.SECRETS, !holdsSecret(bytes) && !bytes.contains(Key.MARK), () -> name);
   }
 
-  /** Shows, at the end, that pooling was really on and that the tap can see a value. */
+  /** Shows that every server was really pooling, and that the taps can see a value. */
   void checkPooled() {
-    pooled.forEach(backend -> verdict.check(Promise.POOLED, seen.contains(backend), backend::name));
+    for (Backend backend : Backend.STEADY.stream().filter(pooled::contains).toList()) {
+      seenByServer.forEach(
+          (server, seen) ->
+              verdict.check(
+                  Promise.POOLED, seen.contains(backend), () -> backend + " at " + server));
+    }
+  }
+
+  /** Makes the next check rest on what crosses from now on. */
+  void forgetPooled() {
+    seenByServer.values().forEach(Set::clear);
   }
 
   private boolean holdsSecret(String bytes) {

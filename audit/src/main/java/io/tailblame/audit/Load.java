@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads, writes and INFO, from many threads, each of which adds what it saw to the history. */
@@ -39,7 +38,7 @@ final class Load {
 
   void start(SplittableRandom seeds, int readersPerServer) {
     List<Runnable> tasks = new ArrayList<>();
-    for (Backend backend : Backend.ALL) {
+    for (Backend backend : Backend.STEADY) {
       var writer = new Writer(backend, fleet, history);
       SplittableRandom random = seeds.split();
       tasks.add(() -> write(backend, writer, random));
@@ -69,8 +68,14 @@ final class Load {
       int draw = random.nextInt(20);
       Read read = draw == 0 ? Read.PIPELINED : draw == 1 ? Read.SKIPPING : Read.PLAIN;
       int pages = read == Read.PIPELINED ? 8 : 1;
-      history.pages.addAll(
-          client.read(read, Stream.generate(() -> page(random)).limit(pages).toList()));
+      boolean inRounds = draw == 2 && client.call("TB.BEGIN").isPresent();
+      for (int rounds = inRounds ? 3 : 1; rounds > 0; rounds--) {
+        history.pages.addAll(
+            client.read(read, Stream.generate(() -> page(random)).limit(pages).toList()));
+      }
+      if (inRounds) {
+        client.call("TB.END");
+      }
       Threads.sleep(random.nextDouble(20));
     }
   }
@@ -79,19 +84,25 @@ final class Load {
   private static List<Key> page(SplittableRandom random) {
     List<Key> keys = new ArrayList<>();
     for (int backends = random.nextInt(1, 3); backends > 0; backends--) {
-      Backend backend = Backend.ALL.get(random.nextInt(Backend.ALL.size()));
+      Backend backend = Backend.STEADY.get(random.nextInt(Backend.STEADY.size()));
       random.ints(random.nextInt(1, 20)).forEach(unused -> keys.add(Key.skewed(backend, random)));
     }
     return keys;
   }
 
-  /** A key changes about every 5 s. Much more often, and each change would hide a missed one. */
+  /**
+   * A key changes about every 5 s. Much more often, and each change would hide a missed one. One
+   * change in ten is a run of writes, whose last must not be mistaken for a repeat.
+   */
   private void write(Backend backend, Writer writer, SplittableRandom random) {
     int written = Math.min(backend.keys, WRITTEN_KEYS);
     while (running) {
       int ranks = random.nextInt(5) == 0 ? backend.keys : written;
-      writer.write(new Key(backend, random.nextInt(1, ranks + 1)));
-      Threads.sleep(4000.0 / written);
+      var key = new Key(backend, random.nextInt(1, ranks + 1));
+      for (int writes = random.nextInt(10) == 0 ? 4 : 1; writes > 0; writes--) {
+        writer.write(key);
+        Threads.sleep(3000.0 / written);
+      }
     }
   }
 
@@ -139,12 +150,13 @@ final class Load {
   void readBack() {
     List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
     Threads.sleep(2000);
-    for (Backend backend : Backend.ALL) {
+    for (Backend backend : Backend.STEADY) {
       for (int from = 1; from < Math.min(backend.keys, WRITTEN_KEYS); from += PAGE_KEYS) {
         readEverywhere(clients, backend, from, 1);
       }
     }
-    List<Backend> fed = Backend.ALL.stream().filter(backend -> backend != Backend.RATES).toList();
+    List<Backend> fed =
+        Backend.STEADY.stream().filter(backend -> backend != Backend.RATES).toList();
     fed.forEach(backend -> readEverywhere(clients, backend, 1, 5));
     Threads.sleep(2500);
     for (Backend backend : fed) {
@@ -156,13 +168,14 @@ final class Load {
         history.rereads.add(new Reread(server, backend, PAGE_KEYS, fetched));
       }
     }
+    for (Key key : Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys)) {
+      clients.forEach(
+          client -> history.pages.addAll(client.read(Read.FINAL, List.of(List.of(key)))));
+    }
   }
 
   private void readEverywhere(List<Client> clients, Backend backend, int fromRank, int times) {
-    List<Key> keys =
-        IntStream.range(fromRank, fromRank + PAGE_KEYS)
-            .mapToObj(rank -> new Key(backend, rank))
-            .toList();
+    List<Key> keys = Key.range(backend, fromRank, PAGE_KEYS);
     clients.forEach(
         client -> history.pages.addAll(client.read(Read.FINAL, Collections.nCopies(times, keys))));
   }

@@ -11,6 +11,7 @@ import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Write;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
@@ -20,13 +21,22 @@ final class PageJudge {
   static final double DEADLINE_MS = 500;
   private static final double STALE_MS = 2000;
 
+  /** A miss fails a tenth early, so that the error can arrive in time. */
+  private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;
+
+  /** A fetch or a reply that a surge queued is gone within a deadline. */
+  private static final double DRAIN_MS = DEADLINE_MS;
+
+  private static final Set<Effect> DOWN =
+      Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.BACKEND_DOWN);
+
   /** A server counts from when it reads the request, and shares its cores with this process. */
   private static final double SLACK_MS = 100;
 
   /**
    * A fetch that a fault swallowed holds its key for its 2 s lifetime; then links are redialled.
    */
-  private static final double RECOVERY_MS = 3500;
+  static final double RECOVERY_MS = 3500;
 
   private final Verdict verdict;
   private final List<Fault> faults;
@@ -47,21 +57,28 @@ final class PageJudge {
 
   private void judge(Page page) {
     boolean lost = page.answers().get(0).version() == Answer.LOST;
-    boolean serverHit = hit(page.server(), page.sent(), page.arrived());
-    if (!serverHit && page.read() != Read.PIPELINED) {
-      boolean inTime = page.arrived() - page.sent() <= DEADLINE_MS + SLACK_MS;
-      verdict.check(Promise.DEADLINE, inTime && !lost, () -> describe(page));
+    double tookMs = page.arrived() - page.sent();
+    if (!hit(page.server(), DOWN, page.sent(), page.arrived())) {
+      verdict.check(
+          Promise.DEADLINE, tookMs <= DEADLINE_MS + SLACK_MS && !lost, () -> describe(page));
     }
+    double since = page.sent() - RECOVERY_MS;
+    boolean serverHit = hit(page.server(), DOWN, since, page.arrived());
+    boolean surged =
+        hit(page.server(), Set.of(Effect.SURGE), page.sent() - DRAIN_MS, page.arrived());
     for (Answer answer : page.answers()) {
-      boolean failed = lost || answer.version() == Answer.ERROR;
+      boolean failed = answer.failed();
+      boolean timedOut = answer.version() == Answer.TIMEOUT;
       Supplier<String> evidence = () -> describe(answer, page);
+      if (timedOut) {
+        verdict.check(Promise.NOT_EARLY, tookMs >= EARLIEST_TIMEOUT_MS, evidence);
+      }
       if (page.read() == Read.FINAL && failed) {
         verdict.check(Promise.NO_DATA_LOST, false, evidence);
       }
-      double since = page.sent() - RECOVERY_MS;
-      if (!hit(page.server(), since, page.arrived())
-          && !hit(answer.key().backend().host(), since, page.arrived())) {
-        verdict.check(Promise.CONTAINED, !failed, evidence);
+      if (!serverHit && !hit(answer.key().backend().host(), DOWN, since, page.arrived())) {
+        boolean excess = surged && (timedOut || answer.version() == Answer.OVERLOADED);
+        verdict.check(Promise.CONTAINED, !failed || excess, evidence);
       }
       if (!failed) {
         judge(answer, page, evidence);
@@ -112,12 +129,11 @@ final class PageJudge {
     return count;
   }
 
-  /** Whether a fault kept that server or backend from answering at some time in the span. */
-  private boolean hit(String target, double from, double to) {
+  /** Whether that server or backend had such a fault at some time in the span. */
+  private boolean hit(String target, Set<Effect> effects, double from, double to) {
     for (Fault fault : faults) {
       if (fault.overlaps(from, to)
-          && fault.effect() != Effect.NONE
-          && fault.effect() != Effect.UNHEARD
+          && effects.contains(fault.effect())
           && fault.target().equals(target)) {
         return true;
       }

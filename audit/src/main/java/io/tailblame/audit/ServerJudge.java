@@ -21,6 +21,9 @@ final class ServerJudge {
   /** The promised 5 s, and one period of reading INFO. */
   private static final double TAKEOVER_MS = 5000 + Load.INFO_PERIOD_MS;
 
+  private static final Set<Effect> OUT_OF_REACH =
+      Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.UNHEARD);
+
   private final History history;
   private final Verdict verdict;
 
@@ -33,6 +36,7 @@ final class ServerJudge {
     var judge = new ServerJudge(history, verdict);
     history.infos.forEach(judge::capacity);
     history.rereads.forEach(judge::feed);
+    judge.policySpread();
     for (List<Info> infos : history.infos.stream().collect(groupingBy(Info::server)).values()) {
       judge.policyOrder(infos);
       history.faults.stream()
@@ -78,11 +82,30 @@ final class ServerJudge {
     }
   }
 
+  private void policySpread() {
+    List<Info> infos = history.infos.stream().sorted(comparingDouble(Info::arrived)).toList();
+    int passed = 0;
+    long highest = 0;
+    for (Info info : infos) {
+      double since = info.arrived() - TAKEOVER_MS;
+      while (infos.get(passed).arrived() < since) {
+        highest = Math.max(highest, infos.get(passed++).counter());
+      }
+      boolean controllerHit =
+          history.faults.stream()
+              .anyMatch(
+                  f -> f.target().startsWith("controller") && f.overlaps(since, info.arrived()));
+      if (!controllerHit && !suffered(info.server(), since, info.arrived(), OUT_OF_REACH)) {
+        long due = highest;
+        verdict.check(Promise.POLICY_SPREAD, info.counter() >= due, () -> due + " not at " + info);
+      }
+    }
+  }
+
   private void takeover(Fault fault, List<Info> infos) {
     String server = infos.get(0).server();
     double due = fault.from() + TAKEOVER_MS;
-    Set<Effect> excuses = Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.UNHEARD);
-    if (!suffered(server, fault.from(), due, excuses)) {
+    if (!suffered(server, fault.from(), due, OUT_OF_REACH)) {
       double taken =
           infos.stream()
               .filter(info -> info.arrived() >= fault.from() && info.counter() > 0)

@@ -1,5 +1,6 @@
 package io.tailblame.audit;
 
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 
 /** Threads whose failure ends the audit, since a record with a hole in it proves nothing. */
@@ -23,6 +24,13 @@ final class Threads {
     thread.setDaemon(true);
     thread.start();
     return thread;
+  }
+
+  /** Runs each task on a thread of its own, and waits for them all. */
+  static void runAll(List<Task> tasks) throws InterruptedException {
+    for (Thread thread : tasks.stream().map(Threads::start).toList()) {
+      thread.join();
+    }
   }
 
   static void sleep(double millis) {

@@ -37,7 +37,7 @@ final class Verdict {
       Tally tally = tally(promise);
       String state = tally.violations > 0 ? "BROKEN" : tally.cases > 0 ? "kept" : "unseen";
       out.printf(
-          "%-6s %-12s %,11d cases %,7d violations  %s%n",
+          "%-6s %-13s %,11d cases %,7d violations  %s%n",
           state, promise, tally.cases, tally.violations, promise.text);
       tally.examples.forEach(example -> out.println("         " + example));
     }

@@ -33,6 +33,12 @@ backends:
     source:
       url: @rates/keys/{key}
       headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
+  - name: media
+    type: http
+    max_fetches: @max_fetches
+    source:
+      url: @media/keys/{key}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
   - name: stock
     type: redis
     source: {url: "redis://@redis", password: "${AUDIT_PASSWORD}", prefix: "stock:"}

@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -127,6 +128,62 @@ class JudgeTest {
   }
 
   @Test
+  void aPipelinedPageHasItsDeadlineToo() {
+    read(Read.PIPELINED, 1000, 1600, KEY, 1);
+    assertBroken();
+    read(Read.PIPELINED, 1000, 1601, KEY, 1);
+    assertBroken(Promise.DEADLINE);
+  }
+
+  @Test
+  void aConnectionThatAServerClosesAfterItsRestart() {
+    fault("s", Effect.SERVER_DOWN, 0, 900);
+    read(Read.PLAIN, 900, 901, KEY, Answer.LOST);
+    assertBroken();
+    read(Read.PLAIN, 901, 902, KEY, Answer.LOST);
+    assertBroken(Promise.DEADLINE);
+  }
+
+  @Test
+  void noFaultExcusesAnEarlyTimeout() {
+    fault("catalog", Effect.BACKEND_DOWN, 0, 9000);
+    read(Read.PLAIN, 0, 450, KEY, Answer.TIMEOUT);
+    assertBroken();
+    read(Read.PLAIN, 0, 449, KEY, Answer.TIMEOUT);
+    assertBroken(Promise.NOT_EARLY);
+  }
+
+  @Test
+  void aSurgeExcusesSheddingButNoOtherErrorAndNoLatePage() {
+    fault("s", Effect.SURGE, 0, 900);
+    read(Read.PLAIN, 0, 1, KEY, Answer.OVERLOADED);
+    read(Read.PLAIN, 0, 500, KEY, Answer.TIMEOUT);
+    assertBroken();
+    read(Read.PLAIN, 0, 601, KEY, Answer.OVERLOADED);
+    assertBroken(Promise.DEADLINE);
+    read(Read.PLAIN, 0, 1, KEY, Answer.ERROR);
+    assertBroken(Promise.DEADLINE, Promise.CONTAINED);
+  }
+
+  @Test
+  void sheddingThatOutlastsItsSurge() {
+    fault("s", Effect.SURGE, 0, 900);
+    read(Read.PLAIN, 1400, 1401, KEY, Answer.OVERLOADED);
+    assertBroken();
+    read(Read.PLAIN, 1401, 1402, KEY, Answer.OVERLOADED);
+    assertBroken(Promise.CONTAINED);
+  }
+
+  @Test
+  void aServerThatStaysOnAnOldPolicy() {
+    history.infos.add(new Info("another server", 0, "6/a/1", 100, 0, Map.of()));
+    policy(5000, "5/a/1");
+    assertBroken();
+    policy(5100, "5/a/1");
+    assertBroken(Promise.POLICY_SPREAD);
+  }
+
+  @Test
   void targetsOverCapacity() {
     hold(new Use(50, 50, 0));
     assertBroken();
@@ -203,11 +260,12 @@ class JudgeTest {
   @Test
   void leaks() {
     var leaks = new Leaks(List.of("hunter2"), Set.of(Backend.CATALOG), verdict);
-    leaks.onPeerLink("..val!catalog:1:0:..");
+    Consumer<String> tap = leaks.peerTap("s");
+    tap.accept("..val!catalog:1:0:..");
     leaks.checkPooled();
     leaks.inFile("log", "Opened backend catalog");
     assertBroken();
-    leaks.onPeerLink("..val!accounts:1:0:..");
+    tap.accept("..val!accounts:1:0:..");
     assertBroken(Promise.UNPOOLED);
     leaks.inFile("log", "AUTH hunter2");
     assertBroken(Promise.UNPOOLED, Promise.SECRETS);
@@ -215,13 +273,19 @@ class JudgeTest {
 
   @Test
   void poolingThatIsSilentlyOff() {
-    new Leaks(List.of(), Set.of(Backend.CATALOG), verdict).checkPooled();
+    var leaks = new Leaks(List.of(), Set.of(Backend.CATALOG), verdict);
+    leaks.peerTap("s").accept("..val!catalog:1:0:..");
+    leaks.checkPooled();
+    assertBroken();
+    leaks.forgetPooled();
+    leaks.checkPooled();
     assertBroken(Promise.POOLED);
   }
 
   @Test
   void aProcessThatDiesByItself(@TempDir Path directory) throws IOException, InterruptedException {
     var child = new Child(directory, List.of("true"), Map.of(), () -> true, verdict);
+    child.start();
     ProcessHandle.current().children().forEach(process -> process.onExit().join());
     child.end("TERM");
     assertBroken(Promise.CLEAN_EXIT);
@@ -236,11 +300,11 @@ class JudgeTest {
   }
 
   private void hold(Use use) {
-    history.infos.add(new Info("s", 0, "1/a/1", 100, Map.of("a", new Use(50, 50, 0), "b", use)));
+    history.infos.add(new Info("s", 0, "1/a/1", 100, 0, Map.of("a", new Use(50, 50, 0), "b", use)));
   }
 
   private void policy(double arrived, String version) {
-    history.infos.add(new Info("s", arrived, version, 100, Map.of()));
+    history.infos.add(new Info("s", arrived, version, 100, 0, Map.of()));
   }
 
   private void assertBroken(Promise... promises) {

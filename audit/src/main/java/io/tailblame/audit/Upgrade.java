@@ -1,0 +1,62 @@
+package io.tailblame.audit;
+
+import io.tailblame.audit.Fleet.Controller;
+import io.tailblame.audit.Fleet.Relay;
+import io.tailblame.audit.Fleet.Server;
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.Threads.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Restarts each process on this release, one at a time and in a seeded order. */
+final class Upgrade {
+  /** Long enough for INFO to show the policy that a server read from its disk. */
+  private static final int UNHEARD_MS = 1000;
+
+  private Upgrade() {}
+
+  static void run(Fleet fleet, History history, SplittableRandom random, int seconds)
+      throws Exception {
+    var striker = new Striker(history, random);
+    List<Task> steps = new ArrayList<>();
+    for (Server server : fleet.servers) {
+      steps.add(() -> server(server, striker));
+    }
+    for (Relay relay : fleet.relays) {
+      steps.add(() -> replace(relay.child(), Effect.NONE, 0, striker));
+    }
+    for (Controller controller : fleet.controllers) {
+      steps.add(
+          () -> {
+            Effect effect = fleet.leads(controller) ? Effect.LEADER_DOWN : Effect.NONE;
+            replace(controller.child(), effect, 6000, striker);
+          });
+    }
+    double restMs = PageJudge.RECOVERY_MS + seconds * 1000.0 / steps.size();
+    while (!steps.isEmpty()) {
+      fleet.leaks.forgetPooled();
+      Threads.sleep(restMs);
+      fleet.leaks.checkPooled();
+      steps.remove(random.nextInt(steps.size())).run();
+    }
+  }
+
+  private static void server(Server server, Striker striker) throws Exception {
+    var cut = new Link.Cut(true, true);
+    Task upgrade =
+        () -> {
+          server.controllers().forEach(link -> link.cuts.add(cut));
+          replace(server.child(), Effect.SERVER_DOWN, 0, striker);
+        };
+    Task heal = () -> server.controllers().forEach(link -> link.cuts.remove(cut));
+    String name = server.child().name;
+    striker.hold(name, "cut from controllers", Effect.UNHEARD, UNHEARD_MS, upgrade, heal);
+  }
+
+  private static void replace(Child child, Effect effect, double millis, Striker striker)
+      throws Exception {
+    child.use(Release.current());
+    striker.end(child, "TERM", effect, millis);
+  }
+}
