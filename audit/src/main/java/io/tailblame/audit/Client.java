@@ -122,7 +122,11 @@ final class Client implements AutoCloseable {
       Function<String, Long> count = field -> Long.valueOf(field(line.group(2), field));
       uses.put(
           line.group(1),
-          new Use(count.apply("target_bytes"), count.apply("held_bytes"), count.apply("fetches")));
+          new Use(
+              count.apply("target_bytes"),
+              count.apply("held_bytes"),
+              count.apply("hits"),
+              count.apply("fetches")));
     }
     long capacityBytes = Long.parseLong(field(info, "capacity_bytes"));
     // A release that is being upgraded from may not count them.

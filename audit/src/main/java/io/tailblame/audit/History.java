@@ -71,10 +71,10 @@ final class History {
     }
   }
 
-  record Use(long targetBytes, long heldBytes, long fetches) {}
+  record Use(long targetBytes, long heldBytes, long hits, long fetches) {}
 
   /** How many cached keys a server had to fetch when they were read again after over 2 s. */
-  record Reread(String server, Backend backend, int keys, long fetched) {}
+  record Reread(String server, Backend backend, int keys, long hits, long fetched) {}
 
   /** What a fault excuses, or what it calls for. */
   enum Effect {

@@ -7,6 +7,7 @@ import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Reread;
+import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -160,12 +161,14 @@ final class Load {
     fed.forEach(backend -> readEverywhere(clients, backend, 1, 5));
     Threads.sleep(2500);
     for (Backend backend : fed) {
-      List<Long> before = clients.stream().map(client -> fetches(client, backend)).toList();
+      List<Use> before = clients.stream().map(client -> use(client, backend)).toList();
       readEverywhere(clients, backend, 1, 1);
       for (int i = 0; i < clients.size(); i++) {
-        long fetched = fetches(clients.get(i), backend) - before.get(i);
+        Use after = use(clients.get(i), backend);
+        long hits = after.hits() - before.get(i).hits();
+        long fetched = after.fetches() - before.get(i).fetches();
         String server = fleet.servers.get(i).child().name;
-        history.rereads.add(new Reread(server, backend, PAGE_KEYS, fetched));
+        history.rereads.add(new Reread(server, backend, PAGE_KEYS, hits, fetched));
       }
     }
     for (Key key : Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys)) {
@@ -180,12 +183,7 @@ final class Load {
         client -> history.pages.addAll(client.read(Read.FINAL, Collections.nCopies(times, keys))));
   }
 
-  private static long fetches(Client client, Backend backend) {
-    return client
-        .info()
-        .map(Info::uses)
-        .map(uses -> uses.get(backend.label))
-        .orElseThrow()
-        .fetches();
+  private static Use use(Client client, Backend backend) {
+    return client.info().map(Info::uses).map(uses -> uses.get(backend.label)).orElseThrow();
   }
 }

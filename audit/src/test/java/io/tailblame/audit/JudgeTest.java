@@ -185,15 +185,15 @@ class JudgeTest {
 
   @Test
   void targetsOverCapacity() {
-    hold(new Use(50, 50, 0));
+    hold(new Use(50, 50, 0, 0));
     assertBroken();
-    hold(new Use(51, 50, 0));
+    hold(new Use(51, 50, 0, 0));
     assertBroken(Promise.CAPACITY);
   }
 
   @Test
   void bytesHeldOverCapacity() {
-    hold(new Use(50, 51, 0));
+    hold(new Use(50, 51, 0, 0));
     assertBroken(Promise.CAPACITY);
   }
 
@@ -251,9 +251,9 @@ class JudgeTest {
 
   @Test
   void aFeedThatNeverCameBack() {
-    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 5));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 45, 5));
     assertBroken();
-    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 6));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 44, 6));
     assertBroken(Promise.FEEDS_RETURN);
   }
 
@@ -300,7 +300,8 @@ class JudgeTest {
   }
 
   private void hold(Use use) {
-    history.infos.add(new Info("s", 0, "1/a/1", 100, 0, Map.of("a", new Use(50, 50, 0), "b", use)));
+    history.infos.add(
+        new Info("s", 0, "1/a/1", 100, 0, Map.of("a", new Use(50, 50, 0, 0), "b", use)));
   }
 
   private void policy(double arrived, String version) {
