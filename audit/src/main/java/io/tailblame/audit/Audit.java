@@ -106,6 +106,7 @@ public final class Audit implements Callable<Integer> {
     } else {
       Upgrade.run(fleet, history, seeds.split(), seconds);
     }
+    load.ease();
     Overload.run(fleet, history, seeds.split());
     Threads.sleep(CALM_MS);
     load.stop();
@@ -124,7 +125,9 @@ public final class Audit implements Callable<Integer> {
     ServerJudge.judge(history, verdict);
     fleet.leaks.checkPooled();
     summarise(history);
-    System.out.printf("this process stalled for %.0f ms at most%n", load.longestStallMs);
+    System.out.printf(
+        "this process stalled for %.0f ms at most, from %.0f%n",
+        load.longestStallMs, load.longestStallFrom);
     verdict.print(System.out);
     if (!verdict.broken().isEmpty()) {
       Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());

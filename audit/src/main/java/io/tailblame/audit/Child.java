@@ -80,6 +80,12 @@ final class Child {
     new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process().pid()).start().waitFor();
   }
 
+  /** Keeps all of its threads to those cores, which are listed as for {@code taskset}. */
+  void confine(String cores) throws IOException, InterruptedException {
+    var taskset = new ProcessBuilder("taskset", "-apc", cores, Long.toString(process().pid()));
+    taskset.redirectOutput(Redirect.DISCARD).redirectError(Redirect.INHERIT).start().waitFor();
+  }
+
   void end(String signal) throws IOException, InterruptedException {
     signal(signal);
     boolean ended = process().waitFor(PATIENCE_S, TimeUnit.SECONDS);

@@ -107,7 +107,7 @@ final class Client implements AutoCloseable {
 
   private static int failure(String message) {
     if (message.startsWith("TIMEOUT ")) {
-      return Answer.TIMEOUT;
+      return message.contains("stalling") ? Answer.HURRIED : Answer.TIMEOUT;
     }
     return message.startsWith("OVERLOADED ") ? Answer.OVERLOADED : Answer.ERROR;
   }

@@ -18,6 +18,9 @@ import java.util.SplittableRandom;
 final class Faults {
   private static final int STORM_KEYS_PER_SECOND = 100_000;
 
+  /** A service this slow can still answer all that the readers ask, within max_fetches. */
+  private static final int BEARABLE_MS = 30;
+
   private interface Lane {
     void strike(Faults faults) throws Exception;
   }
@@ -134,10 +137,11 @@ final class Faults {
     double millis = striker.length();
     switch (striker.random.nextInt(8)) {
       case 0, 1, 2 -> {
-        int delayMs = striker.pick(List.of(30, 300, 1700, 2300, 60_000));
+        int delayMs = striker.pick(List.of(BEARABLE_MS, 300, 1700, 2300, 60_000));
         Task slow = () -> service.delayMs = delayMs;
         Task mend = () -> service.delayMs = 1;
-        striker.hold(name, "takes " + delayMs + " ms", down, millis, slow, mend);
+        Effect effect = delayMs == BEARABLE_MS ? Effect.NONE : down;
+        striker.hold(name, "takes " + delayMs + " ms", effect, millis, slow, mend);
       }
       case 3, 4 -> {
         Manner manner = striker.pick(List.of(Manner.FAILING, Manner.STALLING, Manner.CUT_SHORT));

@@ -43,13 +43,17 @@ final class History {
     static final int NIL = -1;
     static final int WRONG = -2;
     static final int TIMEOUT = -3;
-    static final int OVERLOADED = -4;
+
+    /** A timeout that says that it is early, since its server keeps stalling. */
+    static final int HURRIED = -4;
+
+    static final int OVERLOADED = -5;
 
     /** Any other error. */
-    static final int ERROR = -5;
+    static final int ERROR = -6;
 
     /** The connection broke, or nothing came back. */
-    static final int LOST = -6;
+    static final int LOST = -7;
 
     boolean failed() {
       return version <= TIMEOUT;

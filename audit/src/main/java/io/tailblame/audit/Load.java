@@ -9,7 +9,6 @@ import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -27,10 +26,13 @@ final class Load {
    */
   double longestStallMs;
 
+  double longestStallFrom;
+
   private final Fleet fleet;
   private final History history;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean running = true;
+  private volatile double longestRestMs = 20;
 
   Load(Fleet fleet, History history) {
     this.fleet = fleet;
@@ -57,6 +59,11 @@ final class Load {
     tasks.forEach(task -> threads.add(Threads.start(task::run)));
   }
 
+  /** Reads at about a quarter of the rate from now on, to leave the machine room for other load. */
+  void ease() {
+    longestRestMs = 100;
+  }
+
   void stop() throws InterruptedException {
     running = false;
     for (Thread thread : threads) {
@@ -77,7 +84,7 @@ final class Load {
       if (inRounds) {
         client.call("TB.END");
       }
-      Threads.sleep(random.nextDouble(20));
+      Threads.sleep(random.nextDouble(longestRestMs));
     }
   }
 
@@ -136,7 +143,11 @@ final class Load {
     while (running) {
       double before = History.now();
       Threads.sleep(1);
-      longestStallMs = Math.max(longestStallMs, History.now() - before);
+      double stallMs = History.now() - before;
+      if (stallMs > longestStallMs) {
+        longestStallMs = stallMs;
+        longestStallFrom = before;
+      }
     }
   }
 
@@ -153,16 +164,19 @@ final class Load {
     Threads.sleep(2000);
     for (Backend backend : Backend.STEADY) {
       for (int from = 1; from < Math.min(backend.keys, WRITTEN_KEYS); from += PAGE_KEYS) {
-        readEverywhere(clients, backend, from, 1);
+        readEverywhere(clients, backend, from);
       }
     }
     List<Backend> fed =
         Backend.STEADY.stream().filter(backend -> backend != Backend.RATES).toList();
-    fed.forEach(backend -> readEverywhere(clients, backend, 1, 5));
+    // In turn, since pipelined misses share one fetch, and an entry read once is soon evicted.
+    for (int times = 0; times < 5; times++) {
+      fed.forEach(backend -> readEverywhere(clients, backend, 1));
+    }
     Threads.sleep(2500);
     for (Backend backend : fed) {
       List<Use> before = clients.stream().map(client -> use(client, backend)).toList();
-      readEverywhere(clients, backend, 1, 1);
+      readEverywhere(clients, backend, 1);
       for (int i = 0; i < clients.size(); i++) {
         Use after = use(clients.get(i), backend);
         long hits = after.hits() - before.get(i).hits();
@@ -177,10 +191,9 @@ final class Load {
     }
   }
 
-  private void readEverywhere(List<Client> clients, Backend backend, int fromRank, int times) {
+  private void readEverywhere(List<Client> clients, Backend backend, int fromRank) {
     List<Key> keys = Key.range(backend, fromRank, PAGE_KEYS);
-    clients.forEach(
-        client -> history.pages.addAll(client.read(Read.FINAL, Collections.nCopies(times, keys))));
+    clients.forEach(client -> history.pages.addAll(client.read(Read.FINAL, List.of(keys))));
   }
 
   private static Use use(Client client, Backend backend) {

@@ -1,13 +1,20 @@
 package io.tailblame.audit;
 
+import static java.lang.Integer.parseInt;
+import static java.util.stream.Collectors.joining;
+
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.HttpService.Manner;
 import io.tailblame.audit.Threads.Task;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -15,13 +22,11 @@ import java.util.stream.Stream;
  * force, so that nothing else can excuse what the other servers and backends suffer.
  */
 final class Overload {
-  private static final int SURGE_CLIENTS = 300;
-  private static final int SURGE_KEYS = 200;
+  private static final int SURGE_CLIENTS = 500;
+  private static final int SURGE_KEYS = 100;
+  private static final int SURGE_REST_MS = 100;
   private static final int SURGE_MS = 6000;
   private static final int VOLLEY_GAP_MS = 1000;
-
-  /** Those whose misses cost this process little, since it must stay quick enough to time. */
-  private static final List<Backend> SURGED = List.of(Backend.STOCK, Backend.PRICES);
 
   private final Fleet fleet;
   private final History history;
@@ -41,25 +46,54 @@ final class Overload {
     overload.largeValues(overload.striker.pick(fleet.servers));
   }
 
-  /** Many clients, each of which sends its next page as soon as it has the last. */
+  /**
+   * Many clients, most of whose keys miss. The server is held to a core for each of its two event
+   * loops and the misses go to Redis, so that the server runs out of time well before this process
+   * does.
+   */
   private void surge(Server server) throws Exception {
     double end = History.now() + SURGE_MS;
     List<Task> clients = new ArrayList<>();
     for (int i = 0; i < SURGE_CLIENTS; i++) {
       SplittableRandom random = striker.random.split();
-      Backend backend = striker.pick(SURGED);
       clients.add(
           () -> {
             Threads.sleep(random.nextDouble(1000));
             try (Client client = fleet.client(server)) {
               while (History.now() < end) {
-                var keys = Stream.generate(() -> Key.skewed(backend, random)).limit(SURGE_KEYS);
-                history.pages.addAll(client.read(Read.PLAIN, List.of(keys.toList())));
+                var ranks = random.ints(SURGE_KEYS, 1, Backend.STOCK.keys + 1);
+                List<Key> keys = ranks.mapToObj(rank -> new Key(Backend.STOCK, rank)).toList();
+                history.pages.addAll(client.read(Read.PLAIN, List.of(keys)));
+                Threads.sleep(random.nextDouble(2 * SURGE_REST_MS));
               }
             }
           });
     }
-    striker.during(server.child().name, "surge", Effect.SURGE, () -> Threads.runAll(clients));
+    Child child = server.child();
+    String cores = ownCores();
+    Task surge =
+        () -> {
+          child.confine(firstTwo(cores));
+          Threads.runAll(clients);
+          child.confine(cores);
+        };
+    striker.during(child.name, "surge", Effect.SURGE, surge);
+  }
+
+  private static String ownCores() throws IOException {
+    String status = Files.readString(Path.of("/proc/self/status"));
+    return status.replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
+  }
+
+  /** Takes a list such as {@code 0-7} or {@code 1,4-6}. */
+  private static String firstTwo(String cores) {
+    return Stream.of(cores.split(","))
+        .map(range -> range.split("-"))
+        .flatMapToInt(
+            ends -> IntStream.rangeClosed(parseInt(ends[0]), parseInt(ends[ends.length - 1])))
+        .limit(2)
+        .mapToObj(Integer::toString)
+        .collect(joining(","));
   }
 
   /** Volleys of every large value at once. Room that a broken answer kept would soon run out. */

@@ -6,9 +6,11 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tailblame.audit.History.Answer;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Write;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +23,10 @@ final class PageJudge {
   static final double DEADLINE_MS = 500;
   private static final double STALE_MS = 2000;
 
-  /** A miss fails a tenth early, so that the error can arrive in time. */
-  private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;
+  /** A miss fails a tenth early and by its server's stalls, which it names past another tenth. */
+  private static final double EARLIEST_TIMEOUT_MS = 0.8 * DEADLINE_MS;
+
+  private static final double EARLIEST_HURRIED_MS = 0.5 * DEADLINE_MS;
 
   /** A fetch or a reply that a surge queued is gone within a deadline. */
   private static final double DRAIN_MS = DEADLINE_MS;
@@ -40,11 +44,13 @@ final class PageJudge {
 
   private final Verdict verdict;
   private final List<Fault> faults;
+  private final Collection<Fetch> fetches;
   private final Map<Key, List<Write>> writes;
 
   private PageJudge(History history, Verdict verdict) {
     this.verdict = verdict;
     this.faults = List.copyOf(history.faults);
+    this.fetches = history.fetches;
     this.writes =
         history.writes.stream()
             .sorted(comparingInt(Write::version))
@@ -68,10 +74,12 @@ final class PageJudge {
         hit(page.server(), Set.of(Effect.SURGE), page.sent() - DRAIN_MS, page.arrived());
     for (Answer answer : page.answers()) {
       boolean failed = answer.failed();
-      boolean timedOut = answer.version() == Answer.TIMEOUT;
+      boolean hurried = answer.version() == Answer.HURRIED;
+      boolean timedOut = hurried || answer.version() == Answer.TIMEOUT;
       Supplier<String> evidence = () -> describe(answer, page);
       if (timedOut) {
-        verdict.check(Promise.NOT_EARLY, tookMs >= EARLIEST_TIMEOUT_MS, evidence);
+        double earliestMs = hurried ? EARLIEST_HURRIED_MS : EARLIEST_TIMEOUT_MS;
+        verdict.check(Promise.NOT_EARLY, tookMs >= earliestMs, evidence);
       }
       if (page.read() == Read.FINAL && failed) {
         verdict.check(Promise.NO_DATA_LOST, false, evidence);
@@ -148,8 +156,18 @@ final class PageJudge {
             .limit(2)
             .map(write -> "v%d at %.1f".formatted(write.version(), write.acknowledged()))
             .toList();
-    return "%s gave %d, written %s; %s"
-        .formatted(answer.key(), answer.version(), near, describe(page));
+    List<String> fetched =
+        fetches.stream()
+            .filter(
+                fetch ->
+                    fetch.ended() >= page.sent() - DEADLINE_MS && fetch.arrived() <= page.arrived())
+            .filter(fetch -> fetch.key().equals(answer.key()))
+            .limit(4)
+            .map(
+                fetch -> "%s %.0f..%.0f".formatted(fetch.process(), fetch.arrived(), fetch.ended()))
+            .toList();
+    return "%s gave %d, written %s, fetched %s; %s"
+        .formatted(answer.key(), answer.version(), near, fetched, describe(page));
   }
 
   private String describe(Page page) {
