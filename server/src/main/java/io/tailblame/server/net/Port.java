@@ -49,8 +49,7 @@ public final class Port {
               }
               setUp.accept(child, accepted.size());
             });
-    if (!Boolean.getBoolean("bbr")
-        && ((InetSocketAddress) bound.channel().localAddress()).getAddress().isLoopbackAddress()) {
+    if (((InetSocketAddress) bound.channel().localAddress()).getAddress().isLoopbackAddress()) {
       ByteBuffer reno = ByteBuffer.allocateDirect(RENO.length).put(RENO).flip();
       bound.channel().config().setOption(TCP_CONGESTION, reno);
     }

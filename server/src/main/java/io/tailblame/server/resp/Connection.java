@@ -69,12 +69,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
         new Pages(
-            sidecar,
-            line,
-            request,
-            out,
-            outbox,
-            reply -> channel.eventLoop().execute(() -> fill(reply)));
+            sidecar, line, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);
   }

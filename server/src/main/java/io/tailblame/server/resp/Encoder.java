@@ -22,7 +22,6 @@ import java.util.function.Consumer;
 final class Encoder implements ValueSink {
   private static final int FIRST_CHUNK_BYTES = 16 << 10;
   private static final int MAX_CHUNK_BYTES = 256 << 10;
-  private static final int PIECE_BYTES = Integer.getInteger("piece", 192) << 10;
   private static final int FRAMING_BYTES = 16;
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
 
@@ -162,11 +161,6 @@ final class Encoder implements ValueSink {
 
   void map(int pairs) {
     header(protocol == 2 ? '*' : '%', protocol == 2 ? 2 * pairs : pairs);
-  }
-
-  /** Returns whether enough has been written since the last cut to be worth sending by itself. */
-  boolean hasPiece() {
-    return position - cutAt >= PIECE_BYTES;
   }
 
   /** Hands over what was written since the last cut. The receiver must release the buffers. */

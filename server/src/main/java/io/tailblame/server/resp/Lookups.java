@@ -14,7 +14,6 @@ final class Lookups {
   private final Round round;
   private final int keys;
   private final boolean array;
-  private int sentKeys;
   private long freshUntilNanos;
   private long answeredNanos;
 
@@ -24,11 +23,6 @@ final class Lookups {
     this.round = round;
     this.keys = keys;
     this.array = array;
-  }
-
-  /** Notes that the elements for this many keys have gone ahead of the rest. */
-  void sent(int keys) {
-    sentKeys = keys;
   }
 
   void answered(long nowNanos) {
@@ -42,7 +36,7 @@ final class Lookups {
 
   /** Writes what to send instead of a reply that is no longer fresh. */
   void writeLate(Encoder out) {
-    out.errors(LATE, keys - sentKeys, array && sentKeys == 0);
+    out.errors(LATE, keys, array);
   }
 
   /** Blames the time since the answer on no backend, and returns it. */

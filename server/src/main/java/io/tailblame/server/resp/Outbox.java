@@ -27,9 +27,6 @@ final class Outbox {
   private long sendingBytes;
   private int waiting;
 
-  /** Whether the kernel is known to have taken all that was written. */
-  private boolean taken = true;
-
   Outbox(Channel channel, Sidecar sidecar, Encoder out) {
     this.channel = channel;
     this.sidecar = sidecar;
@@ -54,7 +51,7 @@ final class Outbox {
     reply.fill(out, sidecar.now());
     queuedBytes += reply.heldBytes() - before;
     waiting--;
-    if (!taken || !reply.equals(replies.peek())) {
+    if (sendingBytes > 0 || !reply.equals(replies.peek())) {
       reply.setAside(out);
     }
   }
@@ -95,36 +92,12 @@ final class Outbox {
       }
       reply.send(writer);
     }
-    return flush();
-  }
-
-  /**
-   * Sends what there is so far of a reply that is being written, if it is fresh and nothing is
-   * ahead of it. The client can then read one piece while the next is made, in the same memory.
-   */
-  boolean sendEarly(Reply reply, long freshUntilNanos) {
-    if (!replies.isEmpty() || !taken || sidecar.now() >= freshUntilNanos) {
-      return false;
-    }
-    reply.take(out);
-    reply.send(writer);
-    if (flush().isSuccess()) {
-      reply.forget();
-      out.rest();
-    }
-    return true;
-  }
-
-  private ChannelFuture flush() {
     ByteBuf end = last;
     last = null;
-    ChannelFuture written = channel.writeAndFlush(end);
-    taken = written.isSuccess();
-    return written;
+    return channel.writeAndFlush(end);
   }
 
   void sent() {
-    taken = true;
     sendingBytes = 0;
   }
 

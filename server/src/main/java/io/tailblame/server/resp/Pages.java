@@ -28,24 +28,16 @@ final class Pages {
   private final Line line;
   private final RequestReader request;
   private final Encoder out;
-  private final Outbox outbox;
   private final Consumer<Reply> answered;
   private @Nullable Page open;
   private long openedNanos;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
-  Pages(
-      Sidecar sidecar,
-      Line line,
-      RequestReader request,
-      Encoder out,
-      Outbox outbox,
-      Consumer<Reply> answered) {
+  Pages(Sidecar sidecar, Line line, RequestReader request, Encoder out, Consumer<Reply> answered) {
     this.sidecar = sidecar;
     this.line = line;
     this.request = request;
     this.out = out;
-    this.outbox = outbox;
     this.answered = answered;
   }
 
@@ -99,12 +91,6 @@ final class Pages {
               : round.lookup(target.backend(), target.key(), out);
       if (miss == null) {
         out.acceptValue();
-        if (out.hasPiece()
-            && i + 1 < targets.length
-            && !reply.waiting()
-            && outbox.sendEarly(reply, round.freshUntilNanos())) {
-          lookups.sent(i + 1);
-        }
       } else if (shedding) {
         out.errors(NOT_FETCHED, 1, false);
       } else {

@@ -102,11 +102,6 @@ final class Reply {
     parts.clear();
   }
 
-  /** Stops counting the memory of what has been sent. */
-  void forget() {
-    heldBytes = 0;
-  }
-
   /** Drops what has been encoded so far. */
   void discard() {
     if (gaps != null) {

@@ -9,7 +9,7 @@ import java.nio.ByteBuffer;
  * that they mostly write to memory that is in the processor's cache. For that loop only.
  */
 final class WarmChunk {
-  private static final int BYTES = Integer.getInteger("chunk", 512) << 10;
+  private static final int BYTES = 2 << 20;
   private static final ThreadLocal<WarmChunk> OWN = ThreadLocal.withInitial(WarmChunk::new);
 
   private final ByteBuffer view = ByteBuffer.allocateDirect(BYTES);

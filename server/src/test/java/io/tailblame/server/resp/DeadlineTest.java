@@ -2,7 +2,6 @@ package io.tailblame.server.resp;
 
 import static io.tailblame.server.RawClient.frame;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 import static org.awaitility.Awaitility.await;
 
 import io.tailblame.engine.BackendSettings;
@@ -55,26 +54,6 @@ class DeadlineTest {
           List.of("one", "-TIMEOUT backend costly: no answer within the deadline of 500 ms");
       Object shed = List.of("one", "-OVERLOADED this server is too far behind to fetch it in time");
       assertThat(replies).containsExactlyInAnyOrder(late, late, late, shed, shed);
-    }
-  }
-
-  @Test
-  void aReplyThatGoesStaleAfterItsStartWasSentEndsInErrors() throws IOException {
-    try (Rig rig = new Rig()) {
-      String large = "v".repeat(300 << 10);
-      rig.reviews.put("large", large);
-      rig.time.advance(Duration.ofSeconds(1));
-      RawClient client = rig.connect();
-      client.call("MGET", "reviews:large", "reviews:1");
-      rig.slow.hold();
-      client.send(frame("MGET", "reviews:large", "reviews:1", "slow:1") + frame("PING"));
-      await().until(() -> rig.slow.fetches.get() == 1);
-      rig.time.pause(Duration.ofSeconds(3));
-      rig.slow.release();
-      String late =
-          "-TIMEOUT the reply was held up until this value might have been stale; ask again";
-      assertThat(client.read()).asInstanceOf(LIST).containsExactly(large, late, late);
-      assertThat(client.read()).isEqualTo("+PONG");
     }
   }
 }
