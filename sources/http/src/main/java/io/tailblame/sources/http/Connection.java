@@ -3,6 +3,7 @@ package io.tailblame.sources.http;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -21,6 +22,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.ProtocolException;
 import java.nio.channels.ClosedChannelException;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
@@ -67,9 +69,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(Pool pool, Channel channel) {
     this.pool = pool;
     this.channel = channel;
-    HttpDecoderConfig decoding =
-        new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(1 << 20);
-    channel.pipeline().addLast(new HttpRequestEncoder(), new HttpResponseDecoder(decoding), this);
+    channel.pipeline().addLast(new HttpRequestEncoder(), new Decoder(), this);
   }
 
   boolean onCallersLoop() {
@@ -80,7 +80,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void start(Exchange next) {
     if (!onCallersLoop()) {
       channel.eventLoop().execute(() -> start(next));
-    } else if (!channel.isActive()) {
+    } else if (ended || !channel.isActive()) {
       pool.send(next);
     } else if (!tryWrite(next)) {
       serve();
@@ -219,6 +219,23 @@ final class Connection extends ChannelInboundHandlerAdapter {
       last.finish();
     } else if (last != null) {
       last.fail(cause);
+    }
+  }
+
+  /** Passes on bytes beyond a response as they are. Netty would keep half a head for the next. */
+  private final class Decoder extends HttpResponseDecoder {
+    Decoder() {
+      super(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES).setMaxChunkSize(1 << 20));
+    }
+
+    @Override
+    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
+        throws Exception {
+      if (stage == Stage.READ) {
+        out.add(in.readRetainedSlice(in.readableBytes()));
+      } else {
+        super.decode(context, in, out);
+      }
     }
   }
 }

@@ -81,6 +81,12 @@ class ConnectionsTest {
   }
 
   @Test
+  void theStartOfAnotherResponseIsNeverJoinedToTheNextKeys() throws IOException {
+    String start = "HTTP/1.1 404 Not Found\r\nSwallows-The-Next-Line: ";
+    assertThat(twoKeysOnOneConnection(OK + "a" + start, OK + "b")).containsExactly("a", "b");
+  }
+
+  @Test
   void anInterimResponseIsPassedOver() throws IOException {
     String hints = "HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n";
     String closing = OK.replace("1.1", "1.0");
