@@ -111,18 +111,23 @@ class FleetTest {
       return member.cell().members().equals(List.of(names));
     }
 
-    /** Looks up some new keys, and returns whether one came whole from that server's backend. */
-    boolean readsFrom(Server home) {
+    List<Miss> lookUpNew(int keys) {
       List<Miss> misses = new ArrayList<>();
       Page page = engine.openPage();
       Round round = page.round();
-      for (int i = 0; i < 4; i++) {
+      for (int i = 0; i < keys; i++) {
         misses.add(round.lookup(backend, Key.of("k" + nextKey.incrementAndGet()), new HeapSink()));
       }
       CompletableFuture<Void> answered = new CompletableFuture<>();
       round.send(() -> answered.complete(null));
       answered.join();
       page.close();
+      return misses;
+    }
+
+    /** Looks up some new keys, and returns whether one came whole from that server's backend. */
+    boolean readsFrom(Server home) {
+      List<Miss> misses = lookUpNew(4);
       byte[] expected = new byte[valueBytes];
       Arrays.fill(expected, home.initial);
       return misses.stream()
@@ -192,5 +197,23 @@ class FleetTest {
     Await.until("a whole value crosses", () -> q.readsFrom(p));
     assertThat(w.member.cell().members()).containsExactly("w");
     assertThat(p.member.cell().members()).doesNotContain("w");
+  }
+
+  @Test
+  void aBurstOfLargeValuesIsMostlyLeftToTheAsker() {
+    Server p = new Server("p", List.of(), EAST);
+    Server q = new Server("q", List.of(), EAST.withSeeds(List.of(p.member.cell().advertised())));
+    Await.until("the cell forms", () -> q.readsFrom(p));
+
+    valueBytes = 1 << 20;
+    Await.until(
+        "the home is asked for about 100 MB at once",
+        () ->
+            q.lookUpNew(200).stream().allMatch(miss -> miss.value() != null)
+                && p.member.cell().sentBytes() > valueBytes);
+    valueBytes = 100;
+    Await.until("the home has ended that ask", () -> q.readsFrom(p));
+
+    assertThat(p.member.cell().sentBytes()).isLessThan(32 << 20);
   }
 }

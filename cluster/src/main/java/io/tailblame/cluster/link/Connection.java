@@ -101,6 +101,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
     return true;
   }
 
+  @Override
+  public long backlogBytes() {
+    return channel.config().getWriteBufferHighWaterMark() - channel.bytesBeforeUnwritable();
+  }
+
   private void sendHandshake(byte[] body) {
     write(Handshake.FORMAT, body.length, out -> out.writeBytes(body));
   }

@@ -25,5 +25,8 @@ public interface Link {
    */
   boolean send(int expectedBytes, Consumer<ByteBuf> writer);
 
+  /** Returns how much has been sent that the socket has yet to take. */
+  long backlogBytes();
+
   void close();
 }

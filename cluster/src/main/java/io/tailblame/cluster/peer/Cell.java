@@ -11,6 +11,8 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.PeerMessage;
+import io.tailblame.engine.PeerMessage.Declined;
+import io.tailblame.engine.PeerMessage.Found;
 import io.tailblame.engine.PeerMessage.Pong;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
@@ -35,6 +37,13 @@ import java.util.concurrent.atomic.LongAdder;
  * that read them, with no queue between.
  */
 public final class Cell implements AutoCloseable {
+  /**
+   * Behind this much, large values are left to the asker, or they would hold up every backend's.
+   */
+  private static final int MAX_BACKLOG_BYTES = 4 << 20;
+
+  private static final int LARGE_BYTES = 64 << 10;
+
   private final String self;
   private final LinkTable dialled = new LinkTable();
   private final LinkTable accepted = new LinkTable();
@@ -112,9 +121,20 @@ public final class Cell implements AutoCloseable {
   private void send(String peer, PeerMessage message) {
     boolean answers = message instanceof Reply || message instanceof Pong;
     Link link = (answers ? accepted : dialled).get(peer);
-    if (link != null) {
+    if (link == null) {
+      return;
+    }
+    if (message instanceof Reply reply && link.backlogBytes() > MAX_BACKLOG_BYTES) {
+      send(link, new Reply(reply.id(), reply.results().stream().map(Cell::declineLarge).toList()));
+    } else {
       send(link, message);
     }
+  }
+
+  private static Result declineLarge(Result result) {
+    return result instanceof Found found && found.value().bytes().length > LARGE_BYTES
+        ? new Declined(found.index())
+        : result;
   }
 
   private void send(Link link, PeerMessage message) {
