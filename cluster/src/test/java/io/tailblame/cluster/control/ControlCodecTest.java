@@ -23,6 +23,8 @@ import io.tailblame.store.Tier;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlCodecTest {
   private static final int FORMAT = ControlCodec.PROTOCOL.version();
@@ -39,7 +41,7 @@ class ControlCodecTest {
               Map.of("a", new Share(700_000, 1, true, TERMS), "é", new Share(300_000, 0, false)),
               Map.of("a", 0.25f)));
 
-  private static byte[] report(long second) {
+  private static byte[] report(long second, int format) {
     Store store = ArenaStore.sizesOnly(64 << 20);
     store.open("a");
     Recorder recorder = new Recorder(1);
@@ -63,12 +65,12 @@ class ControlCodecTest {
             LEARNED,
             false,
             List.of(new Report.Applied(PolicyVersion.NONE, 5)));
-    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report, FORMAT));
+    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report, format));
   }
 
   @Test
   void aReportSurvivesTheWire() {
-    byte[] bytes = report(1);
+    byte[] bytes = report(1, FORMAT);
     Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes), FORMAT);
 
     assertThat(read.server()).isEqualTo(SERVER);
@@ -76,15 +78,16 @@ class ControlCodecTest {
     assertThat(Fuzz.bytes(out -> ControlCodec.writeReport(out, read, FORMAT))).isEqualTo(bytes);
   }
 
-  @Test
-  void noReportThatParsesCanStopAControllersRound() {
-    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1)), FORMAT);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noReportThatParsesCanStopAControllersRound(int format) {
+    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)), format);
     var settings =
         new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(SECOND), false);
     Fuzz.parser(
-        List.of(report(2)),
+        List.of(report(2, format)),
         input -> {
-          Report second = ControlCodec.readReport(input, FORMAT);
+          Report second = ControlCodec.readReport(input, format);
           try {
             Controller controller = new Controller(CONTROLLER, settings, (to, directive) -> {}, 0);
             controller.receive(first, 0);
@@ -108,6 +111,8 @@ class ControlCodecTest {
         .usingRecursiveComparison()
         .isEqualTo(directive);
     Fuzz.parser(List.of(bytes), input -> ControlCodec.readDirective(input, FORMAT));
+    byte[] older = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, 1));
+    Fuzz.parser(List.of(older), input -> ControlCodec.readDirective(input, 1));
   }
 
   @Test
