@@ -54,6 +54,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
 
   private boolean inLine;
 
+  /** Commands are waiting for their own connection, which is no fault of the server's. */
+  private boolean blocked;
+
+  /** Since when all the commands that have arrived have been waiting for the server alone. */
+  private long readyNanos;
+
   /** No more input will be taken; what has been taken is still answered. */
   private boolean ending;
 
@@ -103,6 +109,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
       if (!ending) {
         request.add(bytes);
         starved = false;
+        readyNanos = sidecar.now();
       }
     } finally {
       bytes.release();
@@ -191,9 +198,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
     while (!suspended && outbox.canSend()) {
       send();
     }
-    if (!starved && !inLine && mayStart()) {
-      inLine = true;
-      line.join(this);
+    if (!starved && !inLine) {
+      readyNanos = blocked ? sidecar.now() : readyNanos;
+      blocked = !mayStart();
+      if (!blocked) {
+        inLine = true;
+        line.join(this);
+      }
     }
     out.rest();
     account();
@@ -214,6 +225,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
 
   private void startCommands() {
     for (boolean first = true; !starved && mayStart() && (first || line.hasTime()); first = false) {
+      pages.setArrival(first ? Math.min(line.joinedNanos(), readyNanos) : readyNanos);
       try {
         starved = !startCommand() || request.unparsedBytes() == 0;
       } catch (ProtocolException e) {

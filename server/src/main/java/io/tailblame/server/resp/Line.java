@@ -47,6 +47,7 @@ final class Line {
   private final Runnable turn = this::turn;
   private boolean scheduled;
   private long sliceEndNanos;
+  private long memberEndNanos;
   private long overloadedUntilNanos;
   private Service service = Service.FULL;
   private long joinedNanos;
@@ -79,8 +80,15 @@ final class Line {
     return joinedNanos;
   }
 
-  /** Returns whether it may start another command. */
+  /**
+   * Returns whether it may start another command. After a long wait it may overrun the slice, or
+   * each command of a pipeline would wait as long again.
+   */
   boolean hasTime() {
+    return clock.nanos() < memberEndNanos;
+  }
+
+  private boolean sliceLasts() {
     return clock.nanos() < sliceEndNanos;
   }
 
@@ -89,7 +97,7 @@ final class Line {
     beginSlice(Service.FULL, nowNanos);
     do {
       serveFirst();
-    } while (!places.isEmpty() && hasTime());
+    } while (!places.isEmpty() && sliceLasts());
 
     long limitNanos = nowNanos < overloadedUntilNanos ? STANDING_NANOS : BURST_NANOS;
     if (firstJoinedBefore(nowNanos - limitNanos)) {
@@ -97,7 +105,7 @@ final class Line {
       beginSlice(Service.HITS, clock.nanos());
       do {
         serveFirst();
-      } while (firstJoinedBefore(nowNanos - limitNanos) && hasTime());
+      } while (firstJoinedBefore(nowNanos - limitNanos) && sliceLasts());
       beginSlice(Service.NONE, clock.nanos());
       while (firstJoinedBefore(nowNanos - HOPELESS_NANOS)) {
         serveFirst();
@@ -123,6 +131,9 @@ final class Line {
   private void serveFirst() {
     Place first = places.remove();
     joinedNanos = first.joinedNanos();
+    long nowNanos = clock.nanos();
+    memberEndNanos =
+        Math.max(sliceEndNanos, nowNanos + Math.min(nowNanos - joinedNanos, BURST_NANOS) / 4);
     first.member().takeTurn();
   }
 }

@@ -31,6 +31,7 @@ final class Pages {
   private final Consumer<Reply> answered;
   private @Nullable Page open;
   private long openedNanos;
+  private long arrivedNanos;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
   Pages(Sidecar sidecar, Line line, RequestReader request, Encoder out, Consumer<Reply> answered) {
@@ -43,6 +44,11 @@ final class Pages {
 
   /** A key as a client wrote it, split. */
   private record Target(Backend backend, Key key) {}
+
+  /** Sets the instant from which the next request's deadlines count. */
+  void setArrival(long nanos) {
+    arrivedNanos = nanos;
+  }
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, boolean array, boolean skipCache) {
@@ -63,7 +69,7 @@ final class Pages {
     Page page = open == null ? sidecar.engine().openPage() : open;
     Round round = page.round();
     round.allowForStalls(sidecar.stalls().expectedNanos(round.beganNanos()));
-    long waitedNanos = round.beganNanos() - line.joinedNanos();
+    long waitedNanos = round.beganNanos() - arrivedNanos;
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);

@@ -56,4 +56,22 @@ class DeadlineTest {
       assertThat(replies).containsExactlyInAnyOrder(late, late, late, shed, shed);
     }
   }
+
+  @Test
+  void theDeadlinesOfAPipelineAllCountFromItsArrival() throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.engine.addBackend(
+          BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
+      rig.server.backendsChanged();
+      RawClient client = rig.connect();
+      client.send(frame("GET", "costly:1") + frame("GET", "costly:2") + frame("GET", "slow:1"));
+      await().until(() -> rig.slow.fetches.get() == 1);
+      rig.connect().call("PING");
+      rig.time.advance(Duration.ofMillis(250));
+      assertThat(client.read()).asString().startsWith("-TIMEOUT");
+      assertThat(client.read()).asString().startsWith("-TIMEOUT");
+      assertThat(client.read()).isEqualTo("late");
+      assertThat(rig.server.clients().shedPages()).isZero();
+    }
+  }
 }
