@@ -69,8 +69,8 @@ public final class Round {
   }
 
   /**
-   * Fails each later miss this much earlier, in case the caller stalls for that long. It is only a
-   * guess, so a miss keeps half its deadline whatever this says.
+   * Widens the margin of each later miss to this, in case the caller stalls for that long. It is
+   * only a guess, so a miss keeps half its deadline whatever this says.
    */
   public void allowForStalls(long stallNanos) {
     this.stallNanos = stallNanos;
@@ -118,7 +118,7 @@ public final class Round {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
     long deadlineNanos = backend.settings.deadlineNanos();
     long marginNanos =
-        Math.min(deadlineNanos / DEADLINE_MARGIN_DIVISOR + stallNanos, deadlineNanos / 2);
+        Math.min(Math.max(deadlineNanos / DEADLINE_MARGIN_DIVISOR, stallNanos), deadlineNanos / 2);
     long expiresNanos = beganNanos - lostNanos + deadlineNanos - marginNanos;
     boolean direct = neededNanos > oldestNanos || backend.skipsHop(key, lostNanos);
     Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, direct);
@@ -248,7 +248,7 @@ public final class Round {
 
   private static LookupException overdue(Backend backend, long waitedNanos) {
     long deadlineNanos = backend.settings.deadlineNanos();
-    if (waitedNanos >= deadlineNanos - 2 * deadlineNanos / DEADLINE_MARGIN_DIVISOR) {
+    if (waitedNanos >= deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR) {
       return tooLate(backend);
     }
     String reason =

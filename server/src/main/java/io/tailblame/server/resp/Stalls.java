@@ -11,12 +11,12 @@ import io.tailblame.time.Scheduler;
  * processor time, or held by the collector, also stalls before it accepts a client, before it
  * reads, and before it runs the deadline's timer. So while pages arrive a short timer is kept
  * going, to see how late it runs. One pause foretells nothing, so it is the second longest of the
- * recent stalls that stands for each of the three.
+ * recent stalls that stands for each of the three, and for one to spare.
  */
 final class Stalls {
   static final long PROBE_NANOS = MILLISECONDS.toNanos(20);
   static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
-  private static final int A_PAGE = 3;
+  private static final int A_PAGE = 4;
   private static final long IDLE = Long.MAX_VALUE;
 
   private record Stall(long lengthNanos, long endedNanos) {
