@@ -55,7 +55,7 @@ class ChaosRunTest {
   /** A busy machine makes some timeouts late, but a server that miscounts makes them all late. */
   @Test
   @Timeout(300)
-  void withNoSlackSomePagesToADeadBackendFailInTime(@TempDir Path directory) throws IOException {
+  void theMedianTimeoutIsWithinItsDeadlineWithNoSlack(@TempDir Path directory) throws IOException {
     Path scenario = Files.writeString(directory.resolve("down.yaml"), DOWN);
     Path json = directory.resolve("result.json");
 
@@ -65,6 +65,6 @@ class ChaosRunTest {
     JsonNode result = new ObjectMapper().readTree(json.toFile());
     assertThat(result.get("failed_pages").asDouble()).isEqualTo(1);
     assertThat(result.get("longest_page_ms").asInt()).as("pages waited").isGreaterThan(800);
-    assertThat(result.findValue("past_deadline").asInt()).as("of about 200").isLessThan(150);
+    assertThat(result.findValue("past_deadline").asInt()).as("late pages of 199").isLessThan(100);
   }
 }
