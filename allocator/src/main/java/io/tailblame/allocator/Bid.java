@@ -24,6 +24,10 @@ final class Bid {
   /** The least and the most that a claimant may be sold, and what it need not bid to keep. */
   record Lot(Bid bid, double least, double most, double owned) {}
 
+  /** What each lot got, and the lowest offer that won: 0 if some space was left unsold. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
+  record Sold(double[] sizes, double price) {}
+
   private record Slice(int lot, double size, double price) {}
 
   /** An offer must beat the owner's by this factor, since a move throws entries away. */
@@ -50,7 +54,7 @@ final class Bid {
    * Gives each lot its least, and sells the rest of {@code total}. What nobody offers anything for
    * stays unsold.
    */
-  static double[] sell(List<Lot> lots, double total) {
+  static Sold sell(List<Lot> lots, double total) {
     double[] sold = lots.stream().mapToDouble(Lot::least).toArray();
     List<Slice> slices = new ArrayList<>();
     for (int i = 0; i < sold.length; i++) {
@@ -61,12 +65,14 @@ final class Bid {
     }
     slices.sort(Comparator.comparingDouble(Slice::price).reversed());
     double left = total - Arrays.stream(sold).sum();
+    double price = 0;
     for (int i = 0; i < slices.size() && left > 0; i++) {
       Slice slice = slices.get(i);
       sold[slice.lot] += Math.min(left, slice.size);
       left -= slice.size;
+      price = left > 0 ? 0 : slice.price;
     }
-    return sold;
+    return new Sold(sold, price);
   }
 
   private void offer(List<Slice> slices, int lot, double from, double to, double factor) {

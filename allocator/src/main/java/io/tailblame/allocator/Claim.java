@@ -35,6 +35,15 @@ final class Claim {
   /** Costs look at these multiples of the fetches, to see past a flat stretch to a steep one. */
   private static final double[] NEARBY = {0.5, 0.7, 0.9, 1.2};
 
+  /** Prefetching is taken to save at most this part of the first sightings. */
+  private static final double PREFETCH_SAVES = 0.25;
+
+  /** The harm that its load on the backend is counted as. */
+  private static final double PREFETCH_LOAD_HARM = 1e-3;
+
+  /** It pays slowly and hides its own need, so once begun it is judged this much more kindly. */
+  private static final double PREFETCH_LOYALTY = 4;
+
   private static final double SHORTEST_HOP_NANOS = 100_000;
 
   final BackendRule rule;
@@ -50,6 +59,7 @@ final class Claim {
   private final double held;
   private final double least;
   private final double guaranteed;
+  private final boolean prefetched;
 
   /** Takes the share in force, or null if there is none and what is held must stand for it. */
   Claim(
@@ -66,6 +76,7 @@ final class Claim {
     least = LEAST_OF_EQUAL / outlook.backends();
     copy = share == null ? model.copyBytes / capacityBytes : Split.part(share.copyMillionths());
     guaranteed = share == null ? held : Split.part(share.terms().leastMillionths());
+    prefetched = share != null && share.prefetched();
     harm = new Harm(model, outlook);
   }
 
@@ -141,6 +152,22 @@ final class Claim {
     return held + pace * (least + LEAD_SECONDS * model.fillPerSecond.get() / capacityBytes);
   }
 
+  /**
+   * Returns whether servers should spend its idle time on keys that they have yet to see. It must
+   * have all the space that would help. And the harm saved must pay for the load, and for as much
+   * space again at the going price.
+   */
+  boolean isWorthPrefetching(double price) {
+    double ratio = fetchRatio(held);
+    // Where few lookups hit, the keys are too many for the feed to name much of what will be read.
+    double reach = PREFETCH_SAVES * Math.pow(Math.max(0, 1 - ratio), 4);
+    double saved = Math.min(ratio, reach * model.homes.unseen());
+    double worth = harm.at(ratio) - harm.at(ratio - saved);
+    double loyalty = prefetched ? PREFETCH_LOYALTY : 1;
+    return model.homes.curableAt(model.homeBytes) < loyalty * saved
+        && loyalty * worth > PREFETCH_LOAD_HARM + price * held;
+  }
+
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
     return model.urgentBlame.get() > 0.2 && fetchRatio(2 * held + 0.01) > 0.95 * fetchRatio(held);
@@ -164,7 +191,9 @@ final class Claim {
                 ? "next to nothing"
                 : String.format(Locale.ROOT, "%.2f times the mean", costOverMean));
     if (to <= from && isBeyondHelp()) {
-      return standing + "more space will not help, since its misses are of new or changed keys";
+      return standing
+          + "more space will not help, since its misses are of new or changed keys"
+          + (prefetched ? ", so servers fetch new ones as the feed names them" : "");
     }
     double other = fetchRatio(Math.max(0, held + (to > from ? 0.01 : -0.01)));
     if (other > 2 * now) {

@@ -85,7 +85,7 @@ final class FleetModel {
       var misses = new Bid(size -> lookups * model.fetchRatioAt(size * capacityBytes));
       lots.add(new Bid.Lot(misses, 0, 1, 0));
     }
-    double[] shared = Bid.sell(lots, 1);
+    double[] shared = Bid.sell(lots, 1).sizes();
     for (int i = 0; i < shared.length; i++) {
       all.get(i).plainBytes = Math.max(shared[i], 1.0 / shared.length) * capacityBytes;
     }

@@ -62,6 +62,16 @@ final class MissCurve implements Memory {
     return lookups > 0 ? (uses[HeatScale.UNSEEN] + uses[HeatScale.CHANGED]) / lookups : 0;
   }
 
+  /** Returns the misses for each lookup that more than this many bytes would cure. */
+  double curableAt(double sizeBytes) {
+    return exactly(sizeBytes) - incurable();
+  }
+
+  /** Returns the first sightings for each lookup. */
+  double unseen() {
+    return lookups > 0 ? uses[HeatScale.UNSEEN] / lookups : 0;
+  }
+
   /**
    * Returns the misses for each lookup, if every server kept this many bytes. The sample may be
    * short of the true bytes, so this is the mean of that size and a smaller one. That buys a margin

@@ -29,13 +29,16 @@ final class Sale {
   private final double[] shares;
   private final double[] costs;
   private final double dearest;
+  private final double price;
 
   Sale(List<Claim> claims, Observation observation) {
     this.claims = claims;
     int count = claims.size();
     Stream<Bid.Lot> homeLots = claims.stream().map(Claim::homeLot);
     List<Bid.Lot> lots = Stream.concat(homeLots, claims.stream().map(Claim::copyLot)).toList();
-    double[] sold = Bid.sell(lots, 1);
+    Bid.Sold outcome = Bid.sell(lots, 1);
+    double[] sold = outcome.sizes();
+    price = outcome.price();
     ideal = each(i -> Math.min(claims.get(i).rule.ceiling(), sold[i] + sold[count + i]));
 
     double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
@@ -72,7 +75,12 @@ final class Sale {
             Math.min(Share.WHOLE, Split.millionths(most[backend])),
             relative(costs[backend]),
             relative(claim.hopCost()));
-    return new Share(all, Math.min(all, Split.millionths(copies[backend])), claim.pooled, terms);
+    return new Share(
+        all,
+        Math.min(all, Split.millionths(copies[backend])),
+        claim.pooled,
+        claim.isWorthPrefetching(price),
+        terms);
   }
 
   /** Returns the cost of a backend's miss, over that of the fleet's mean miss. */

@@ -85,7 +85,8 @@ final class Split {
           boolean pooled = isPooled.test(names.get(i));
           int all = millionths(parts[i]);
           var terms = Terms.guaranteeing(all, Math.max(all, millionths(rule(i).ceiling())));
-          return new Share(all, pooled ? millionths(parts[i] * USUAL_COPIES) : 0, pooled, terms);
+          return new Share(
+              all, pooled ? millionths(parts[i] * USUAL_COPIES) : 0, pooled, false, terms);
         });
   }
 

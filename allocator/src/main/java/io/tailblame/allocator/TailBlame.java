@@ -125,6 +125,7 @@ final class TailBlame implements Allocator {
 
   private static boolean isNear(Share one, @Nullable Share other) {
     return other != null
+        && one.prefetched() == other.prefetched()
         && isNear(one.millionths(), other.millionths())
         && isNear(one.copyMillionths(), other.copyMillionths())
         && isNear(one.terms().leastMillionths(), other.terms().leastMillionths())

@@ -58,6 +58,29 @@ class TailBlameTest {
   }
 
   @Test
+  void capsTheSpaceOfACostlyBackendThatCannotUseIt() {
+    fleet.backend("ads").incurable = 1;
+    fleet.run(60).backend("ads").slowdown = 20;
+
+    assertThat(fleet.run(60).terms("ads").missCost())
+        .isGreaterThan(fleet.terms("media").missCost());
+    assertThat(fleet.terms("ads").mostMillionths()).isLessThan(20_000);
+  }
+
+  @Test
+  void prefetchesOnlyWhereFirstSightingsDoHarmAndSpaceCannotHelp() {
+    fleet.backend("stock").dataBytes = 0.01 * ToyFleet.CAPACITY_BYTES;
+    assertThat(fleet.run(1200).allocation.shares().values()).noneMatch(Share::prefetched);
+    fleet.backend("stock").slowdown = 12;
+    fleet.backend("reviews").slowdown = 12;
+    fleet.run(60);
+
+    assertThat(fleet.allocation.shares().keySet())
+        .filteredOn(name -> fleet.allocation.shares().get(name).prefetched())
+        .containsExactly("stock");
+  }
+
+  @Test
   void holdsHeadroomForAPastOffender() {
     fleet.run(60).backend("reviews").slowdown = 5;
     fleet.run(60).backend("reviews").slowdown = 1;

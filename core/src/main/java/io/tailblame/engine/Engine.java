@@ -108,6 +108,7 @@ public final class Engine implements AutoCloseable {
       longestDeadlineNanos = Math.max(longestDeadlineNanos, backend.settings.deadlineNanos());
       Share share = policy.allocation().shares().get(backend.name());
       backend.poolThrough(share == null || share.pooled() ? pool : null);
+      backend.refetcher.prefetch(share != null && share.prefetched());
     }
     maxAgeNanos = Lease.NANOS - longestDeadlineNanos;
     backends = next;

@@ -133,6 +133,7 @@ final class Freshness {
           refetcher.changed(key);
           return Lease.stamp(before.evidenceFor(stamp), 0);
         });
+    refetcher.named(key);
     recorder.changed(key.hash());
   }
 

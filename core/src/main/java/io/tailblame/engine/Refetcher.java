@@ -14,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * Lines up changed entries to be fetched again while the backend is idle, so that pages do not wait
  * for them when it is next slow. Space cannot cure these misses, but time to spare can.
  *
+ * <p>When the policy asks, it also lines up changed keys that are not held, to save their first
+ * misses. Those go last, and only a few for each changed entry: if few of the keys that change are
+ * ones that this server has read, it is not likely to read the others.
+ *
  * <p>Some of these fetches are never used, so there are two brakes. The {@link FlightTable} takes a
  * key only when it has nothing in flight. And they are rationed by the lookups that the recorder
  * has measured: generously while the backend answers at its usual speed, and sparingly while it
@@ -41,10 +45,14 @@ final class Refetcher {
   /** Refetches then rest for this many times as long as it took. */
   private static final double REST = 8;
 
+  private static final int UNHELD_PER_HELD = 4;
   private static final int ENOUGH_FETCHES = 16;
 
   private final BackendRecorder recorder;
   private final Set<Key> waiting = new LinkedHashSet<>();
+  private final Set<Key> unheld = new LinkedHashSet<>();
+  private volatile boolean prefetching;
+  private int unheldAllowed;
 
   /** False only if nothing waits. Every miss asks, and can then leave the lock alone. */
   private volatile boolean mayBeWaiting;
@@ -65,10 +73,25 @@ final class Refetcher {
 
   /** Notes that a key's entry has changed. When too many wait, the oldest is passed over. */
   synchronized void changed(Key key) {
-    mayBeWaiting = true;
-    if (waiting.add(key) && waiting.size() > MAX_WAITING) {
-      removeOldest();
+    unheldAllowed = Math.min(MAX_WAITING, unheldAllowed + UNHELD_PER_HELD);
+    unheld.remove(key);
+    lineUp(waiting, key);
+  }
+
+  /** Notes that the feed named a key, after {@link #changed} if it is held. */
+  void named(Key key) {
+    if (prefetching) {
+      synchronized (this) {
+        if (unheldAllowed > 0 && !waiting.contains(key)) {
+          unheldAllowed--;
+          lineUp(unheld, key);
+        }
+      }
     }
+  }
+
+  void prefetch(boolean on) {
+    prefetching = on;
   }
 
   /** Notes that a key needs no refetch after all. */
@@ -76,6 +99,7 @@ final class Refetcher {
     if (mayBeWaiting) {
       synchronized (this) {
         waiting.remove(key);
+        unheld.remove(key);
       }
     }
   }
@@ -95,8 +119,8 @@ final class Refetcher {
   }
 
   private synchronized @Nullable Key takeOldest(Predicate<Key> wanted) {
-    while (ration >= 1 && !waiting.isEmpty()) {
-      Key key = removeOldest();
+    while (ration >= 1 && anyWaits()) {
+      Key key = removeOldest(waiting.isEmpty() ? unheld : waiting);
       if (wanted.test(key)) {
         ration--;
         return key;
@@ -109,7 +133,7 @@ final class Refetcher {
    * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
    */
   synchronized void tick() {
-    mayBeWaiting = !waiting.isEmpty();
+    mayBeWaiting = anyWaits();
     judgeSpeed();
     long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
     double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;
@@ -140,8 +164,19 @@ final class Refetcher {
     }
   }
 
-  private Key removeOldest() {
-    Iterator<Key> oldest = waiting.iterator();
+  private boolean anyWaits() {
+    return !waiting.isEmpty() || !unheld.isEmpty();
+  }
+
+  private void lineUp(Set<Key> line, Key key) {
+    mayBeWaiting = true;
+    if (line.add(key) && line.size() > MAX_WAITING) {
+      removeOldest(line);
+    }
+  }
+
+  private static Key removeOldest(Set<Key> line) {
+    Iterator<Key> oldest = line.iterator();
     Key key = oldest.next();
     oldest.remove();
     return key;

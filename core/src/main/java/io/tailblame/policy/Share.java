@@ -8,8 +8,10 @@ package io.tailblame.policy;
  *     and not to this, which is then where the controller expects it to be.
  * @param copyMillionths how much of that space is for local copies of keys whose home is elsewhere
  * @param pooled whether a local miss should ask the key's home before the backend
+ * @param prefetched whether servers also fetch keys that the feed names and they do not hold
  */
-public record Share(int millionths, int copyMillionths, boolean pooled, Terms terms) {
+public record Share(
+    int millionths, int copyMillionths, boolean pooled, boolean prefetched, Terms terms) {
   /** The whole of a server's capacity. */
   public static final int WHOLE = 1_000_000;
 
@@ -26,7 +28,7 @@ public record Share(int millionths, int copyMillionths, boolean pooled, Terms te
 
   /** Makes a share that is guaranteed in full. */
   public Share(int millionths, int copyMillionths, boolean pooled) {
-    this(millionths, copyMillionths, pooled, Terms.guaranteeing(millionths, WHOLE));
+    this(millionths, copyMillionths, pooled, false, Terms.guaranteeing(millionths, WHOLE));
   }
 
   /** Returns {@code millionths} of {@code capacityBytes}, rounded down. */

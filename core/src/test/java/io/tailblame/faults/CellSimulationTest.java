@@ -10,6 +10,7 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.store.Usage;
@@ -177,7 +178,14 @@ class CellSimulationTest {
     for (Origin origin : origins) {
       int share = random.nextInt(left + 1);
       left -= share;
-      shares.put(origin.name, new Share(share, random.nextInt(share + 1), random.nextInt(8) > 0));
+      shares.put(
+          origin.name,
+          new Share(
+              share,
+              random.nextInt(share + 1),
+              random.nextInt(8) > 0,
+              policies % 2 == 0,
+              Terms.guaranteeing(share, Share.WHOLE)));
     }
     PolicyVersion version =
         new PolicyVersion(++policies - random.nextInt(20), any(NAMES), policies);

@@ -49,7 +49,7 @@ final class Samples {
           new Terms(least, random.nextInt(least, Share.WHOLE + 1), cost(random), cost(random));
       shares.put(
           backend((first + i) % backends),
-          new Share(share, random.nextInt(share + 1), true, terms));
+          new Share(share, random.nextInt(share + 1), true, false, terms));
     }
     return new Allocation(List.of(Mode.values()).get(random.nextInt(3)), shares);
   }

@@ -50,8 +50,8 @@ class TermsTest {
   }
 
   private void allocate(Terms forA, Terms forB) {
-    Share shareA = new Share(Share.WHOLE / 2, 0, false, forA);
-    Share shareB = new Share(Share.WHOLE / 2, 0, false, forB);
+    Share shareA = new Share(Share.WHOLE / 2, 0, false, false, forA);
+    Share shareB = new Share(Share.WHOLE / 2, 0, false, false, forB);
     store.allocate(new Allocation(Mode.LENDING, Map.of("a", shareA, "b", shareB)));
   }
 

@@ -19,8 +19,8 @@ import java.util.TreeMap;
  * The bytes of reports, directives and policies, in the format that the caller gives. Readers throw
  * as those of {@link Wire} do.
  *
- * <p>Format 1 has no terms and no fetch budgets, so a policy that passes through it keeps only its
- * shares, each guaranteed in full. Nor do its reports list earlier policies.
+ * <p>Format 1 has no terms, prefetching or fetch budgets, so a policy that passes through it keeps
+ * only its shares, each guaranteed in full. Nor do its reports list earlier policies.
  */
 public final class ControlCodec {
   public static final Protocol PROTOCOL = new Protocol("control", 2, 4 << 20);
@@ -116,6 +116,7 @@ public final class ControlCodec {
     Wire.writeCount(out, share.getValue().copyMillionths());
     out.writeBoolean(share.getValue().pooled());
     if (format > 1) {
+      out.writeBoolean(share.getValue().prefetched());
       Terms terms = share.getValue().terms();
       Wire.writeCount(out, terms.leastMillionths());
       Wire.writeCount(out, terms.mostMillionths());
@@ -128,7 +129,7 @@ public final class ControlCodec {
     int copyMillionths = Wire.readCount(in, Share.WHOLE);
     boolean pooled = in.readBoolean();
     return format > 1
-        ? new Share(millionths, copyMillionths, pooled, readTerms(in))
+        ? new Share(millionths, copyMillionths, pooled, in.readBoolean(), readTerms(in))
         : new Share(millionths, copyMillionths, pooled);
   }
 

@@ -38,7 +38,8 @@ class ControlCodecTest {
           new PolicyVersion(12, "c", -5),
           new Allocation(
               Allocation.Mode.LENDING,
-              Map.of("a", new Share(700_000, 1, true, TERMS), "é", new Share(300_000, 0, false)),
+              Map.of(
+                  "a", new Share(700_000, 1, true, true, TERMS), "é", new Share(300_000, 0, false)),
               Map.of("a", 0.25f)));
 
   private static byte[] report(long second, int format) {
