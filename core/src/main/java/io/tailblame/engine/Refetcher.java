@@ -65,7 +65,7 @@ final class Refetcher {
   private long judgedFailures;
   private volatile long restUntilNanos = Long.MIN_VALUE;
   private volatile double usualMicros = Double.MAX_VALUE;
-  private boolean slow;
+  private volatile boolean slow;
 
   Refetcher(BackendRecorder recorder) {
     this.recorder = recorder;
@@ -104,9 +104,9 @@ final class Refetcher {
     }
   }
 
-  /** Notes how long any fetch took. */
+  /** Notes how long any fetch took. A backend known to be slow has its small ration instead. */
   void answered(long tookNanos, long nowNanos) {
-    if (tookNanos > QUEUED * 1000 * usualMicros) {
+    if (!slow && tookNanos > QUEUED * 1000 * usualMicros) {
       restUntilNanos = nowNanos + (long) (REST * tookNanos);
     }
   }
