@@ -21,10 +21,16 @@ class PgOutputTest {
   private static final String COMMIT = "C\0" + LSN + LSN + LSN;
   private static final String RELATION =
       "R" + TABLE + "public\0items\0d\0\2" + "\1id\0" + LSN + "\0body\0" + LSN;
+  private static final String KEY_SECOND =
+      "R" + TABLE + "public\0items\0d\0\2" + "\0body\0" + LSN + "\1id\0" + LSN;
+
+  /** Table 7, its schema and name, three bytes, and a first column's flags and name. */
+  private static final String ID_FIRST = "(?s)R" + TABLE + "([^\0]*\0){2}....id\0.*";
+
   private static final String INSERT = "I" + TABLE + "N\0\2t\0\0\0\1at\0\0\0\2hi";
   private static final String KEY_CHANGE = "U" + TABLE + "K\0\2t\0\0\0\1anN\0\2t\0\0\0\1bu";
   private static final String DELETE = "D" + TABLE + "K\0\2t\0\0\0\1cn";
-  private static final String DELETE_EITHER = "D" + TABLE + "O\0\2t\0\0\0\1ct\0\0\0\1c";
+  private static final String DELETE_ROW = "D" + TABLE + "O\0\2t\0\0\0\1ct\0\0\0\1d";
   private static final String TRUNCATE = "T\0\0\0\1\0" + TABLE;
   private static final String MARKER = "M\1" + LSN + "marker\0\0\0\0\0";
 
@@ -50,6 +56,13 @@ class PgOutputTest {
   }
 
   @Test
+  void takesTheKeyFromWhicheverColumnHoldsIt() {
+    assertThat(transaction(INSERT, DELETE_ROW).keys()).containsExactly(Key.of("a"), Key.of("c"));
+    assertThat(transaction(KEY_SECOND, INSERT, DELETE_ROW).keys())
+        .containsExactlyInAnyOrder(Key.of("hi"), Key.of("d"));
+  }
+
+  @Test
   @Timeout(value = 10, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void refusesALengthThatLeadsBackToTheStartOfItsRow() {
     String minus13 = "\377\377\377\363";
@@ -71,7 +84,7 @@ class PgOutputTest {
 
   @Test
   void aDamagedMessageIsReadOrRefused() {
-    Fuzzer.ofText(BEGIN, COMMIT, RELATION, INSERT, KEY_CHANGE, DELETE, TRUNCATE, MARKER)
+    Fuzzer.ofText(BEGIN, COMMIT, RELATION, KEY_SECOND, INSERT, KEY_CHANGE, DELETE, TRUNCATE, MARKER)
         .splicing("t", "n", "u", "\0", "\377\377\377\363", "\177\377\377\377")
         .refusingWith(IllegalArgumentException.class)
         .refusingWith(IndexOutOfBoundsException.class)
@@ -79,10 +92,11 @@ class PgOutputTest {
         .run(
             input -> {
               String message = new String(input, ISO_8859_1);
-              // A damaged relation can be a well-formed one whose key is the other column.
-              Commit commit =
-                  transaction(message, message.startsWith("R") ? DELETE_EITHER : DELETE);
-              assertThat(commit.everything() || commit.keys().contains(Key.of("c"))).isTrue();
+              Commit commit = transaction(message, DELETE_ROW);
+              boolean keyMoved = message.startsWith("R" + TABLE) && !message.matches(ID_FIRST);
+              if (!commit.everything()) {
+                assertThat(commit.keys()).contains(Key.of(keyMoved ? "d" : "c"));
+              }
             });
   }
 }
