@@ -73,7 +73,9 @@ every time, until they were fifteen collections old, and could wake 23 threads t
 | the same at 20 KB | 1.4 ms | 14 ms | 1.3 ms |
 | ZGC | | 1 ms | 0.19 ms |
 
-Those two G1 runs did not touch the heap at start, which is the likely cause of their longest pauses.
+Those two G1 runs did not touch the heap at start. Touching it has a trap: with `-Xms` below `-Xmx`, G1 grows the heap inside a pause and touches
+all the new part there, which once took 230 ms. With the whole heap touched at start the longest pauses were 5 and 8 ms. We stayed with G1 because
+the sidecar is 11 to 14% slower under ZGC. Its p99.9 has no margin: five runs with these flags, some with a smaller first heap, gave 0.18 to 1.07 ms.
 
 ## 90% live data at 200 B
 
