@@ -23,8 +23,8 @@ final class PageJudge {
   static final double DEADLINE_MS = 500;
   private static final double STALE_MS = 2000;
 
-  /** A miss fails a tenth early and by its server's stalls, which it names past another tenth. */
-  private static final double EARLIEST_TIMEOUT_MS = 0.8 * DEADLINE_MS;
+  /** A miss fails a tenth early, so that the error can arrive in time. */
+  private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;
 
   private static final double EARLIEST_HURRIED_MS = 0.5 * DEADLINE_MS;
 

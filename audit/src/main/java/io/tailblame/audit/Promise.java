@@ -17,7 +17,7 @@ enum Promise {
   ONE_FETCH("a server has one fetch of a key outstanding"),
   FETCH_CAP("a server keeps within max_fetches"),
   DEADLINE("a page is answered by its deadline"),
-  NOT_EARLY("a timeout is at most a fifth early, or says so and is at most half"),
+  NOT_EARLY("a timeout is at most a tenth early, or says so and is at most half"),
   CONTAINED("a lookup fails only if its backend or its server was hit"),
   POOLED("values of each pooled backend cross each server's peer link"),
   UNPOOLED("no value of an unpooled backend crosses a peer link"),

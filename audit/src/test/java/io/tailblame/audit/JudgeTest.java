@@ -147,9 +147,9 @@ class JudgeTest {
   @Test
   void noFaultExcusesAnEarlyTimeout() {
     fault("catalog", Effect.BACKEND_DOWN, 0, 9000);
-    read(Read.PLAIN, 0, 400, KEY, Answer.TIMEOUT);
+    read(Read.PLAIN, 0, 450, KEY, Answer.TIMEOUT);
     assertBroken();
-    read(Read.PLAIN, 0, 399, KEY, Answer.TIMEOUT);
+    read(Read.PLAIN, 0, 449, KEY, Answer.TIMEOUT);
     assertBroken(Promise.NOT_EARLY);
   }
 
