@@ -116,12 +116,17 @@ final class HttpService {
     return epoch + ":" + changes.size();
   }
 
+  /** A server may fetch ahead the keys that a storm names, which lie past the backend's own. */
+  private int version(Key key) {
+    return key.rank() > backend.keys ? 0 : versions.get(key.rank());
+  }
+
   private void one(HttpExchange exchange) throws IOException {
     String rank = exchange.getRequestURI().getPath().substring("/keys/".length());
     var key = new Key(backend, Integer.parseInt(rank));
     exchange.getResponseHeaders().set("Tailblame-Position", position());
     exchange.getResponseHeaders().set("Tailblame-Key", rank);
-    int version = versions.get(key.rank());
+    int version = version(key);
     boolean absent = key.isAbsent(version);
     byte[] body = absent ? "not found".getBytes(UTF_8) : key.value(version);
     answer(exchange, List.of(key), absent ? 404 : 200, body);
@@ -139,7 +144,7 @@ final class HttpService {
     var body = new ByteArrayOutputStream();
     body.writeBytes("tailblame-batch/1\n".getBytes(UTF_8));
     for (Key key : keys) {
-      int version = versions.get(key.rank());
+      int version = version(key);
       byte[] value = key.isAbsent(version) ? new byte[0] : key.value(version);
       String status = key.isAbsent(version) ? "404 " : "200 ";
       body.writeBytes((status + value.length + " " + key.rank() + "\n").getBytes(UTF_8));
