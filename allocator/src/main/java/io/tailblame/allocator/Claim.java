@@ -87,7 +87,7 @@ final class Claim {
 
   /** Returns the lot for its copies. A copy saves only a hop, but the hottest save very many. */
   Bid.Lot copyLot() {
-    double harmPerMiss = harmOfHops();
+    double harmPerMiss = harm.ofWaits(Math.max(SHORTEST_HOP_NANOS, model.pool.hopNanos()));
     var bid = new Bid(size -> harmPerMiss * model.copies.missesAt(size * capacityBytes));
     double most = pooled ? rule.ceiling() / 2 : 0;
     return new Bid.Lot(bid, Math.min(most, least / 2), most, copy);
@@ -107,12 +107,7 @@ final class Claim {
     for (double multiple : NEARBY) {
       steepest = Math.max(steepest, (harm.at(multiple * ratio) - now) / (multiple * ratio - ratio));
     }
-    return steepest / lookupsPerSecond();
-  }
-
-  /** Returns the harm of one more hop a second. */
-  double hopCost() {
-    return pooled ? harmOfHops() / lookupsPerSecond() : 0;
+    return steepest / Math.max(1e-3, model.lookupsPerSecond.get());
   }
 
   double fetchesPerSecond() {
@@ -158,7 +153,7 @@ final class Claim {
    * space again at the going price.
    */
   boolean isWorthPrefetching(double price) {
-    double ratio = fetchRatio(held);
+    double ratio = Math.max(0, fetchRatio(1));
     // Where few lookups hit, the keys are too many for the feed to name much of what will be read.
     double reach = PREFETCH_SAVES * Math.pow(Math.max(0, 1 - ratio), 4);
     double saved = Math.min(ratio, reach * model.homes.unseen());
@@ -238,14 +233,6 @@ final class Claim {
       }
     }
     return low;
-  }
-
-  private double harmOfHops() {
-    return harm.ofWaits(Math.max(SHORTEST_HOP_NANOS, model.pool.hopNanos()));
-  }
-
-  private double lookupsPerSecond() {
-    return Math.max(1e-3, model.lookupsPerSecond.get());
   }
 
   private double used(double fetchRatio) {

@@ -28,7 +28,7 @@ final class Harm {
    * A calm record speaks only for ordinary loads: up to this many times that of a plain cache. Past
    * that, the guess at a ceiling counts in full.
    */
-  private static final double ORDINARY = 2;
+  private static final double ORDINARY = 1.5;
 
   private static final double SHORTEST_SPELL_SECONDS = 30;
   private static final double NEGLIGIBLE_CHANCE = 1e-7;

@@ -73,8 +73,7 @@ final class Sale {
         new Terms(
             Math.min(all, Split.millionths(least[backend])),
             Math.min(Share.WHOLE, Split.millionths(most[backend])),
-            relative(costs[backend]),
-            relative(claim.hopCost()));
+            relative(costs[backend]));
     return new Share(
         all,
         Math.min(all, Split.millionths(copies[backend])),

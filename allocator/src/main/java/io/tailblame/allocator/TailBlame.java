@@ -130,8 +130,7 @@ final class TailBlame implements Allocator {
         && isNear(one.copyMillionths(), other.copyMillionths())
         && isNear(one.terms().leastMillionths(), other.terms().leastMillionths())
         && isNear(one.terms().mostMillionths(), other.terms().mostMillionths())
-        && isAlike(one.terms().missCost(), other.terms().missCost())
-        && isAlike(one.terms().hopCost(), other.terms().hopCost());
+        && isAlike(one.terms().missCost(), other.terms().missCost());
   }
 
   private static boolean isNear(int millionths, int other) {

@@ -7,16 +7,20 @@ import io.tailblame.attribution.Counter;
  *
  * <p>Past its ceiling, a backend that serves in order of arrival makes every fetch late, although
  * it has the workers for most of them. With a budget its queue stays short, and only the excess is
- * late. The budget starts when most fetches are late from queueing, and is steered so that few of
- * those that are sent miss the goal. It ends once it has held nothing back for a while.
+ * late. The budget is steered so that few of the fetches that are sent miss the goal, and ends once
+ * it holds nothing back.
  *
- * <p>Holding fetches back from a backend that is merely slow would only fail them. So the budget
- * never goes below what the backend has had in flight with no queue. And if a cut leaves the
- * latency as it was, that latency is taken as the backend's own, and the cut is undone.
+ * <p>Holding fetches back from a backend that is merely slow would only fail them, and latencies
+ * alone cannot tell a flat delay from a queue. So a budget starts only when many misses are failing
+ * already, which a queue that keeps growing soon brings about. It never goes below what the backend
+ * has had in flight with no queue. And if a cut leaves the latency as it was, that latency is taken
+ * as the backend's own, and the cut is undone.
  */
 final class Throttle {
-  /** It starts when this part of the fetches miss the goal. */
-  private static final double START_LATE = 0.5;
+  /** It starts when this part of the misses fail twice in a row, and most answers are late. */
+  private static final double LOSING = 0.25;
+
+  private static final double MOST = 0.5;
 
   /** The part that may miss the goal. More may when many are held back, to keep workers busy. */
   private static final double LATE = 0.03;
@@ -50,7 +54,7 @@ final class Throttle {
   /** Servers let a budget lapse unless it is renewed, so it always changes by this factor. */
   private static final double NUDGE = 1.01;
 
-  private static final double IDLE_SECONDS = 5;
+  private static final double IDLE_SECONDS = 2.5;
   private static final double SETTLING_SECONDS = 3;
   private static final double FEWEST_FETCHES = 4;
 
@@ -78,6 +82,7 @@ final class Throttle {
 
   private final Speed speed = new Speed();
   private final double goalNanos;
+  private boolean losing;
   private double pacedSeconds;
   private double idleSeconds;
 
@@ -96,6 +101,9 @@ final class Throttle {
     speed.learn(backend, fleet.seconds(), fleet.isMostlyHeard(), budget > 0);
     pacedSeconds = budget > 0 ? pacedSeconds + fleet.seconds() : 0;
     idleSeconds = budget > 0 ? idleSeconds + fleet.seconds() : 0;
+    boolean wasLosing = losing;
+    losing =
+        backend.perSecond(Counter.FAILED_LOOKUPS) > LOSING * backend.perSecond(Counter.FETCHES);
     Latencies fetches = backend.fetchLatency();
     if (fleet.ageSeconds() > OLDEST_SECONDS) {
       return 0;
@@ -107,10 +115,11 @@ final class Throttle {
     reviewInnate(load);
     double room = room(fetches, load, budget > 0 ? load.heldPart : 0);
     double each = load.inFlight / fleet.serversKnown();
-    boolean late = fetches.perSecondOver(goalNanos) > START_LATE * fetches.perSecond();
+    boolean late = fetches.perSecondOver(goalNanos) > MOST * fetches.perSecond();
     if (budget == 0) {
       uncut = load;
-      return late && room < 1 && (speed.isQueueing() || load.isFailing()) ? each * room : 0;
+      boolean queued = late && (speed.isQueueing() || load.isFailing());
+      return losing && wasLosing && queued && room < 1 ? each * room : 0;
     }
     boolean yetToBite =
         load.isFailing() && each * (1 + load.failedPerAnswer) * TELLING_CUT > budget;
@@ -152,14 +161,15 @@ final class Throttle {
 
   private double steer(double budget, Load load, double room, double each) {
     boolean binds = load.heldPart > 0 && budget < load.inFlight + 1;
-    if (binds || room < 1) {
+    boolean cuts = room < 1 && (load.heldPart > 0 || load.isFailing());
+    if (binds || cuts) {
       idleSeconds = 0;
     }
     if (idleSeconds > IDLE_SECONDS) {
       return 0;
     }
     double step = Math.pow(Math.max(DEEPEST_CUT, Math.min(STEEPEST_RISE, room)), GAIN);
-    if (room < 1) {
+    if (cuts) {
       return Math.max(budget * step, Math.min(budget / NUDGE, each * room));
     }
     boolean recovered = room > RECOVERED && pacedSeconds > SETTLING_SECONDS;

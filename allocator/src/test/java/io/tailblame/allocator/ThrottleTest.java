@@ -12,6 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One backend with 40 workers, as a fluid, behind 40 servers that keep to their budgets. */
 class ThrottleTest {
@@ -82,11 +83,31 @@ class ThrottleTest {
     assertThat(run(60).heldPart).isZero();
   }
 
-  @Test
-  void soonGivesUpOnADelayThatOnlyLooksLikeAQueue() {
-    run(30).networkSeconds = 0.2;
+  @ParameterizedTest
+  @ValueSource(doubles = {0.16, 0.2, 0.45})
+  void aFlatDelayLooksLikeAQueueButLosesNoLookup(double delaySeconds) {
+    for (int spell = 0; spell < 3; spell++) {
+      run(30).networkSeconds = delaySeconds;
+      assertThat(run(30).heldPart).isZero();
+      assertThat(last.allocation().fetchBudgets()).isEmpty();
+      networkSeconds = 0;
+    }
+  }
 
-    assertThat(run(20).heldPart).isPositive().isLessThan(0.2);
+  @Test
+  void oneBadSecondStartsNothing() {
+    run(30).networkSeconds = 0.6;
+    run(1).networkSeconds = 0.2;
+
+    assertThat(run(30).heldPart).isZero();
+  }
+
+  @Test
+  void soonGivesUpWhenADelayOutlastsTheFailures() {
+    run(30).networkSeconds = 0.6;
+    run(2).networkSeconds = 0.2;
+
+    assertThat(run(20).heldPart).isPositive().isLessThan(0.3);
     assertThat(run(300).heldPart).isZero();
   }
 
@@ -106,7 +127,7 @@ class ThrottleTest {
       Latencies fetches = seen.fetchLatency();
       quickPart +=
           (fetches.perSecond() - fetches.perSecondOver(150 * MS)) / WANTED_PER_SECOND / seconds;
-      heldPart += seen.heldPart() / seconds;
+      heldPart += (1 - seen.perSecond(Counter.FETCHES) / WANTED_PER_SECOND) / seconds;
       var none = new Latencies(Latencies.empty());
       var fleet =
           new Observation(
@@ -134,7 +155,8 @@ class ThrottleTest {
     seen.counters[Counter.FETCHES.index()] = sent;
     seen.counters[Counter.FETCH_MICROS.index()] = served * (bareSeconds + waitSeconds) * 1e6;
     seen.counters[Counter.FETCH_FAILURES.index()] = sent - served;
-    seen.counters[Counter.FAILED_LOOKUPS.index()] = WANTED_PER_SECOND - served;
+    seen.counters[Counter.FAILED_LOOKUPS.index()] =
+        WANTED_PER_SECOND - (bareSeconds + waitSeconds > DEADLINE_SECONDS ? 0 : served);
     return seen;
   }
 }

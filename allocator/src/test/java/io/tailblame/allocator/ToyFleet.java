@@ -45,7 +45,7 @@ final class ToyFleet {
   double coverage = 1;
 
   ToyFleet(String policy, AllocatorSettings settings, String... names) {
-    allocator = Allocators.create(policy, settings.withPacing(false));
+    allocator = Allocators.create(policy, settings);
     Arrays.stream(names).forEach(name -> backends.put(name, new Backend()));
   }
 
@@ -145,6 +145,9 @@ final class ToyFleet {
     seen.counters[Counter.LOOKUPS.index()] = PAGES_PER_SECOND;
     seen.counters[Counter.FETCHES.index()] = fetches;
     seen.counters[Counter.FETCH_FAILURES.index()] = fetches - served;
+    seen.counters[Counter.FAILED_LOOKUPS.index()] = fetches - served;
+    seen.counters[Counter.FETCH_MICROS.index()] =
+        served * seen.fetchLatency().quantileNanos(0.5) / 1000;
     seen.counters[Counter.FILLED_BYTES.index()] = served * 50_000;
     if (backend.peerHitRatio >= 0) {
       seen.counters[Counter.PEER_ASKS.index()] = fetches;

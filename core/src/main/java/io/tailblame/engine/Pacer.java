@@ -32,6 +32,9 @@ final class Pacer {
 
   private static final double LATENCY_NEWS = 0.25;
 
+  /** A high guess, until a fetch is timed. With none, an idle server would never save slack. */
+  private static final double UNTIMED_LATENCY_NANOS = 0.5e9;
+
   private final Clock clock;
   private volatile boolean on;
   private double budget;
@@ -80,7 +83,8 @@ final class Pacer {
   void settle(int inFlight) {
     if (on) {
       long nowNanos = clock.nanos();
-      double turns = latencyNanos == 0 ? 0 : (nowNanos - settledNanos) / latencyNanos;
+      double turnNanos = latencyNanos == 0 ? UNTIMED_LATENCY_NANOS : latencyNanos;
+      double turns = (nowNanos - settledNanos) / turnNanos;
       slack = Math.max(-fullSlack(), Math.min(fullSlack(), slack + (budget - inFlight) * turns));
       settledNanos = nowNanos;
     }

@@ -7,7 +7,7 @@ import io.tailblame.policy.Terms;
  * fields, as hints; each has one writer at a time.
  */
 final class Account {
-  /** Puts the best entry of a backend over its ceiling below the worst of any other. */
+  /** Puts the best entry of an account over its most below the worst of any other. */
   private static final double UNWANTED = 1e-30;
 
   final ArenaPartition partition;
@@ -25,7 +25,7 @@ final class Account {
   /** Under lending, what no other account may take. Written under the ledger's lock. */
   volatile long leastBytes;
 
-  /** Past this its partition gives way to all others. Written under the ledger's lock. */
+  /** Past this it gives way to all others. Written under the ledger's lock. */
   volatile long mostBytes = Long.MAX_VALUE;
 
   /** What one of its misses costs. Written under the ledger's lock. */
@@ -44,6 +44,6 @@ final class Account {
 
   /** Returns what its entries' worth is multiplied by, to compare them with another account's. */
   double weight() {
-    return partition.heldBytes() > mostBytes ? missCost * UNWANTED : missCost;
+    return heldBytes > mostBytes ? missCost * UNWANTED : missCost;
   }
 }

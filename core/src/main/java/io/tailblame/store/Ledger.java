@@ -68,6 +68,11 @@ final class Ledger {
       account.number = number++;
       Share share = next.shares().get(account.partition.backend);
       assign(account, share == null || next.mode() == Mode.SHARED ? NO_SHARE : share);
+      // Copies that are left when a backend stops pooling save fetches now, as homes do.
+      boolean leftOver = account.tier == Tier.COPY && share != null && !share.pooled();
+      if (next.mode() != Mode.LENDING || leftOver) {
+        account.mostBytes = Long.MAX_VALUE;
+      }
     }
     forgetCheapest();
     allocation = next;
@@ -81,8 +86,9 @@ final class Ledger {
     boolean copy = account.tier == Tier.COPY;
     account.targetBytes = copy ? copies : all - copies;
     account.leastBytes = copy ? Math.min(least, copies) : Math.max(0, least - copies);
-    account.mostBytes = Share.bytes(terms.mostMillionths(), capacityBytes);
-    account.missCost = copy ? terms.hopCost() : terms.missCost();
+    long most = Share.bytes(terms.mostMillionths(), capacityBytes);
+    account.mostBytes = copy ? copies : most - copies;
+    account.missCost = terms.missCost();
   }
 
   /** Charges for a region's growth, unless there is no space for it. */

@@ -59,6 +59,16 @@ class PacingTest {
   }
 
   @Test
+  void aServerWhosePagesAllHaveSeveralMissesStillUsesItsBudget() {
+    for (int second = 0; second < 10; second++) {
+      limit(1);
+      pagesFor(SECOND, 2);
+    }
+
+    assertThat(server.fetches).isBetween(150, 210);
+  }
+
+  @Test
   void aKeyThatASecondPageWantsGoesAhead() {
     limit(0.1f);
     pagesFor(SECOND, 1);

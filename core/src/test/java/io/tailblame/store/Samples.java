@@ -45,8 +45,7 @@ final class Samples {
       int share = random.nextInt(6) == 0 ? 0 : random.nextInt(left + 1);
       left -= share;
       int least = random.nextBoolean() ? share : random.nextInt(share + 1);
-      var terms =
-          new Terms(least, random.nextInt(least, Share.WHOLE + 1), cost(random), cost(random));
+      var terms = new Terms(least, random.nextInt(least, Share.WHOLE + 1), cost(random));
       shares.put(
           backend((first + i) % backends),
           new Share(share, random.nextInt(share + 1), true, false, terms));

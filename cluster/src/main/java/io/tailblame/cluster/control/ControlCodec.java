@@ -120,7 +120,7 @@ public final class ControlCodec {
       Terms terms = share.getValue().terms();
       Wire.writeCount(out, terms.leastMillionths());
       Wire.writeCount(out, terms.mostMillionths());
-      out.writeFloat(terms.missCost()).writeFloat(terms.hopCost());
+      out.writeFloat(terms.missCost());
     }
   }
 
@@ -135,10 +135,7 @@ public final class ControlCodec {
 
   private static Terms readTerms(ByteBuf in) {
     return new Terms(
-        Wire.readCount(in, Share.WHOLE),
-        Wire.readCount(in, Share.WHOLE),
-        in.readFloat(),
-        in.readFloat());
+        Wire.readCount(in, Share.WHOLE), Wire.readCount(in, Share.WHOLE), in.readFloat());
   }
 
   private static void writeBudget(ByteBuf out, Map.Entry<String, Float> budget) {

@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ControlCodecTest {
   private static final int FORMAT = ControlCodec.PROTOCOL.version();
-  private static final Terms TERMS = new Terms(600_000, 900_000, 0.5f, 1e-4f);
+  private static final Terms TERMS = new Terms(600_000, 900_000, 0.5f);
   private static final long SECOND = 1_000_000_000L;
   private static final ControllerId CONTROLLER = new ControllerId("c", -5);
   private static final ServerId SERVER = new ServerId("s", 9, "east", Address.loopback(7300));
@@ -125,8 +125,9 @@ class ControlCodecTest {
         .isEqualTo(new Policy(POLICY.version(), new Allocation(Allocation.Mode.LENDING, shares)));
   }
 
-  @Test
-  void refusesAPolicyThatDoesNotFit() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void refusesAPolicyThatDoesNotFit(int format) {
     byte[] bytes =
         Fuzz.bytes(
             out -> {
@@ -136,10 +137,14 @@ class ControlCodecTest {
                 Wire.writeText(out, backend);
                 Wire.writeCount(out, 500_001);
                 out.writeZero(2);
+                if (format > 1) {
+                  out.writeZero(3).writeFloat(1);
+                }
               }
+              out.writeZero(format - 1);
             });
 
-    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), 1))
+    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), format))
         .hasMessageContaining("shares sum to 1000002");
   }
 }

@@ -31,12 +31,12 @@ class PolicyFuzzTest {
       List.of(
           policy(
               Mode.LENDING,
-              new Share(700_000, 70_000, true, true, new Terms(600_000, 900_000, 0.5f, 1e-4f)),
+              new Share(700_000, 70_000, true, true, new Terms(600_000, 900_000, 0.5f)),
               new Share(300_000, 0, false)),
           policy(
               Mode.LENDING,
-              new Share(999_999, 999_999, true, true, new Terms(0, 1, Terms.LEAST_COST, 1)),
-              new Share(1, 0, true, true, new Terms(1, Share.WHOLE, 1, Terms.LEAST_COST))),
+              new Share(999_999, 999_999, true, false, new Terms(0, 1, Terms.LEAST_COST)),
+              new Share(1, 0, true, false, new Terms(1, Share.WHOLE, 1))),
           policy(Mode.HARD, new Share(500_000, 20_000, true), new Share(20_000, 0, false)));
 
   private final Store store = new ArenaStore(CAPACITY_BYTES);
