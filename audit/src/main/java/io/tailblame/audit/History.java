@@ -1,5 +1,6 @@
 package io.tailblame.audit;
 
+import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +37,37 @@ final class History {
 
   /** One GET, MGET or TB.FRESH. {@code error} is the first that it gave, or empty. */
   record Page(
-      String server, Read read, double sent, double arrived, List<Answer> answers, String error) {}
+      String server, Read read, double sent, double arrived, List<Answer> answers, String error) {
+    Page {
+      answers = new Packed(answers);
+    }
+  }
+
+  /** Millions of answers as objects would take the collector so long that the load stalled. */
+  private static final class Packed extends AbstractList<Answer> {
+    private final int[] triples;
+
+    Packed(List<Answer> answers) {
+      triples = new int[3 * answers.size()];
+      int at = 0;
+      for (Answer answer : answers) {
+        triples[at++] = Backend.ALL.indexOf(answer.key().backend());
+        triples[at++] = answer.key().rank();
+        triples[at++] = answer.version();
+      }
+    }
+
+    @Override
+    public Answer get(int index) {
+      int at = 3 * index;
+      return new Answer(new Key(Backend.ALL.get(triples[at]), triples[at + 1]), triples[at + 2]);
+    }
+
+    @Override
+    public int size() {
+      return triples.length / 3;
+    }
+  }
 
   /** A version, or one of the constants. */
   record Answer(Key key, int version) {

@@ -195,7 +195,7 @@ final class HttpService {
 
   private static String caller(HttpExchange exchange) {
     String credential = exchange.getRequestHeaders().getFirst("Authorization");
-    return credential.substring(0, credential.indexOf(' '));
+    return credential.substring(0, credential.indexOf(' ')).intern();
   }
 
   /** If this throws, the JDK's server drops the connection, and sends no last chunk. */

@@ -40,10 +40,16 @@ final class Overload {
 
   static void run(Fleet fleet, History history, SplittableRandom random) throws Exception {
     var overload = new Overload(fleet, history, random);
-    Threads.sleep(PageJudge.RECOVERY_MS);
+    makeRoom();
     overload.surge(overload.striker.pick(fleet.servers));
-    Threads.sleep(PageJudge.RECOVERY_MS);
+    makeRoom();
     overload.largeValues(overload.striker.pick(fleet.servers));
+  }
+
+  /** Lets the last fault's excuse run out, and empties this process's heap for a burst. */
+  private static void makeRoom() {
+    Threads.sleep(PageJudge.RECOVERY_MS);
+    System.gc();
   }
 
   /**
