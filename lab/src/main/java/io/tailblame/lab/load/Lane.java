@@ -21,12 +21,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It does what a load balancer would: a page whose server cannot be connected to goes to another
  * one, with its clock still running. A page that has been written is never sent again.
+ *
+ * <p>A page that finds no idle connection takes the first that opens or comes free, and only a few
+ * are opened at once. Opening one for every such page costs so much that a loop which once fell
+ * behind would never catch up.
  */
 final class Lane {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int MAX_TRIES = 4;
+  private static final int MAX_OPENING_A_SERVER = 8;
   private static final int MAX_IDLE_A_SERVER = 256;
   private static final int USUAL_VALUE_BYTES = 1 << 16;
+
+  private record Attempt(PageRequest page, int tries) {}
+
+  /** The way to one server. The pages that wait are among those that {@link Pacer} limits. */
+  private static final class Route {
+    final Deque<PageConnection> idle = new ArrayDeque<>();
+    final Deque<Attempt> waiting = new ArrayDeque<>();
+    int opening;
+  }
 
   private final EventLoop loop;
   private final Bootstrap bootstrap;
@@ -35,7 +49,7 @@ final class Lane {
   private final Judge judge;
   private final Runnable pageEnded;
   private final ObjIntConsumer<Channel> connected;
-  private final List<Deque<PageConnection>> idle;
+  private final List<Route> routes;
   private byte[] scratch = new byte[USUAL_VALUE_BYTES];
 
   Lane(
@@ -57,7 +71,7 @@ final class Lane {
     this.secret = secret;
     this.judge = judge;
     this.pageEnded = pageEnded;
-    this.idle = servers.stream().<Deque<PageConnection>>map(server -> new ArrayDeque<>()).toList();
+    this.routes = servers.stream().map(server -> new Route()).toList();
   }
 
   void submit(PageRequest page) {
@@ -70,30 +84,73 @@ final class Lane {
   }
 
   private void send(PageRequest page, int server, int tries) {
-    PageConnection open = idle.get(server).pollFirst();
+    Route route = routes.get(server);
+    PageConnection open = route.idle.pollFirst();
     if (open != null) {
       open.send(page);
+    } else {
+      route.waiting.add(new Attempt(page, tries));
+      openIfNeeded(server);
+    }
+  }
+
+  private void openIfNeeded(int server) {
+    Route route = routes.get(server);
+    if (route.opening >= Math.min(MAX_OPENING_A_SERVER, route.waiting.size())) {
       return;
     }
+    route.opening++;
     PageConnection fresh = new PageConnection(this, judge, server, secret);
     ChannelFuture connecting = bootstrap.clone().handler(fresh).connect(servers.get(server));
     connecting.addListener(
         done -> {
           if (done.isSuccess()) {
-            connected.accept(connecting.channel(), server);
-            fresh.send(page);
-          } else if (!loop.inEventLoop()) {
-            // No socket could be made, so Netty had no loop to call this on.
-            judge.unsent(page);
-            pageEnded.run();
-          } else if (tries < MAX_TRIES && servers.size() > 1) {
-            int step = ThreadLocalRandom.current().nextInt(1, servers.size());
-            send(page, (server + step) % servers.size(), tries + 1);
+            opened(fresh, connecting.channel(), server);
+          } else if (loop.inEventLoop()) {
+            unreachable(server);
           } else {
-            judge.score(page, server, page.lookups());
-            pageEnded.run();
+            // No socket could be made, so Netty had no loop to call this on.
+            loop.execute(() -> outOfSockets(server));
           }
         });
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void opened(PageConnection connection, Channel channel, int server) {
+    routes.get(server).opening--;
+    connected.accept(channel, server);
+    if (!keep(connection, server)) {
+      channel.close();
+    }
+    openIfNeeded(server);
+  }
+
+  private void unreachable(int server) {
+    for (Attempt attempt : giveUpOpening(server)) {
+      if (attempt.tries() < MAX_TRIES && servers.size() > 1) {
+        int step = ThreadLocalRandom.current().nextInt(1, servers.size());
+        send(attempt.page(), (server + step) % servers.size(), attempt.tries() + 1);
+      } else {
+        judge.score(attempt.page(), server, attempt.page().lookups());
+        pageEnded.run();
+      }
+    }
+  }
+
+  private void outOfSockets(int server) {
+    for (Attempt attempt : giveUpOpening(server)) {
+      judge.unsent(attempt.page());
+      pageEnded.run();
+    }
+  }
+
+  /** Counts a connection that did not open, and returns the pages that were waiting for one. */
+  private List<Attempt> giveUpOpening(int server) {
+    Route route = routes.get(server);
+    route.opening--;
+    List<Attempt> stranded = List.copyOf(route.waiting);
+    route.waiting.clear();
+    return stranded;
   }
 
   void ended(Flight flight, int failedLookups, long endedNanos) {
@@ -101,13 +158,19 @@ final class Lane {
     pageEnded.run();
   }
 
-  /** Keeps a connection for another page, or returns false if there are enough. */
+  /** Takes a free connection for another page, or returns false if there are enough. */
   boolean keep(PageConnection connection, int server) {
-    return idle.get(server).size() < MAX_IDLE_A_SERVER && idle.get(server).offerFirst(connection);
+    Route route = routes.get(server);
+    Attempt next = route.waiting.poll();
+    if (next != null) {
+      connection.send(next.page());
+      return true;
+    }
+    return route.idle.size() < MAX_IDLE_A_SERVER && route.idle.offerFirst(connection);
   }
 
   void forget(PageConnection connection, int server) {
-    idle.get(server).remove(connection);
+    routes.get(server).idle.remove(connection);
   }
 
   /** Returns an array of at least this length, which the next call may return again. */
