@@ -23,6 +23,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
 | | [fleet file](fleet-file.md) | How is it read, and what may an edit change? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
+| | [overload](overload.md) | What does it do with more pages than it can serve? |
+| | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
 | | [deadlines](deadlines.md) | Why were pages late under chaos? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |

@@ -12,7 +12,7 @@ could carry moved between 800 and 1,400 pages a second from one quarter of an ho
 The late pages came in a server's first seconds, so I expected interpreted code and class loading. Neither was it. After
 the rehearsal, about 25 classes load under traffic, and the event loop took 353 ms of its first second of load and 417 ms
 of its fourteenth. The server was not slow. It was briefly overloaded, because an empty cache misses twice as often while
-every process on the machine compiles. A cold start is one case of overload, and had the same cure.
+every process on the machine compiles. A cold start is one case of overload, and had the same cure. The same four servers now have no late page in three runs, and 7 to 17% slow pages in their first 5 s, against 39%.
 
 ## Estimating the wait
 
@@ -42,8 +42,18 @@ Choices within it:
 - **Two limits on the wait.** One limit must be long, to let a burst through, and then every page of a standing queue waits that long. So
   it is 150 ms, and 30 ms while pages are being shed, as in CoDel.
 - **Oldest first.** Newest first would give the served pages less wait. But the engine reads the wait as its sign to skip the hop to a peer, and would see none.
-- **A pipeline is not overload.** A connection that has used its slice rejoins with a new time. With its old one, a bulk reader on an idle
-  server would be refused. So a shared connection is held back by TCP instead, and its later commands have no bound.
+- **A pipeline is not overload.** A connection that has used its slice rejoins at the back. With its old place, a bulk reader on an idle
+  server would be refused. At first its deadlines restarted too, and the last of eight pipelined pages came at 706 ms. Now they count from the
+  last read, and a connection that waited long may overrun its slice by a quarter of that wait.
+
+## What the line cannot see
+
+A starved loop also loses whole turns before it reads and after a timer is due. So an estimate came back after all, as [`Stalls`](deadlines.md): under chaos on four or five
+cores it took 1,615 late pages in 12 runs to none. It differs from `LoopLag` in that it never refuses a miss, one pause does not move it, and its
+`TIMEOUT` says what happened. At first it added to the usual margin, so that stalls of 1 to 10 ms made nearly every timeout early. Now the margin is the larger of the two.
+
+The line also misses work that queues on a source's own threads. With a Redis backend and everything on one core, part of the excess ends as
+`TIMEOUT` at the deadline rather than as a quick refusal.
 
 ## The compiler
 

@@ -74,7 +74,7 @@ Accepting in bulk is nearly all of the gain. Waiting for a second long turn boug
 more pages. What ships is a milder form of the last row, capped so that a short pause sheds nothing; it
 was not run in this table. On the 32-vCPU machine it left 4 late pages, against 1 to 28 for the third
 row, so its worth is not proven, and the fault is small but not gone. The scenario and the deadline's
-slack were left as they are.
+slack were left as they are. [What replaced it](overload.md).
 
 ## Several machines
 

@@ -1,8 +1,7 @@
 # Making the sidecar fast, and measuring it
 
 The aim: on 50-key pages of hits and 4 cores, twice Redis or Valkey, ahead of memcached, and a p99 no worse.
-The current figures are in [the sidecar's page](../docs/sidecar.md#speed). They come from one run of e12fe84: its
-200 B row was on the pooled allocator, and its other rows are the `--also` variants that became the defaults.
+The current figures are in [the sidecar's page](../docs/sidecar.md#speed).
 
 ## The design from the start
 
@@ -35,18 +34,38 @@ made, reusing one warm buffer (e07a5c2, last in e12fe84).
 It lost both times that the two took turns, though the last ranges overlap. It also needed a rule for a reply whose
 lease ends when half of it has gone. Dropped.
 
+I built it a second time (367fb83, last in 120bf02), believing that pacing had spoiled the first, and that a client which reads while we copy must
+have a better p99. Taking turns on a quiet machine, it served 9,251 pages a second against 11,153 whole, with a p99 of 3.4 ms against 2.4. Dropped again.
+
 Netty's pooled allocator looked a fifth better than its default in runs one after another, and I switched to it.
 Taking turns, it was 77,447 against 77,619 at 200 B and 46,735 against 48,156 at 2 KB, so I switched back.
 `-XX:UseAVX=2` was within the range too. Only figures from the same rounds can be compared, which is what `--also` is for.
 
-ZGC served no fewer pages than G1 (61,400 against 60,700 at 200 B), but on a machine too busy to show a small
-difference. G1 stays the default because the fault runs were made on it, and ZGC on Java 17 triples the heap in RSS.
+## Two small gains
+
+- **One warm buffer.** Each page took fresh chunks of 16, 64 and 256 KB from the allocator. Writing every reply into the same buffer gave 4% at
+  20 KB and 7% at 2 KB. A reply that must wait is copied out at its exact size, which also ended stalls of 20 to 50 ms while
+  the allocator zeroed memory for pages parked behind a hung backend.
+- **No pacing on loopback.** With BBR as the host's default, Reno served 20% and 7% more at 20 KB in two sittings, and 8% and 0% at 2 KB. With
+  pieces, on the quiet machine, it gained nothing.
+
+These are medians of 11 to 15 turns of 0.3 s on one core of a busy machine.
+
+## The collector
+
+ZGC served 11% fewer pages than G1 at 200 B and 14% fewer at 2 KB, and an idle server cost 12% more. G1's p99.9 at 32 GB turned out to
+come from copying the same survivors fifteen times and waking a thread for each core, and flags cured that. So G1 stays.
+
+I then touched the heap in advance but started it at half its limit. Under overload G1 grew it, touching the new part inside a pause: 300 to 460 ms,
+and about 700 late pages in 5 s. With the whole heap taken at the start there were none in three runs. Not touching it at all also gave none, but
+leaves pauses of 11 to 14 ms while the cache fills.
 
 ## Why memcached stays ahead on large values
 
-At 20 KB about 63% of our time is in `send`, and 22% is our own copy. memcached has no such copy. Sending straight from
-the arena would need entries pinned until the kernel has taken them, so a slow client could hold up eviction and
-reallocation. Not built.
+At 20 KB about 60% of our time is the kernel's, and 23% is our own copy. I took that copy for the gap, but it is mostly the wait for memory, which
+memcached pays too: its copy in the kernel is 34% of its time, and our two together are 30% of ours. So sending straight from the arena would gain
+under a tenth, and would need entries pinned against eviction while the kernel reads them. Not built. `sendfile` from a mapped buffer would skip the
+kernel's copy too, but nothing says when the client has read those pages, so they could never safely be reused.
 
 ## Two faults of the benchmark
 
@@ -61,4 +80,4 @@ reallocation. Not built.
 | the second only | 77 / 46 / 52 | 37 / 25 / 36 | 6.3 / 2.5 / 7.2 |
 
 Redis reached 46,000 at 200 B in that second sitting, and Valkey 30,000 at 2 KB in one trial of the last. Against
-those, the current ratios would be 2.2 and 1.6.
+those, the current ratios would be 2.1 and 1.6.
