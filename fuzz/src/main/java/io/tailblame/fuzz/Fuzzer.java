@@ -22,6 +22,7 @@ import java.util.stream.Stream;
 public final class Fuzzer {
   private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
   private static final long SEED = Long.getLong("fuzz.seed", 1);
+  private static final int CASES = Integer.getInteger("fuzz.cases", 10_000);
   private static final byte[] AWKWARD = {0, 1, 0x7f, (byte) 0x80, (byte) 0xff};
 
   /** Reads one input, and may assert that what it read is right. */
@@ -33,7 +34,7 @@ public final class Fuzzer {
   private final List<byte[]> good;
   private final List<Class<? extends Exception>> refusals = new ArrayList<>();
   private List<byte[]> words = List.of();
-  private int cases = Integer.getInteger("fuzz.cases", 10_000);
+  private int cases = CASES;
   private long allowedBytes = 256 << 10;
   private volatile byte[] current = {};
 
@@ -49,6 +50,11 @@ public final class Fuzzer {
   /** The same for text, at one byte to a character. */
   public static Fuzzer ofText(String... good) {
     return of(bytes(good));
+  }
+
+  /** Gives this run's seeds, one for each case, to a test that makes up its own input. */
+  public static long[] seeds() {
+    return new SplittableRandom(SEED).longs(CASES).toArray();
   }
 
   /** Names an exception by which the parser says no. Any other is a failure. */

@@ -8,19 +8,20 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.data.Key;
+import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.server.RawClient;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Seeded, so a failure names the seed that replays it. {@code -Dfuzz.seeds=N} runs more. */
+/** Seeded, so a failure names the seed that replays it. */
 class FuzzTest {
-  private static final int SEEDS = Integer.getInteger("fuzz.seeds", 3000);
   private static final String[] WORDS =
       ("GET MGET TB.FRESH TB.DROP TB.BEGIN TB.END HELLO AUTH SETNAME CLIENT CONFIG PING ECHO SELECT"
               + " COMMAND SET 2 3 0 1e9 reviews:1 reviews:2 reviews:3 slow:1 reviews: : \r\n \377")
@@ -31,7 +32,7 @@ class FuzzTest {
 
   @Test
   void requestsAreReadBackExactlyHoweverTheyAreSplit() throws ProtocolException {
-    for (int seed = 0; seed < SEEDS; seed++) {
+    for (long seed : Fuzzer.seeds()) {
       Random random = new Random(seed);
       List<List<String>> sent = new ArrayList<>();
       StringBuilder bytes = new StringBuilder();
@@ -61,10 +62,32 @@ class FuzzTest {
   }
 
   @Test
+  void aDamagedRequestIsReadWithinTheCapsAndOnlyFromItsOwnBytes() {
+    Fuzzer.ofText(RawClient.frame("MGET", "reviews:1", "", "a\r\nb") + "GET reviews:2\r\n*0\r\n")
+        .splicing(DAMAGE)
+        .refusingWith(ProtocolException.class)
+        .run(
+            input -> {
+              RequestReader reader = new RequestReader();
+              reader.add(Unpooled.wrappedBuffer(input));
+              int end = 0;
+              while (reader.next(Limits.REQUEST_BYTES)) {
+                for (int i = 0; i < reader.count(); i++) {
+                  int start = reader.offset(i);
+                  assertThat(start).isGreaterThanOrEqualTo(end);
+                  end = start + reader.length(i);
+                  assertThat(end).isLessThan(input.length);
+                  assertThat(reader.bytes(i)).isEqualTo(Arrays.copyOfRange(input, start, end));
+                }
+              }
+            });
+  }
+
+  @Test
   void damagedInputGetsWellFormedRepliesThatDoNotDependOnHowItWasSplit() throws IOException {
     UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
     try (Rig rig = new Rig()) {
-      for (int seed = 0; seed < SEEDS; seed++) {
+      for (long seed : Fuzzer.seeds()) {
         Random random = new Random(seed);
         String input = damage(commands(random), random);
         List<String> whole = exchange(rig, memory, List.of(buffer(input)));
