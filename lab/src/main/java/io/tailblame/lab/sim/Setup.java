@@ -12,6 +12,7 @@ import java.util.function.LongFunction;
  * @param cycleSeconds how often a controller decides
  * @param stores makes a server's store from its capacity
  * @param refresh whether servers fetch changed hot keys in the background
+ * @param prefetch whether they also fetch changed keys that they do not hold
  * @param stepNanos how old a view of a backend's queue its fetches get
  */
 public record Setup(
@@ -20,4 +21,5 @@ public record Setup(
     int cycleSeconds,
     LongFunction<Store> stores,
     boolean refresh,
+    Prefetch prefetch,
     long stepNanos) {}

@@ -105,7 +105,7 @@ final class SimServer {
     long incarnation = Seeds.derive(world.scenario.seed(), name, starts++);
     Engine engine =
         new Engine(world.setup.stores().apply(world.scenario.cacheBytes()), host, incarnation);
-    engine.apply(saved);
+    apply(engine, saved);
     SplittableRandom service = Seeds.random(incarnation, "service", 0);
     Backend[] added =
         backends.stream()
@@ -141,10 +141,14 @@ final class SimServer {
 
   /** Saves and applies a policy, if it is newer than the one in force. */
   void offer(Policy policy) {
-    if (run != null && run.engine().apply(policy)) {
+    if (run != null && apply(run.engine(), policy)) {
       saved = policy;
       audit();
     }
+  }
+
+  private boolean apply(Engine engine, Policy policy) {
+    return engine.apply(world.setup.prefetch().overrule(policy, world.scenario.backends()));
   }
 
   Map<String, Usage> usage() {

@@ -80,6 +80,12 @@ public final class SimulateCommand implements Callable<Integer> {
   private @Nullable Switch refresh;
 
   @Option(
+      names = "--prefetch",
+      paramLabel = "policy|on|off",
+      description = "Fetching keys that a feed names, for every backend. Default: policy.")
+  private Prefetch prefetch = Prefetch.POLICY;
+
+  @Option(
       names = "--pacing",
       paramLabel = "on|off",
       description = "Fetch budgets in overload. Default: off with LRU or Caffeine, otherwise on.")
@@ -204,13 +210,18 @@ public final class SimulateCommand implements Callable<Integer> {
       throw new ConfigException("--cycle: write a whole number of seconds, such as 5s");
     }
     boolean ours = !caffeine && eviction == Eviction.DEFAULT;
+    boolean refreshes = refresh == null ? ours : refresh == Switch.ON;
+    if (prefetch == Prefetch.ON && !refreshes) {
+      throw new ConfigException("--prefetch: it is part of refresh; add --refresh on");
+    }
     LongFunction<Store> rival = caffeine ? CaffeineStore::new : LruStore::new;
     return new Setup(
         caffeine ? "shared-lru" : policy,
         allocatorSettings(scenario).withPacing(pacing == null ? ours : pacing == Switch.ON),
         (int) (cycleNanos / SECOND_NANOS),
         ours ? ArenaStore::sizesOnly : rival,
-        refresh == null ? ours : refresh == Switch.ON,
+        refreshes,
+        prefetch,
         stepNanos(scenario));
   }
 

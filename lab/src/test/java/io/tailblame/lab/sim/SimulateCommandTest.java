@@ -55,6 +55,29 @@ class SimulateCommandTest {
     assertThat(json.get("lookups_per_second").asDouble()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"shared-lru", "static", "robinhood"})
+  void aBaselinePrefetchesOnlyWhenToldTo(String policy) throws IOException {
+    double plain = priceHits("--policy " + policy);
+    assertThat(priceHits("--policy " + policy + " --prefetch off")).isEqualTo(plain);
+    assertThat(priceHits("--policy " + policy + " --prefetch on")).isGreaterThan(plain);
+  }
+
+  @Test
+  void tailBlameCanBeKeptFromPrefetching() throws IOException {
+    assertThat(priceHits("--prefetch off")).isEqualTo(priceHits("--policy shared-lru"));
+  }
+
+  /** Returns the mean hit ratio of the backend that is written to, in a cache that never fills. */
+  private double priceHits(String flags) throws IOException {
+    assertThat(run("simulate", flags + " --pool off --cache 64MB --trace @trace.csv")).isZero();
+    return Files.readAllLines(folder.resolve("trace.csv")).stream()
+        .filter(row -> row.contains(",price,"))
+        .mapToDouble(row -> Double.parseDouble(row.split(",", -1)[6]))
+        .average()
+        .orElseThrow();
+  }
+
   @Test
   void tracesTheSharesThatItWasGiven() throws IOException {
     assertThat(run("simulate", "--policy static --shares price=0.25 --trace @trace.csv")).isZero();
@@ -86,6 +109,7 @@ class SimulateCommandTest {
     "--json @missing/out.json, cannot write",
     "--shares tax=0.5, no backend named 'tax'",
     "--cycle 1500ms, whole number of seconds",
+    "--eviction lru --prefetch on, add --refresh on",
     "--replay @missing.jsonl, there is no such file",
   })
   void refusesABadFlagBeforeItStarts(String flags, String message) throws IOException {

@@ -56,7 +56,7 @@ class SimulationTest {
 
   private static Setup setup(Scenario scenario, boolean pooled, LongFunction<Store> stores) {
     AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
-    return new Setup("tail-blame", settings, 1, stores, true, SECOND / 20);
+    return new Setup("tail-blame", settings, 1, stores, true, Prefetch.POLICY, SECOND / 20);
   }
 
   private static Simulation simulation(
