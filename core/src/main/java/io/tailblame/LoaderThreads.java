@@ -4,9 +4,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 
 /**
@@ -29,7 +29,7 @@ final class LoaderThreads<V> implements AsyncBulkLoader<V> {
             count,
             IDLE_SECONDS,
             SECONDS,
-            new ArrayBlockingQueue<>(maxFetches),
+            new LinkedBlockingQueue<>(maxFetches),
             task -> {
               Thread thread = new Thread(task, "tailblame-loader-" + backend);
               thread.setDaemon(true);

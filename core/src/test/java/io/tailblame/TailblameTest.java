@@ -271,4 +271,11 @@ class TailblameTest {
     cache.removeBackend("table");
     assertThatThrownBy(() -> table.get("a")).hasMessageContaining("removed");
   }
+
+  @Test
+  void aCapOnFetchesTakesNoMemoryUntilItIsUsed() {
+    BackendCache<String> table = backend("table").maxFetches(Integer.MAX_VALUE).build(rows::get);
+
+    assertThat(table.get("a")).contains("1");
+  }
 }
