@@ -2,6 +2,7 @@ package io.tailblame.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.BackendRule;
@@ -11,6 +12,7 @@ import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.peer.Cell;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
@@ -25,6 +27,7 @@ import io.tailblame.policy.Policy;
 import io.tailblame.policy.Share;
 import io.tailblame.source.Batch;
 import io.tailblame.store.ArenaStore;
+import io.tailblame.time.Scheduler;
 import io.tailblame.time.SystemScheduler;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -79,10 +82,15 @@ class FleetTest {
     final Backend backend;
     final FleetMember member;
     final byte initial;
+    volatile boolean hung;
 
     Server(FleetSettings settings, long capacityBytes) {
+      this(settings, capacityBytes, scheduler);
+    }
+
+    Server(FleetSettings settings, long capacityBytes, Scheduler time) {
       initial = (byte) settings.name().charAt(0);
-      engine = new Engine(new ArenaStore(capacityBytes), scheduler, nextKey.incrementAndGet());
+      engine = new Engine(new ArenaStore(capacityBytes), time, nextKey.incrementAndGet());
       backend =
           engine.addBackend(
               BackendSettings.of("a", this::fetch).withDeadlineNanos(MILLISECONDS.toNanos(1000)));
@@ -95,6 +103,9 @@ class FleetTest {
     }
 
     private void fetch(Batch batch) {
+      if (hung) {
+        return;
+      }
       byte[] bytes = new byte[valueBytes];
       Arrays.fill(bytes, initial);
       for (int i = 0; i < batch.keys().size(); i++) {
@@ -112,17 +123,19 @@ class FleetTest {
     }
 
     List<Miss> lookUpNew(int keys) {
+      return startLookingUpNew(keys).join();
+    }
+
+    CompletableFuture<List<Miss>> startLookingUpNew(int keys) {
       List<Miss> misses = new ArrayList<>();
       Page page = engine.openPage();
       Round round = page.round();
       for (int i = 0; i < keys; i++) {
         misses.add(round.lookup(backend, Key.of("k" + nextKey.incrementAndGet()), new HeapSink()));
       }
-      CompletableFuture<Void> answered = new CompletableFuture<>();
-      round.send(() -> answered.complete(null));
-      answered.join();
-      page.close();
-      return misses;
+      CompletableFuture<List<Miss>> answered = new CompletableFuture<>();
+      round.send(() -> answered.complete(misses));
+      return answered.whenComplete((all, failure) -> page.close());
     }
 
     /** Looks up some new keys, and returns whether one came whole from that server's backend. */
@@ -215,5 +228,62 @@ class FleetTest {
     Await.until("the home has ended that ask", () -> q.readsFrom(p));
 
     assertThat(p.member.cell().sentBytes()).isLessThan(32 << 20);
+  }
+
+  @Test
+  void aServerThatLeftItsCellCanJoinAgain() {
+    Server p = new Server("p", List.of(), EAST);
+    CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
+    Server q = new Server("q", List.of(), seeded);
+    q.member.close();
+
+    opened.add(
+        FleetMember.join(q.engine, network, FleetSettings.of("q", List.of()).withCell(seeded)));
+
+    Await.until("it reads from its peer", () -> q.readsFrom(p));
+  }
+
+  @Test
+  void aJoinThatFailsKeepsNeitherItsPortNorItsEngine() {
+    Server p = new Server("p", List.of(), EAST);
+    Server q = new Server("q", List.of(), EAST);
+    Address taken = p.member.cell().advertised();
+    Address free = q.member.cell().advertised();
+    q.member.close();
+
+    assertThatThrownBy(() -> Cell.join(p.engine, network, "p", CellSettings.of("east", free)))
+        .hasMessageContaining("already in a cell");
+    assertThatThrownBy(() -> Cell.join(q.engine, network, "q", CellSettings.of("east", taken)))
+        .hasMessageContaining("cannot listen");
+
+    opened.add(Cell.join(q.engine, network, "q", CellSettings.of("east", free)));
+  }
+
+  @Test
+  void asksToAPeerWhoseLinkClosesNeedNoTimerToTurnToTheBackend() {
+    Scheduler stopped =
+        new Scheduler() {
+          @Override
+          public long nanos() {
+            return 0;
+          }
+
+          @Override
+          public Timer schedule(long delayNanos, Runnable task) {
+            return () -> {};
+          }
+        };
+    Server p = new Server(FleetSettings.of("p", List.of()).withCell(EAST), 8 << 20, stopped);
+    CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
+    Server q = new Server(FleetSettings.of("q", List.of()).withCell(seeded), 8 << 20, stopped);
+    Await.until("the cell forms", () -> q.readsFrom(p));
+    p.hung = true;
+
+    CompletableFuture<List<Miss>> page = q.startLookingUpNew(64);
+    assertThat(page).isNotDone();
+    p.member.close();
+
+    Await.until("the page is answered", page::isDone);
+    assertThat(page.join()).allMatch(miss -> miss.value() != null);
   }
 }

@@ -183,6 +183,13 @@ public final class Engine implements AutoCloseable {
     return joined;
   }
 
+  synchronized void leaveCell(Pool left) {
+    if (left.equals(pool)) {
+      pool = null;
+      publish(backends);
+    }
+  }
+
   public Store store() {
     return store;
   }

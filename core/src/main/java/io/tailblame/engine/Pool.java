@@ -68,6 +68,11 @@ public final class Pool {
     return asker.promptPeers();
   }
 
+  /** Makes every key at home here again. The engine may then join another cell. */
+  public void leave() {
+    engine.leaveCell(this);
+  }
+
   @Nullable Peer homeOf(Key key) {
     return asker.homes().of(key);
   }

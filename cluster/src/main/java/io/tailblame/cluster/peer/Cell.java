@@ -62,12 +62,18 @@ public final class Cell implements AutoCloseable {
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
-      listener = network.listen(settings.listen(), protocol, self, new Accepted());
+      pool = engine.joinCell(self, this::send);
+      try {
+        listener = network.listen(settings.listen(), protocol, self, new Accepted());
+      } catch (RuntimeException e) {
+        pool.leave();
+        throw e;
+      }
       advertised =
           settings.advertise() != null
               ? settings.advertise()
               : new Address(host, listener.address().port());
-      pool = engine.joinCell(self, this::send);
+
       membership =
           new Membership(
               self,
@@ -167,6 +173,7 @@ public final class Cell implements AutoCloseable {
   /** Leaves the cell. From then on every key is at home here. */
   @Override
   public void close() {
+    pool.leave();
     sweeps.cancel(false);
     membership.close();
     listener.close();
@@ -190,8 +197,9 @@ public final class Cell implements AutoCloseable {
     @Override
     public void closed(Link link) {
       dialled.remove(link);
-      updateMembers();
+      // First, since the pool ignores news of a server that is no longer a member.
       pool.unreachable(link.remoteName());
+      updateMembers();
     }
   }
 
