@@ -6,6 +6,7 @@ import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
@@ -38,13 +39,16 @@ final class PolicyKeeper implements AutoCloseable {
   private boolean failing;
   private final Queue<Applied> untold = new ArrayBlockingQueue<>(Reporter.TIMED_POLICIES);
 
-  /** Applies the saved policy, if there is one, before it returns. */
+  /**
+   * Applies the saved policy, if there is one, before it returns. Its fetch budgets are left out:
+   * they were meant for a few seconds, and would hold fetches back from a backend that is well.
+   */
   PolicyKeeper(@Nullable PolicyFile file, Consumer<Policy> apply) {
     this.file = file;
     this.apply = apply;
     this.applied = file == null ? Policy.INITIAL : file.load();
     if (applied.version().isAfter(Policy.INITIAL.version())) {
-      apply.accept(applied);
+      apply.accept(new Policy(applied.version(), applied.allocation().withFetchBudgets(Map.of())));
     }
   }
 

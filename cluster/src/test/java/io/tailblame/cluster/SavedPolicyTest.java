@@ -50,6 +50,17 @@ class SavedPolicyTest {
   }
 
   @Test
+  void aRestartDoesNotBringBackAFetchBudget() throws IOException {
+    PolicyFile file = new PolicyFile(directory);
+    Allocation paced = policy(5).allocation().withFetchBudgets(Map.of("a", 0.1f));
+    file.save(new Policy(policy(5).version(), paced));
+
+    new PolicyKeeper(file, applied::add).close();
+
+    assertThat(applied).containsExactly(policy(5));
+  }
+
+  @Test
   void appliesNothingThatItCannotSaveAndThenCatchesUp() throws IOException {
     PolicyFile file = new PolicyFile(directory);
     Path obstacle = Files.createDirectory(directory.resolve("policy.new"));
