@@ -80,7 +80,7 @@ final class Refetcher {
 
   /** Notes that the feed named a key, after {@link #changed} if it is held. */
   void named(Key key) {
-    if (prefetching) {
+    if (prefetching && key.length() <= Key.MAX_BYTES) {
       synchronized (this) {
         if (unheldAllowed > 0 && !waiting.contains(key)) {
           unheldAllowed--;

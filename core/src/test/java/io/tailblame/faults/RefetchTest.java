@@ -4,14 +4,9 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
 import io.tailblame.faults.Server.Read;
-import io.tailblame.policy.Allocation;
-import io.tailblame.policy.Policy;
-import io.tailblame.policy.PolicyVersion;
-import io.tailblame.policy.Share;
-import io.tailblame.policy.Terms;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,15 +36,25 @@ class RefetchTest {
   @Test
   void whenThePolicyAsksAFewKeysThatAreNotHeldAreFetchedToo() {
     Server server = warm(true);
-    var share = new Share(0, 0, true, true, Terms.guaranteeing(0, Share.WHOLE));
-    var allocation = new Allocation(Allocation.Mode.LENDING, Map.of(origin.name, share));
-    server.engine.apply(new Policy(new PolicyVersion(1, "c", 0), allocation));
+    server.prefetch(origin);
     origin.write(KEYS[0]);
     IntStream.range(0, 50).forEach(i -> origin.write("new" + i));
     time.pass(5 * SECOND);
 
     assertThat(server.fetches).isEqualTo(105);
     assertThat(server.read(origin, "new0")).matches(read -> read.hit && read.content.equals("v1"));
+  }
+
+  @Test
+  void aNamedKeyThatNoLookupMayUseIsNotFetched() {
+    Server server = warm(true);
+    server.prefetch(origin);
+    origin.write(KEYS[0]);
+    origin.write("k".repeat(Key.MAX_BYTES + 1));
+    origin.write("k".repeat(Key.MAX_BYTES));
+    time.pass(5 * SECOND);
+    assertThat(server.fetches).isEqualTo(102);
+    assertThat(server.read(origin, "k".repeat(Key.MAX_BYTES)).hit).isTrue();
   }
 
   @Test

@@ -11,6 +11,11 @@ import io.tailblame.engine.Page;
 import io.tailblame.engine.PeerMessage;
 import io.tailblame.engine.Pool;
 import io.tailblame.engine.Round;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
@@ -136,6 +141,13 @@ final class Server {
     aliases.put(peer.name, alias);
     trueNames.put(alias, peer.name);
     pool.setMembers(List.of(alias));
+  }
+
+  /** Applies a first policy, which asks for this backend's keys to be prefetched. */
+  void prefetch(Origin origin) {
+    var share = new Share(0, 0, true, true, Terms.guaranteeing(0, Share.WHOLE));
+    var allocation = new Allocation(Allocation.Mode.LENDING, Map.of(origin.name, share));
+    engine.apply(new Policy(new PolicyVersion(1, "c", 0), allocation));
   }
 
   void drop(Origin origin, String key) {
