@@ -37,15 +37,17 @@ class FetchCasesTest {
   void oneCallersTimeoutDoesNotFailTheRest(boolean pooled) {
     start(pooled, settings -> settings);
     cell.servers.values().forEach(server -> server.fetchReplies.delay(50 * MS, 0));
-    // A backend has one deadline, so the hurried caller is one whose round began long ago.
+    // A backend has one deadline, so the hurried caller is one whose round has only 5 ms left.
     Round hurried = reader.engine.openPage().round();
-    time.pass(475 * MS);
+    time.pass(445 * MS);
     Miss first = hurried.lookup(reader.backend(origin), Key.of(KEY), new HeapSink());
     hurried.send(() -> {});
     Read second = reader.send(origin, KEY).get(0);
-    time.pass(25 * MS);
+    time.pass(4 * MS);
+    assertThat(first.failure()).isNull();
+    time.pass(2 * MS);
     assertThat(first.failure()).isNotNull();
-    time.pass(30 * MS);
+    time.pass(49 * MS);
     assertThat(second.content).isEqualTo("v0");
     assertThat(fetches()).isEqualTo(1);
   }

@@ -21,6 +21,10 @@ class FreshnessCasesTest {
     LOOKUP,
     BATCH,
     REFRESH,
+    /** The feed names a key that is held, and no lookup asks for it. */
+    REFETCH,
+    /** The feed names a key that is not held. */
+    PREFETCH,
 
     /** Its home fetches it, and the reader keeps a copy. */
     PEER,
@@ -278,6 +282,10 @@ class FreshnessCasesTest {
   /** Leaves the fetcher with a fetch that has read v1, whose answer is held. */
   private void holdAFetchOfV1(Path path) {
     start(path);
+    if (path == Path.REFETCH || path == Path.PREFETCH) {
+      holdAnUnaskedFetchOfV1(path == Path.REFETCH ? KEY : "neighbour");
+      return;
+    }
     boolean refresh = path == Path.REFRESH || path == Path.PEER_REFRESH;
     if (refresh) {
       reader.read(origin, KEY);
@@ -290,6 +298,22 @@ class FreshnessCasesTest {
     time.pass(2 * MS);
     assertThat(reads.get(0).hit).isEqualTo(refresh);
     assertThat(held).hasSameSizeAs(reads);
+  }
+
+  /** Such fetches are earned by hits on a held key, and a prefetch also by a change to it. */
+  private void holdAnUnaskedFetchOfV1(String heldKey) {
+    reader.prefetch(origin);
+    IntStream.range(0, 200).forEach(unused -> reader.read(origin, heldKey));
+    reader.engine.measure();
+    if (!heldKey.equals(KEY)) {
+      origin.write(heldKey);
+      time.pass(600 * MS);
+      assertThat(reader.fetches).isEqualTo(2);
+    }
+    List<Runnable> held = fetcher.fetchReplies.hold();
+    origin.write(KEY);
+    time.pass(600 * MS);
+    assertThat(held).hasSize(1);
   }
 
   /** After 2 s of quiet every server gives this content, and it is then a hit for good. */
