@@ -13,12 +13,15 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.flush.FlushConsolidationHandler;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -225,6 +228,17 @@ final class Connection extends ByteToMessageDecoder implements Link {
         [0].getEncoded();
   }
 
+  /** TLS closes the socket before it throws, so its reason has to be taken from here. */
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) throws Exception {
+    if (failure == null
+        && event instanceof SslHandshakeCompletionEvent done
+        && done.cause() instanceof SSLException cause) {
+      failure = reasonFor(cause);
+    }
+    super.userEventTriggered(context, event);
+  }
+
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
     Throwable cause =
@@ -235,11 +249,17 @@ final class Connection extends ByteToMessageDecoder implements Link {
       LOG.warn("Closing the {} link with {}", protocol.name(), remoteName(), cause);
     }
     broken = true;
+    fail(reasonFor(cause));
+  }
+
+  private static String reasonFor(Throwable cause) {
     // This exception quotes the bytes received, which may be a password sent to the wrong port.
-    fail(
-        cause instanceof NotSslRecordException
-            ? "only this end uses TLS"
-            : String.valueOf(cause.getMessage()));
+    if (cause instanceof NotSslRecordException) {
+      return "only this end uses TLS";
+    }
+    return cause instanceof SSLHandshakeException
+        ? "TLS failed, so check both ends' certificate, key and trust: " + cause.getMessage()
+        : String.valueOf(cause.getMessage());
   }
 
   @Override

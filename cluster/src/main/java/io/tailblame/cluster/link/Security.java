@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,9 @@ public final class Security {
 
   private static final String HMAC = "HmacSHA256";
 
+  /** What is left of {@code $NAME} in a fleet file, or of an unset {@code ${NAME}} in Spring. */
+  private static final Pattern UNFILLED = Pattern.compile("\\$[A-Z][A-Z0-9_]*|\\$\\{[\\w.-]+}");
+
   private final byte @Nullable [] secret;
   private final @Nullable Tls tls;
 
@@ -32,6 +36,11 @@ public final class Security {
   /** Returns settings with a secret. White space around it, such as a last newline, is ignored. */
   public static Security withSecret(String secret) {
     String stripped = secret.strip();
+    if (UNFILLED.matcher(stripped).matches()) {
+      throw new IllegalArgumentException(
+          "the secret is the name of a variable, which anyone could guess: write it as ${NAME},"
+              + " and set that variable");
+    }
     if (stripped.length() < MIN_SECRET_CHARS) {
       throw new IllegalArgumentException(
           "the secret needs at least "

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeAll;
@@ -168,6 +169,26 @@ class SecurityTest {
     assertRefused(FLEET.withTls(tls), FLEET.withTls(theirs.trusting(ours)), "PKIX");
     assertRefused(STRANGER.withTls(tls), FLEET.withTls(tls), "same secret");
     assertRefused(FLEET.withTls(tls), FLEET, "TLS");
+  }
+
+  @Test
+  void namesAFailedTlsHandshakeByTheTimeTheSocketCloses() {
+    End listening = new End(PROTOCOL, FLEET.withTls(theirs.trusting(ours)), false);
+    End dialling = new End(PROTOCOL, FLEET.withTls(ours.trusting(ours)), true);
+    List<String> logged = new ArrayList<>();
+    dialling.channel.closeFuture().addListener(done -> logged.add(dialling.connection.failure()));
+    dialling.meet(listening);
+
+    assertThat(logged).singleElement().asString().startsWith("TLS failed").contains("PKIX");
+  }
+
+  @Test
+  void refusesAVariablesNameAsTheSecret() {
+    for (String unfilled :
+        List.of("$TAILBLAME_SECRET", "${TAILBLAME_SECRET}", "${fleet.shared-secret}")) {
+      assertThatThrownBy(() -> Security.withSecret(unfilled)).hasMessageContaining("variable");
+    }
+    assertThat(Security.withSecret("$k3Xq9vLp2Zt8RwYb").hasSecret()).isTrue();
   }
 
   @Test
