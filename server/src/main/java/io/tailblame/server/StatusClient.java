@@ -20,6 +20,7 @@ import javax.net.ssl.HttpsURLConnection;
 public final class StatusClient {
   private static final int TIMEOUT_MILLIS = 3000;
   private static final int MAX_BYTES = 16 << 20;
+  private static final int NOT_HTTP = -1;
 
   private final Fleet fleet;
 
@@ -45,8 +46,13 @@ public final class StatusClient {
     request.setInstanceFollowRedirects(false);
     request.setConnectTimeout(TIMEOUT_MILLIS);
     request.setReadTimeout(TIMEOUT_MILLIS);
-    if (request.getResponseCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+    int code = request.getResponseCode();
+    if (code == HttpURLConnection.HTTP_UNAUTHORIZED) {
       throw new IOException("its secret is not the one in this file");
+    }
+    if (code == NOT_HTTP || code == HttpURLConnection.HTTP_NOT_FOUND) {
+      throw new IOException(
+          "that is not a tailblame process's --http port, which on a controller is its own port + 1");
     }
     try (InputStream body = request.getInputStream()) {
       return new String(body.readNBytes(MAX_BYTES), UTF_8);

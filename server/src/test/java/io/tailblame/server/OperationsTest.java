@@ -39,6 +39,16 @@ class OperationsTest {
   }
 
   @Test
+  void statusSaysWhenItIsGivenTheWrongPort() throws IOException {
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "--http 0");
+
+    assertThat(run("status", file(), "--http", controller.address().toString()))
+        .startsWith("1")
+        .contains("not a tailblame process's --http port");
+  }
+
+  @Test
   void backendsAreAddedAndRemovedByEditingTheFileAndABadEditIsIgnored() throws Exception {
     write(backend("a", ""));
     Running server = start(new ServerCommand(), "--http 0");

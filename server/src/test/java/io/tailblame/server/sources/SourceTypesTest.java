@@ -38,6 +38,10 @@ class SourceTypesTest {
       textBlock =
           """
           http     | url: "http://localhost/?token=hunter2"                         | put {key} in
+          http     | url: "http://localhost/{id}?token=hunter2"                     | put {key} in
+          http     | url: "127.0.0.1:8080/{key}?token=hunter2"                      | http://host
+          http     | url: "http://localhost:80800/{key}"                            | 65535
+          redis    | url: "redis://localhost:70000"                                 | 65535
           http     | url: "http://localhost/{key}", headers: {A: "hunter2\\nB: c"}  | on one line
           http     | url: "http://localhost/{key}", feedurl: "http://hunter2/"      | feed_url
           redis    | url: "redis://:hunter2@localhost"                              | separately

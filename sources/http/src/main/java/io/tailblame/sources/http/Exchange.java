@@ -14,9 +14,11 @@ import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.tailblame.sources.support.Refusal;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +134,15 @@ abstract class Exchange {
     if (failure instanceof TimeoutException) {
       return "the service did not answer in time";
     }
-    Class<?> kind =
-        failure instanceof ConnectException ? ConnectException.class : failure.getClass();
-    return "the request failed with " + kind.getSimpleName();
+    if (failure instanceof ConnectException) {
+      return "cannot connect to the service";
+    }
+    if (failure instanceof ClosedChannelException) {
+      return "the connection closed before the service had answered";
+    }
+    if (failure instanceof NotSslRecordException) {
+      return "the service does not speak TLS; start its URL with http://";
+    }
+    return "the request failed with " + failure.getClass().getSimpleName();
   }
 }

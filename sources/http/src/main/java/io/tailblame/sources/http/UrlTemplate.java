@@ -11,6 +11,8 @@ import java.util.regex.Pattern;
 /** A URL with a place for the key, which no key can break out of. Safe to share among threads. */
 final class UrlTemplate {
   private static final String PLACE = "{key}";
+  private static final String NO_PLACE = "put " + PLACE + " in the URL's path or query";
+  private static final String NO_HOST = "start the URL with http://host or https://host";
 
   /** Proxies decode a path and then tidy it, so escaping does not protect an empty or dot part. */
   private static final Pattern MOVES_THE_PATH =
@@ -24,10 +26,13 @@ final class UrlTemplate {
   private final boolean inPath;
 
   UrlTemplate(String template) {
+    if (!template.contains(PLACE)) {
+      throw new IllegalArgumentException(NO_PLACE);
+    }
     example = parse(template.replace(PLACE, "1"));
     URI other = parse(template.replace(PLACE, "2"));
-    if (example.equals(other) || !example.getRawAuthority().equals(other.getRawAuthority())) {
-      throw new IllegalArgumentException("put " + PLACE + " in the URL's path or query");
+    if (!example.getRawAuthority().equals(other.getRawAuthority())) {
+      throw new IllegalArgumentException(NO_PLACE);
     }
     String mark = UUID.randomUUID().toString();
     pieces = Origin.target(parse(template.replace(PLACE, mark))).split(mark, -1);
@@ -55,14 +60,20 @@ final class UrlTemplate {
 
   /** Its messages never repeat the URL, which may hold a token. */
   static URI parse(String url) {
+    if (!url.startsWith("http://") && !url.startsWith("https://")) {
+      throw new IllegalArgumentException(NO_HOST);
+    }
     URI parsed;
     try {
       parsed = new URI(url);
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException("this is not a URL: " + e.getReason());
     }
-    if (!String.valueOf(parsed.getScheme()).matches("https?") || parsed.getHost() == null) {
-      throw new IllegalArgumentException("start the URL with http://host or https://host");
+    if (parsed.getHost() == null) {
+      throw new IllegalArgumentException(NO_HOST);
+    }
+    if (parsed.getPort() > 65_535) {
+      throw new IllegalArgumentException("write a port up to 65535");
     }
     if (parsed.getRawUserInfo() != null || parsed.getRawFragment() != null) {
       throw new IllegalArgumentException(

@@ -123,7 +123,7 @@ class HttpSourceTest {
   void aFetchThatIsNeverSentFails() {
     service.close();
     assertThat(fetch(HttpBackend.at(echo), Outcomes.of("a")))
-        .containsExactly("failed: the request failed with ConnectException");
+        .containsExactly("failed: cannot connect to the service");
   }
 
   @Test

@@ -48,6 +48,9 @@ public final class RedisBackend {
       throw new IllegalArgumentException(
           "write redis://host:port/database, and give any user and password separately");
     }
+    if (URI.create(url).getPort() > 65_535) {
+      throw new IllegalArgumentException("write a port up to 65535");
+    }
     return new RedisBackend(URI.create(url));
   }
 
