@@ -76,7 +76,7 @@ final class Bench {
       try {
         Summary summary = measure(fleet, tap, flags.report());
         exitCode = flags.finish(scenario, summary, extras);
-        extras.forEach((name, figure) -> System.out.printf("%-22s %s%n", name, figure));
+        extras.forEach((name, figure) -> System.out.print(Summary.line(name, figure)));
         return exitCode;
       } catch (FleetException e) {
         return failed(e);

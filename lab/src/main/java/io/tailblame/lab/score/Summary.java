@@ -62,15 +62,19 @@ public record Summary(
     return figures;
   }
 
+  private Map<String, Long> violations() {
+    Map<String, Long> counts = new LinkedHashMap<>();
+    verdict.violations().forEach((kind, count) -> counts.put(kind.label(), count));
+    return counts;
+  }
+
   /** Writes one JSON object: the fields of {@code about}, and then every score and guard. */
   public void writeJson(Path file, Map<String, ?> about) throws IOException {
     Map<String, @Nullable Object> object = new LinkedHashMap<>();
     object.put("format", FORMAT_VERSION);
     object.putAll(about);
     object.putAll(figures());
-    Map<String, Long> counts = new LinkedHashMap<>();
-    verdict.violations().forEach((kind, count) -> counts.put(kind.label(), count));
-    object.put("violations", counts);
+    object.put("violations", violations());
     String json = new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(object);
     Files.writeString(file, json + "\n");
   }
@@ -79,20 +83,27 @@ public record Summary(
   public String table() {
     StringBuilder table = new StringBuilder();
     figures().forEach((name, figure) -> table.append(row(name, text(name, figure))));
-    String counts =
-        verdict.violations().entrySet().stream()
-            .map(count -> count.getKey().label() + " " + count.getValue())
-            .collect(Collectors.joining(", "));
-    table.append(row("violations", counts));
+    table.append(line("violations", violations()));
     verdict.evidence().forEach(account -> table.append("  ").append(account).append('\n'));
     return table.toString();
+  }
+
+  /** Returns a line like those of {@link #table}, for one more figure or a map of figures. */
+  public static String line(String name, Object figure) {
+    return row(
+        name,
+        figure instanceof Map<?, ?> parts
+            ? parts.entrySet().stream()
+                .map(part -> part.getKey() + " " + text(part.getKey().toString(), part.getValue()))
+                .collect(Collectors.joining(", "))
+            : text(name, figure));
   }
 
   private static String row(String name, String text) {
     return String.format(Locale.ROOT, "%-22s %s%n", name, text);
   }
 
-  private static String text(String name, @Nullable Number figure) {
+  private static String text(String name, @Nullable Object figure) {
     if (figure instanceof Double real) {
       return SHARES.contains(name) ? rounded(100 * real) + "%" : rounded(real);
     }

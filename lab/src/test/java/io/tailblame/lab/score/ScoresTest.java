@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.scenario.Scenarios;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ScoresTest {
@@ -23,6 +25,14 @@ class ScoresTest {
 
   private Summary summary() {
     return scores.summary(new Checker(List.of(), SECOND, 0).verdict());
+  }
+
+  @Test
+  void printsAMapOfFiguresAsItPrintsTheScores() {
+    assertThat(
+            Summary.line(
+                "unfailed", new TreeMap<>(Map.of("p99_ms", 295.935, "slow_pages", 0.16629))))
+        .isEqualToIgnoringWhitespace("unfailed p99_ms 296, slow_pages 16.6%");
   }
 
   @Test
