@@ -1,8 +1,13 @@
 package io.tailblame.audit;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 
+import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Fetch;
+import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -62,7 +67,7 @@ public final class Audit implements Callable<Integer> {
 
   public static void main(String[] args) {
     Runnable killChildren =
-        () -> ProcessHandle.current().children().forEach(ProcessHandle::destroyForcibly);
+        () -> ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     Runtime.getRuntime().addShutdownHook(new Thread(killChildren));
     System.exit(
         new CommandLine(new Audit())
@@ -104,8 +109,10 @@ public final class Audit implements Callable<Integer> {
     if (upgradeFrom == null) {
       Faults.run(fleet, history, seeds.split(), seconds);
     } else {
-      Upgrade.run(fleet, history, seeds.split(), seconds);
+      Upgrade.run(fleet, release, history, seeds.split(), seconds);
     }
+    Faults.blackout(fleet, history, seeds.split());
+    Jam.run(fleet, history, verdict, seeds.split());
     load.ease();
     Overload.run(fleet, history, seeds.split());
     Threads.sleep(CALM_MS);
@@ -120,6 +127,11 @@ public final class Audit implements Callable<Integer> {
       }
     }
     fleet.redis.end("KILL");
+    fleet.postgres.child.end("QUIT");
+    for (Server server : fleet.servers) {
+      Child child = server.child();
+      history.footprints.add(new Footprint(child.name, server.capacityBytes(), child.peakBytes()));
+    }
 
     PageJudge.judge(history, verdict);
     ServerJudge.judge(history, verdict);
@@ -153,6 +165,13 @@ public final class Audit implements Callable<Integer> {
         failed,
         history.infos.stream().map(Info::policy).distinct().count(),
         history.infos.stream().mapToLong(Info::shedPages).max().orElse(0));
+    System.out.printf(
+        "keys fetched ahead that nobody read: %s; a server took %,d MB at most%n",
+        history.fetches.stream()
+            .map(Fetch::key)
+            .filter(key -> key.rank() > key.backend().keys)
+            .collect(groupingBy(Key::backend, counting())),
+        history.footprints.stream().mapToLong(Footprint::peakBytes).max().orElse(0) >> 20);
   }
 
   /** Lists a directory's contents before the directory. */

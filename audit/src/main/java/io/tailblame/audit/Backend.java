@@ -15,13 +15,15 @@ enum Backend {
   STOCK(10_000, 2048),
   /** The same Redis under another prefix, with a direct feed. */
   PRICES(10_000, 256),
+  /** PostgreSQL, with a feed through the relays. */
+  ORDERS(10_000, 256),
   /** HTTP with no feed, and values of up to 15 MB that are never written. */
   MEDIA(64, 7_500_000);
 
   static final List<Backend> ALL = List.of(values());
 
   /** Those that are read and written throughout. */
-  static final List<Backend> STEADY = List.of(CATALOG, ACCOUNTS, RATES, STOCK, PRICES);
+  static final List<Backend> STEADY = List.of(CATALOG, ACCOUNTS, RATES, STOCK, PRICES, ORDERS);
 
   final int keys;
   final int meanBytes;
@@ -36,8 +38,12 @@ enum Backend {
     return this == STOCK || this == PRICES;
   }
 
+  boolean isHttp() {
+    return !isRedis() && this != ORDERS;
+  }
+
   /** The target of the faults that hit it. */
   String host() {
-    return isRedis() ? "redis" : label;
+    return isHttp() ? label : isRedis() ? "redis" : "postgres";
   }
 }

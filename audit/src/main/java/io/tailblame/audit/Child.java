@@ -1,5 +1,7 @@
 package io.tailblame.audit;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -11,6 +13,9 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A process that can be signalled and started again. One thread at a time may drive it. */
@@ -24,6 +29,7 @@ final class Child {
   private final Verdict verdict;
   private final AtomicInteger starts = new AtomicInteger();
   private @Nullable Process process;
+  private long peakBytes;
 
   Child(
       Path directory,
@@ -75,9 +81,19 @@ final class Child {
     }
   }
 
+  /** Its own children get the signal too. */
   void signal(String signal) throws IOException, InterruptedException {
     verdict.check(Promise.CLEAN_EXIT, process().isAlive(), () -> name + " died by itself");
-    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process().pid()).start().waitFor();
+    String pids =
+        Stream.concat(Stream.of(process().toHandle()), process().descendants())
+            .map(handle -> Long.toString(handle.pid()))
+            .collect(joining(" "));
+    new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pids).start().waitFor();
+  }
+
+  /** The most memory that any of its ended processes had. */
+  long peakBytes() {
+    return peakBytes;
   }
 
   /** Keeps all of its threads to those cores, which are listed as for {@code taskset}. */
@@ -87,10 +103,22 @@ final class Child {
   }
 
   void end(String signal) throws IOException, InterruptedException {
+    peakBytes = Math.max(peakBytes, 1024 * Long.parseLong(status(process().toHandle(), "VmHWM")));
     signal(signal);
     boolean ended = process().waitFor(PATIENCE_S, TimeUnit.SECONDS);
     verdict.check(Promise.CLEAN_EXIT, ended, () -> name + " outlived SIG" + signal);
     process().destroyForcibly().waitFor();
+  }
+
+  /** The first word of a field that Linux keeps for a process, or 0 if it has none. */
+  static String status(ProcessHandle process, String field) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      Matcher word = Pattern.compile(field + ":\\s*(\\S+)").matcher(status);
+      return word.find() ? word.group(1) : "0";
+    } catch (IOException gone) {
+      return "0";
+    }
   }
 
   private Process process() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.regex.Matcher;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.RedisProtocol;
 import redis.clients.jedis.exceptions.JedisConnectionException;
 import redis.clients.jedis.exceptions.JedisDataException;
 
@@ -32,6 +34,9 @@ final class Client implements AutoCloseable {
   private static final int TIMEOUT_MS = 20_000;
 
   private static final Pattern USE = Pattern.compile("backend_(\\w+):(.*)");
+
+  /** Connections speak RESP2 and RESP3 by turns. */
+  private static final AtomicInteger ALL_DIALS = new AtomicInteger();
 
   private final String name;
   private final int port;
@@ -156,6 +161,8 @@ final class Client implements AutoCloseable {
       dials++;
       startsAtDial = started;
       var config = DefaultJedisClientConfig.builder().password(password).timeoutMillis(TIMEOUT_MS);
+      config.protocol(
+          ALL_DIALS.getAndIncrement() % 2 == 0 ? RedisProtocol.RESP2 : RedisProtocol.RESP3);
       connection = new Connection(new HostAndPort("127.0.0.1", port), config.build());
     }
     return connection;

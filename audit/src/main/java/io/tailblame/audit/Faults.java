@@ -5,7 +5,9 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.HttpService.Manner;
 import io.tailblame.audit.Threads.Task;
+import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -46,6 +48,7 @@ final class Faults {
             lane -> lane.relay(fleet.relays.get(1)),
             Faults::http,
             Faults::redis,
+            Faults::postgres,
             Faults::storm);
     List<Task> tasks = new ArrayList<>();
     for (Lane lane : lanes) {
@@ -70,12 +73,14 @@ final class Faults {
       case 0 -> striker.end(child, "KILL", Effect.SERVER_DOWN, millis);
       case 1 -> striker.end(child, "TERM", Effect.SERVER_DOWN, millis);
       case 2 -> {
-        Task wipe =
+        double damageAt = striker.random.nextDouble(-1, 1);
+        Task lose =
             () -> {
               child.end("KILL");
-              Files.deleteIfExists(child.directory.resolve("state/policy"));
+              spoil(child.directory.resolve("state/policy"), damageAt);
             };
-        striker.hold(name, "killed, disk lost", Effect.DISK_LOST, millis, wipe, child::restart);
+        String what = "killed, disk " + (damageAt < 0 ? "lost" : "damaged");
+        striker.hold(name, what, Effect.DISK_LOST, millis, lose, child::restart);
       }
       case 3, 4 -> striker.pause(child, Effect.SERVER_DOWN, millis);
       case 5, 6 -> striker.cut(name, "peers", List.of(server.peers()), Effect.NONE, millis);
@@ -84,6 +89,17 @@ final class Faults {
           striker.hold(name, "file edited", Effect.NONE, 1500, () -> Fleet.edit(child), () -> {});
       default -> striker.cut(name, "controllers", server.controllers(), Effect.UNHEARD, millis);
     }
+  }
+
+  /** Flips a bit that far through the file, or deletes it if that is below zero. */
+  private static void spoil(Path file, double at) throws IOException {
+    if (at < 0 || !Files.exists(file)) {
+      Files.deleteIfExists(file);
+      return;
+    }
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[(int) (at * bytes.length)] ^= 0x10;
+    Files.write(file, bytes);
   }
 
   private void controller() throws Exception {
@@ -165,6 +181,40 @@ final class Faults {
     } else {
       striker.pause(fleet.redis, Effect.BACKEND_DOWN, striker.length());
     }
+  }
+
+  private void postgres() throws Exception {
+    striker.rest(4, 10);
+    Postgres postgres = fleet.postgres;
+    double millis = striker.length();
+    switch (striker.random.nextInt(5)) {
+      case 0 -> striker.end(postgres.child, "QUIT", Effect.BACKEND_DOWN, millis);
+      case 1 -> striker.pause(postgres.child, Effect.BACKEND_DOWN, millis);
+      case 2 ->
+          sql(
+              "connections ended",
+              Effect.BACKEND_DOWN,
+              "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'cache'");
+      case 3 -> sql("DDL", Effect.NONE, "ALTER TABLE orders SET (fillfactor = 90)");
+      default ->
+          sql(
+              "open transaction",
+              Effect.NONE,
+              "INSERT INTO orders VALUES (0, ''); SELECT pg_sleep("
+                  + millis / 1000
+                  + "); DELETE FROM orders WHERE id = 0");
+    }
+  }
+
+  private void sql(String what, Effect effect, String sql) throws Exception {
+    striker.during(Backend.ORDERS.host(), what, effect, () -> fleet.postgres.must(sql));
+  }
+
+  /** Kills every server, controller and relay at once, and starts them all again under load. */
+  static void blackout(Fleet fleet, History history, SplittableRandom seeds) throws Exception {
+    var striker = new Striker(history, seeds);
+    Threads.forEach(fleet.product(), child -> striker.end(child, "KILL", Effect.SERVER_DOWN, 1000))
+        .run();
   }
 
   /** Buries the real changes among others, of keys that nobody reads, so that none hides a loss. */

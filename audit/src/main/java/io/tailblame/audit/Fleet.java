@@ -24,13 +24,21 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /**
- * Four servers, two controllers, two relays and a Redis, started as an operator would start them.
- * Each reads its own copy of the fleet file, whose addresses lead through links that can be cut.
+ * Four servers, two controllers, two relays and the backends, started as an operator would start
+ * them. Each reads its own copy of the fleet file, whose addresses lead through links that can be
+ * cut.
  */
 final class Fleet {
   private static final int SERVERS = 4;
 
-  record Server(Child child, int port, Link peers, List<Link> controllers, List<Link> relays) {}
+  record Server(
+      Child child,
+      int port,
+      int httpPort,
+      long capacityBytes,
+      Link peers,
+      List<Link> controllers,
+      List<Link> relays) {}
 
   record Controller(Child child, int port, int httpPort) {}
 
@@ -40,10 +48,11 @@ final class Fleet {
   final List<Controller> controllers = new ArrayList<>();
   final List<Relay> relays = new ArrayList<>();
   final Child redis;
+  final Postgres postgres;
   final Leaks leaks;
 
   private final String secret = UUID.randomUUID().toString();
-  private final String redisPassword = UUID.randomUUID().toString();
+  private final String backendPassword = UUID.randomUUID().toString();
   private final Map<Backend, HttpService> services = new EnumMap<>(Backend.class);
   private final Path root;
   private final boolean pool;
@@ -62,9 +71,9 @@ final class Fleet {
     this.verdict = verdict;
     Set<Backend> pooled = pool ? EnumSet.complementOf(EnumSet.of(Backend.ACCOUNTS)) : Set.of();
     Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys).forEach(key -> key.value(0));
-    leaks = new Leaks(List.of(secret, redisPassword), pooled, verdict);
+    leaks = new Leaks(List.of(secret, backendPassword), pooled, verdict);
     for (Backend backend : Backend.ALL) {
-      if (!backend.isRedis()) {
+      if (backend.isHttp()) {
         services.put(backend, new HttpService(backend, freePort(), history));
       }
     }
@@ -73,14 +82,17 @@ final class Fleet {
     // It hands each write to the kernel before it replies, so a kill loses none.
     String flags = "--bind 127.0.0.1 --appendonly yes --appendfsync no --port " + redisPort;
     List<String> command = new ArrayList<>(List.of(("redis-server " + flags).split(" ")));
-    command.addAll(List.of("--save", "", "--dir", data.toString(), "--requirepass", redisPassword));
+    command.addAll(
+        List.of("--save", "", "--dir", data.toString(), "--requirepass", backendPassword));
     redis =
         new Child(
-            data, command, Map.of(), () -> answers(redisPort, redisPassword, "DBSIZE"), verdict);
+            data, command, Map.of(), () -> answers(redisPort, backendPassword, "DBSIZE"), verdict);
+    postgres = new Postgres(root.resolve("postgres"), freePort(), verdict);
   }
 
-  void start() throws IOException {
+  void start() throws IOException, InterruptedException {
     redis.restart();
+    postgres.start(backendPassword);
     for (int i = 0; i < 2; i++) {
       int port = freePort();
       int http = freePort();
@@ -107,6 +119,7 @@ final class Fleet {
   private Server startServer(int index) throws IOException {
     int port = freePort();
     int peerPort = freePort();
+    int http = freePort();
     var peers = new Link(peerPort, leaks.peerTap("server-" + index));
     List<Link> toControllers = new ArrayList<>();
     for (Controller controller : controllers) {
@@ -116,12 +129,13 @@ final class Fleet {
     for (Relay relay : relays) {
       toRelays.add(new Link(relay.port(), leaks::onLink));
     }
+    long capacityMb = 8 + 2L * index;
     String flags =
-        "--listen %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
-            .formatted(port, peerPort, peers.address(), 8 + 2 * index);
+        "--listen %d --http %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
+            .formatted(port, http, peerPort, peers.address(), capacityMb);
     String file = file(toControllers, toRelays);
     Child child = launch("server", index, file, flags, () -> answers(port, secret, "INFO"));
-    return new Server(child, port, peers, toControllers, toRelays);
+    return new Server(child, port, http, capacityMb << 20, peers, toControllers, toRelays);
   }
 
   List<Child> product() {
@@ -142,11 +156,34 @@ final class Fleet {
   }
 
   Client redisClient() {
-    return new Client("redis", redisPort, redisPassword, redis::starts);
+    return new Client("redis", redisPort, backendPassword, redis::starts);
   }
 
   boolean leads(Controller controller) {
     return status(controller.httpPort()).contains("\"LEADING\"");
+  }
+
+  /** The most that any controller shows. */
+  double fetchBudget(Backend backend) {
+    return controllers.stream()
+        .mapToDouble(c -> meter(c.httpPort(), "tailblame_fleet_fetch_budget", backend))
+        .max()
+        .orElseThrow();
+  }
+
+  /** How many of that server's lookups have found an entry too old. */
+  long expired(Server server, Backend backend) {
+    return (long) meter(server.httpPort(), "tailblame_expired_total", backend);
+  }
+
+  private double meter(int httpPort, String name, Backend backend) {
+    String meter = name + "{cache=\"" + backend.label + "\"}";
+    return get(httpPort, "/metrics")
+        .lines()
+        .filter(line -> line.startsWith(meter))
+        .mapToDouble(line -> Double.parseDouble(line.substring(meter.length())))
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("no " + meter + " on port " + httpPort));
   }
 
   /** Changes a setting that makes a running server reopen the catalog. */
@@ -168,7 +205,7 @@ final class Fleet {
     Files.writeString(directory.resolve("fleet.yaml"), file);
     var command =
         List.of("tailblame %s fleet.yaml --id %s %s".formatted(role, id, flags).split(" "));
-    var environment = Map.of("AUDIT_SECRET", secret, "AUDIT_PASSWORD", redisPassword);
+    var environment = Map.of("AUDIT_SECRET", secret, "AUDIT_PASSWORD", backendPassword);
     var child = new Child(directory, command, environment, answers, verdict);
     child.use(release);
     child.start();
@@ -184,6 +221,7 @@ final class Fleet {
               .replace("@max_fetches", Integer.toString(ServerJudge.MAX_FETCHES))
               .replace("@controllers", addresses(toControllers))
               .replace("@relays", addresses(toRelays))
+              .replace("@postgres", postgres.url())
               .replace("@redis", "127.0.0.1:" + redisPort);
       for (var service : services.entrySet()) {
         file = file.replace("@" + service.getKey().label, service.getValue().url());
@@ -202,10 +240,14 @@ final class Fleet {
     }
   }
 
-  /** Empty if it does not answer. */
   private String status(int httpPort) {
+    return get(httpPort, "/status");
+  }
+
+  /** Empty if it does not answer. */
+  private String get(int httpPort, String path) {
     try {
-      var url = URI.create("http://127.0.0.1:" + httpPort + "/status").toURL();
+      var url = URI.create("http://127.0.0.1:" + httpPort + path).toURL();
       var request = (HttpURLConnection) url.openConnection();
       request.setRequestProperty("Authorization", "Bearer " + secret);
       request.setReadTimeout(5000);

@@ -19,6 +19,7 @@ final class History {
   final Collection<Info> infos = new ConcurrentLinkedQueue<>();
   final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
   final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
+  final Collection<Footprint> footprints = new ConcurrentLinkedQueue<>();
 
   static double now() {
     return (System.nanoTime() - START_NANOS) / 1e6;
@@ -109,7 +110,10 @@ final class History {
   record Use(long targetBytes, long heldBytes, long hits, long fetches) {}
 
   /** How many cached keys a server had to fetch when they were read again after over 2 s. */
-  record Reread(String server, Backend backend, int keys, long hits, long fetched) {}
+  record Reread(String server, Backend backend, int keys, long hits, long fetched, long expired) {}
+
+  /** The most memory that a server's process had. */
+  record Footprint(String server, long capacityBytes, long peakBytes) {}
 
   /** What a fault excuses, or what it calls for. */
   enum Effect {

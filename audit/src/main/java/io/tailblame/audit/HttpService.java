@@ -50,6 +50,7 @@ final class HttpService {
   }
 
   volatile double delayMs = 1;
+  volatile double keysPerSecond = Double.POSITIVE_INFINITY;
   volatile Manner manner = Manner.WELL;
   volatile boolean feedSilent;
 
@@ -63,6 +64,7 @@ final class HttpService {
   private final AtomicIntegerArray versions;
   private final List<Integer> changes = new ArrayList<>();
   private long epoch = 1;
+  private double busyUntil;
   private volatile HttpServer server;
 
   HttpService(Backend backend, int port, History history) throws IOException {
@@ -161,7 +163,7 @@ final class HttpService {
     String process = caller(exchange);
     int lifetimeMs =
         Integer.parseInt(exchange.getRequestHeaders().getFirst("Tailblame-Timeout-Ms"));
-    double delay = delayMs;
+    double delay = delayMs + queue(keys.size(), lifetimeMs);
     boolean hung = delay > lifetimeMs + OVERRUN_MS;
     Threads.sleep(hung ? lifetimeMs : delay);
     double ended = Math.min(History.now(), arrived + lifetimeMs);
@@ -171,6 +173,17 @@ final class HttpService {
     } else {
       send(exchange, status, body, manner);
     }
+  }
+
+  /** How long those keys wait their turn. Work that could not end in its lifetime is not begun. */
+  private synchronized double queue(int keys, int lifetimeMs) {
+    double now = History.now();
+    double waitMs = Math.max(0, busyUntil - now) + keys * 1000 / keysPerSecond;
+    if (waitMs > lifetimeMs) {
+      return Double.POSITIVE_INFINITY;
+    }
+    busyUntil = now + waitMs;
+    return waitMs;
   }
 
   private void feed(HttpExchange exchange) throws IOException {

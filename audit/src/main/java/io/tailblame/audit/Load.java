@@ -16,6 +16,7 @@ import java.util.stream.Stream;
 /** Reads, writes and INFO, from many threads, each of which adds what it saw to the history. */
 final class Load {
   static final int INFO_PERIOD_MS = 50;
+  private static final int CHASE_PERIOD_MS = 100;
   private static final int PAGE_KEYS = 50;
 
   /** Most writes go to this many of the hottest keys. */
@@ -44,7 +45,9 @@ final class Load {
     for (Backend backend : Backend.STEADY) {
       var writer = new Writer(backend, fleet, history);
       SplittableRandom random = seeds.split();
-      tasks.add(() -> write(backend, writer, random));
+      List<Chaser> chasers = fleet.servers.stream().map(fleet::client).map(Chaser::new).toList();
+      chasers.forEach(chaser -> tasks.add(() -> chase(chaser)));
+      tasks.add(() -> write(backend, writer, chasers, random));
       SplittableRandom other = seeds.split();
       tasks.add(() -> readOwnWrites(backend, writer, other));
     }
@@ -102,7 +105,8 @@ final class Load {
    * A key changes about every 5 s. Much more often, and each change would hide a missed one. One
    * change in ten is a run of writes, whose last must not be mistaken for a repeat.
    */
-  private void write(Backend backend, Writer writer, SplittableRandom random) {
+  private void write(
+      Backend backend, Writer writer, List<Chaser> chasers, SplittableRandom random) {
     int written = Math.min(backend.keys, WRITTEN_KEYS);
     while (running) {
       int ranks = random.nextInt(5) == 0 ? backend.keys : written;
@@ -111,6 +115,14 @@ final class Load {
         writer.write(key);
         Threads.sleep(3000.0 / written);
       }
+      chasers.get(random.nextInt(chasers.size())).written(key);
+    }
+  }
+
+  private void chase(Chaser chaser) {
+    while (running) {
+      history.pages.addAll(chaser.read());
+      Threads.sleep(CHASE_PERIOD_MS);
     }
   }
 
@@ -175,19 +187,28 @@ final class Load {
     }
     Threads.sleep(2500);
     for (Backend backend : fed) {
-      List<Use> before = clients.stream().map(client -> use(client, backend)).toList();
-      readEverywhere(clients, backend, 1);
-      for (int i = 0; i < clients.size(); i++) {
-        Use after = use(clients.get(i), backend);
-        long hits = after.hits() - before.get(i).hits();
-        long fetched = after.fetches() - before.get(i).fetches();
-        String server = fleet.servers.get(i).child().name;
-        history.rereads.add(new Reread(server, backend, PAGE_KEYS, hits, fetched));
-      }
+      fleet.servers.forEach(server -> reread(server, backend));
     }
     for (Key key : Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys)) {
       clients.forEach(
           client -> history.pages.addAll(client.read(Read.FINAL, List.of(List.of(key)))));
+    }
+  }
+
+  private void reread(Server server, Backend backend) {
+    try (Client client = fleet.client(server)) {
+      Use before = use(client, backend);
+      long expiredBefore = fleet.expired(server, backend);
+      readEverywhere(List.of(client), backend, 1);
+      Use after = use(client, backend);
+      history.rereads.add(
+          new Reread(
+              server.child().name,
+              backend,
+              PAGE_KEYS,
+              after.hits() - before.hits(),
+              after.fetches() - before.fetches(),
+              fleet.expired(server, backend) - expiredBefore));
     }
   }
 

@@ -1,21 +1,15 @@
 package io.tailblame.audit;
 
-import static java.lang.Integer.parseInt;
-import static java.util.stream.Collectors.joining;
-
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.HttpService.Manner;
 import io.tailblame.audit.Threads.Task;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Asks one server for more than it can give, while the steady load goes on. No other fault is in
@@ -23,9 +17,10 @@ import java.util.stream.Stream;
  */
 final class Overload {
   private static final int SURGE_CLIENTS = 500;
-  private static final int SURGE_KEYS = 100;
+  private static final int FIRST_KEYS = 50;
+  private static final int MOST_KEYS = 1024;
   private static final int SURGE_REST_MS = 100;
-  private static final int SURGE_MS = 6000;
+  private static final int SHEDDING_MS = 4000;
   private static final int VOLLEY_GAP_MS = 1000;
 
   private final Fleet fleet;
@@ -53,21 +48,28 @@ final class Overload {
   }
 
   /**
-   * Many clients, most of whose keys miss. The server is held to a core for each of its two event
-   * loops and the misses go to Redis, so that the server runs out of time well before this process
-   * does.
+   * Many clients, most of whose keys miss, with pages that grow until some are shed. The server is
+   * held to one core and the misses go to Redis, so that the server runs out of time well before
+   * this process does.
    */
   private void surge(Server server) throws Exception {
-    double end = History.now() + SURGE_MS;
+    var pageKeys = new AtomicInteger(FIRST_KEYS);
+    var surging = new AtomicBoolean(true);
     List<Task> clients = new ArrayList<>();
+    clients.add(
+        () -> {
+          growUntilShed(server, pageKeys);
+          Threads.sleep(SHEDDING_MS);
+          surging.set(false);
+        });
     for (int i = 0; i < SURGE_CLIENTS; i++) {
       SplittableRandom random = striker.random.split();
       clients.add(
           () -> {
             Threads.sleep(random.nextDouble(1000));
             try (Client client = fleet.client(server)) {
-              while (History.now() < end) {
-                var ranks = random.ints(SURGE_KEYS, 1, Backend.STOCK.keys + 1);
+              while (surging.get()) {
+                var ranks = random.ints(pageKeys.get(), 1, Backend.STOCK.keys + 1);
                 List<Key> keys = ranks.mapToObj(rank -> new Key(Backend.STOCK, rank)).toList();
                 history.pages.addAll(client.read(Read.PLAIN, List.of(keys)));
                 Threads.sleep(random.nextDouble(2 * SURGE_REST_MS));
@@ -76,30 +78,27 @@ final class Overload {
           });
     }
     Child child = server.child();
-    String cores = ownCores();
+    String cores = Child.status(ProcessHandle.current(), "Cpus_allowed_list");
     Task surge =
         () -> {
-          child.confine(firstTwo(cores));
+          child.confine(cores.split("[,-]", 2)[0]);
           Threads.runAll(clients);
           child.confine(cores);
         };
     striker.during(child.name, "surge", Effect.SURGE, surge);
   }
 
-  private static String ownCores() throws IOException {
-    String status = Files.readString(Path.of("/proc/self/status"));
-    return status.replaceFirst("(?s).*Cpus_allowed_list:\\s*(\\S+).*", "$1");
-  }
-
-  /** Takes a list such as {@code 0-7} or {@code 1,4-6}. */
-  private static String firstTwo(String cores) {
-    return Stream.of(cores.split(","))
-        .map(range -> range.split("-"))
-        .flatMapToInt(
-            ends -> IntStream.rangeClosed(parseInt(ends[0]), parseInt(ends[ends.length - 1])))
-        .limit(2)
-        .mapToObj(Integer::toString)
-        .collect(joining(","));
+  private void growUntilShed(Server server, AtomicInteger pageKeys) {
+    try (Client client = fleet.client(server)) {
+      long before = client.info().orElseThrow().shedPages();
+      for (int keys = FIRST_KEYS; keys <= MOST_KEYS; keys += keys / 2) {
+        pageKeys.set(keys);
+        Threads.sleep(1000);
+        if (client.info().orElseThrow().shedPages() > before) {
+          return;
+        }
+      }
+    }
   }
 
   /** Volleys of every large value at once. Room that a broken answer kept would soon run out. */

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 /** Judges what clients got against what was written, and against the faults in force. */
 final class PageJudge {
   static final double DEADLINE_MS = 500;
-  private static final double STALE_MS = 2000;
+  static final double STALE_MS = 2000;
 
   /** A miss fails a tenth early, so that the error can arrive in time. */
   private static final double EARLIEST_TIMEOUT_MS = 0.9 * DEADLINE_MS;

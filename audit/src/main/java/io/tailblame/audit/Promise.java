@@ -16,12 +16,14 @@ enum Promise {
   POLICY_SPREAD("with the controllers well, no server is 5 s behind another"),
   ONE_FETCH("a server has one fetch of a key outstanding"),
   FETCH_CAP("a server keeps within max_fetches"),
+  PACED("a backend that queues until lookups fail is given a fetch budget"),
   DEADLINE("a page is answered by its deadline"),
   NOT_EARLY("a timeout is at most a tenth early, or says so and is at most half"),
   CONTAINED("a lookup fails only if its backend or its server was hit"),
   POOLED("values of each pooled backend cross each server's peer link"),
   UNPOOLED("no value of an unpooled backend crosses a peer link"),
   SECRETS("no secret on a link; no secret or value in a log or state file"),
+  MEMORY("a server never takes 1.5GB beyond its cache"),
   CLEAN_EXIT("no process dies by itself, and each stops on SIGTERM");
 
   final String text;

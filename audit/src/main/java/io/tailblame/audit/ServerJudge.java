@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.History.Fetch;
+import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.History.Use;
@@ -20,6 +21,8 @@ final class ServerJudge {
 
   /** The promised 5 s, and one period of reading INFO. */
   private static final double TAKEOVER_MS = 5000 + Load.INFO_PERIOD_MS;
+
+  private static final long BEYOND_CACHE_BYTES = 1536L << 20;
 
   private static final Set<Effect> OUT_OF_REACH =
       Set.of(Effect.SERVER_DOWN, Effect.DISK_LOST, Effect.UNHEARD);
@@ -36,6 +39,7 @@ final class ServerJudge {
     var judge = new ServerJudge(history, verdict);
     history.infos.forEach(judge::capacity);
     history.rereads.forEach(judge::feed);
+    history.footprints.forEach(judge::memory);
     judge.policySpread();
     for (List<Info> infos : history.infos.stream().collect(groupingBy(Info::server)).values()) {
       judge.policyOrder(infos);
@@ -55,6 +59,11 @@ final class ServerJudge {
     long held = info.uses().values().stream().mapToLong(Use::heldBytes).sum();
     verdict.check(
         Promise.CAPACITY, Math.max(targets, held) <= info.capacityBytes(), info::toString);
+  }
+
+  private void memory(Footprint footprint) {
+    long beyond = footprint.peakBytes() - footprint.capacityBytes();
+    verdict.check(Promise.MEMORY, beyond <= BEYOND_CACHE_BYTES, footprint::toString);
   }
 
   /** Only a feed can have kept those entries alive. A tenth may have been evicted. */

@@ -9,6 +9,10 @@ final class Threads {
     void run() throws Exception;
   }
 
+  interface Step<T> {
+    void run(T item) throws Exception;
+  }
+
   private Threads() {}
 
   static Thread start(Task task) {
@@ -31,6 +35,11 @@ final class Threads {
     for (Thread thread : tasks.stream().map(Threads::start).toList()) {
       thread.join();
     }
+  }
+
+  /** A task that takes that step for all the items at once. */
+  static <T> Task forEach(List<T> items, Step<T> step) {
+    return () -> runAll(items.stream().<Task>map(item -> () -> step.run(item)).toList());
   }
 
   static void sleep(double millis) {

@@ -9,14 +9,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Restarts each process on this release, one at a time and in a seeded order. */
+/**
+ * Restarts each process on this release, one at a time and in a seeded order. Then one server goes
+ * back for a while.
+ */
 final class Upgrade {
   /** Long enough for INFO to show the policy that a server read from its disk. */
   private static final int UNHEARD_MS = 1000;
 
   private Upgrade() {}
 
-  static void run(Fleet fleet, History history, SplittableRandom random, int seconds)
+  static void run(Fleet fleet, Release old, History history, SplittableRandom random, int seconds)
       throws Exception {
     var striker = new Striker(history, random);
     List<Task> steps = new ArrayList<>();
@@ -40,6 +43,12 @@ final class Upgrade {
       fleet.leaks.checkPooled();
       steps.remove(random.nextInt(steps.size())).run();
     }
+    Child regretted = striker.pick(fleet.servers).child();
+    regretted.use(old);
+    // The old release cannot read the saved policy, so it starts as a new server.
+    striker.end(regretted, "TERM", Effect.DISK_LOST, 0);
+    Threads.sleep(restMs);
+    replace(regretted, Effect.SERVER_DOWN, 0, striker);
   }
 
   private static void server(Server server, Striker striker) throws Exception {

@@ -20,7 +20,7 @@ final class Writer {
     this.history = history;
     redis = fleet.redisClient();
     versions = new int[backend.keys + 1];
-    if (backend.isRedis()) {
+    if (!backend.isHttp()) {
       IntStream.rangeClosed(1, backend.keys).forEach(rank -> store(new Key(backend, rank), 0));
     }
   }
@@ -40,16 +40,20 @@ final class Writer {
 
   /** Tries until it is acknowledged. */
   private void store(Key key, int version) {
-    if (!backend.isRedis()) {
+    if (backend.isHttp()) {
       fleet.service(backend).write(key, version);
       return;
     }
-    byte[] name = key.toString().getBytes(UTF_8);
-    while ((key.isAbsent(version)
-            ? redis.call("DEL", name)
-            : redis.call("SET", name, key.value(version)))
-        .isEmpty()) {
+    while (!(backend.isRedis() ? toRedis(key, version) : fleet.postgres.write(key, version))) {
       Threads.sleep(10);
     }
+  }
+
+  private boolean toRedis(Key key, int version) {
+    byte[] name = key.toString().getBytes(UTF_8);
+    return (key.isAbsent(version)
+            ? redis.call("DEL", name)
+            : redis.call("SET", name, key.value(version)))
+        .isPresent();
   }
 }

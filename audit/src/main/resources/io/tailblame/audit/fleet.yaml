@@ -46,3 +46,11 @@ backends:
     type: redis
     feed: direct
     source: {url: "redis://@redis", password: "${AUDIT_PASSWORD}", prefix: "prices:"}
+  - name: orders
+    type: postgres
+    source:
+      url: "@postgres"
+      user: cache
+      password: "${AUDIT_PASSWORD}"
+      query: SELECT id, body FROM orders WHERE id = ANY(?)
+      watch: {orders: id}

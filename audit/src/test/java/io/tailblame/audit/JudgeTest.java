@@ -260,10 +260,18 @@ class JudgeTest {
 
   @Test
   void aFeedThatNeverCameBack() {
-    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 45, 5));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 45, 5, 0));
     assertBroken();
-    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 44, 6));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 44, 6, 0));
     assertBroken(Promise.FEEDS_RETURN);
+  }
+
+  @Test
+  void aServerThatOutgrowsItsMemory() {
+    history.footprints.add(new History.Footprint("s", 8 << 20, 1544 << 20));
+    assertBroken();
+    history.footprints.add(new History.Footprint("s", 8 << 20, 1545 << 20));
+    assertBroken(Promise.MEMORY);
   }
 
   @Test

@@ -1,0 +1,79 @@
+package io.tailblame.audit;
+
+import io.tailblame.audit.Fleet.Controller;
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.Threads.Task;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Makes a backend queue until servers are told to hold their fetches back, and then mends it. The
+ * budget must not outlast the queue, even if no controller is left to lift it.
+ */
+final class Jam {
+  private static final Backend BACKEND = Backend.CATALOG;
+  private static final int KEYS_PER_SECOND = 200;
+  private static final int PATIENCE_MS = 20_000;
+  private static final int PACED_MS = 3000;
+
+  /** How long a mended backend is watched, once its excuse has run out. */
+  private static final int WATCH_MS = 3000;
+
+  private final Fleet fleet;
+  private final Verdict verdict;
+  private final Striker striker;
+
+  private Jam(Fleet fleet, Verdict verdict, Striker striker) {
+    this.fleet = fleet;
+    this.verdict = verdict;
+    this.striker = striker;
+  }
+
+  static void run(Fleet fleet, History history, Verdict verdict, SplittableRandom random)
+      throws Exception {
+    var jam = new Jam(fleet, verdict, new Striker(history, random));
+    Threads.sleep(PageJudge.RECOVERY_MS);
+    jam.jam(() -> {});
+    jam.withControllersLost();
+  }
+
+  /** A server also restarts meanwhile, from a saved policy that has the budget in it. */
+  private void withControllersLost() throws Exception {
+    List<Child> controllers = fleet.controllers.stream().map(Controller::child).toList();
+    boolean killed = striker.random.nextBoolean();
+    Task lose = Threads.forEach(controllers, killed ? c -> c.end("KILL") : c -> c.signal("STOP"));
+    Task mend = Threads.forEach(controllers, killed ? Child::restart : c -> c.signal("CONT"));
+    Task outage =
+        () -> {
+          jam(lose);
+          striker.end(striker.pick(fleet.servers).child(), "KILL", Effect.SERVER_DOWN, 0);
+          watch();
+        };
+    String what = (killed ? "KILL" : "STOP") + " once " + BACKEND.label + " is paced";
+    striker.hold("controllers", what, Effect.NONE, 0, outage, mend);
+  }
+
+  private void jam(Task oncePaced) throws Exception {
+    HttpService service = fleet.service(BACKEND);
+    Task jam =
+        () -> {
+          service.keysPerSecond = KEYS_PER_SECOND;
+          double giveUp = History.now() + PATIENCE_MS;
+          boolean paced = false;
+          while (!paced && History.now() < giveUp) {
+            Threads.sleep(200);
+            paced = fleet.fetchBudget(BACKEND) > 0;
+          }
+          verdict.check(Promise.PACED, paced, () -> "no budget by %.0f".formatted(giveUp));
+          Threads.sleep(PACED_MS);
+          oncePaced.run();
+        };
+    Task mend = () -> service.keysPerSecond = Double.POSITIVE_INFINITY;
+    striker.hold(BACKEND.host(), "jammed", Effect.BACKEND_DOWN, 0, jam, mend);
+    watch();
+  }
+
+  private static void watch() {
+    Threads.sleep(PageJudge.RECOVERY_MS + WATCH_MS);
+  }
+}
