@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Seeded, so a failure names the seed that replays it. */
 class FuzzTest {
+  private static final int CASES_A_RIG = 50_000;
   private static final String[] WORDS =
       ("GET MGET TB.FRESH TB.DROP TB.BEGIN TB.END HELLO AUTH SETNAME CLIENT CONFIG PING ECHO SELECT"
               + " COMMAND SET 2 3 0 1e9 reviews:1 reviews:2 reviews:3 slow:1 reviews: : \r\n \377")
@@ -85,9 +86,18 @@ class FuzzTest {
 
   @Test
   void damagedInputGetsWellFormedRepliesThatDoNotDependOnHowItWasSplit() throws IOException {
+    // Each embedded channel is an event loop, and a sidecar remembers every loop that it has met.
+    long[] seeds = Fuzzer.seeds();
+    for (int from = 0; from < seeds.length; from += CASES_A_RIG) {
+      exchangeWholeAndSplit(
+          Arrays.copyOfRange(seeds, from, Math.min(seeds.length, from + CASES_A_RIG)));
+    }
+  }
+
+  private static void exchangeWholeAndSplit(long[] seeds) throws IOException {
     UnpooledByteBufAllocator memory = new UnpooledByteBufAllocator(true);
     try (Rig rig = new Rig()) {
-      for (long seed : Fuzzer.seeds()) {
+      for (long seed : seeds) {
         Random random = new Random(seed);
         String input = damage(commands(random), random);
         List<String> whole = exchange(rig, memory, List.of(buffer(input)));
@@ -103,6 +113,7 @@ class FuzzTest {
   private static List<String> exchange(
       Rig rig, UnpooledByteBufAllocator memory, List<ByteBuf> input) throws IOException {
     EmbeddedChannel channel = new EmbeddedChannel();
+    channel.freezeTime(); // Or a pause would let the timer that follows a refusal close it.
     channel.config().setAllocator(memory);
     RespServer.serve(rig.sidecar, channel);
     StringBuilder output = new StringBuilder();
