@@ -2,6 +2,7 @@ package io.tailblame;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.time.Tasks;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +31,7 @@ final class LoaderThreads<V> implements AsyncBulkLoader<V> {
             IDLE_SECONDS,
             SECONDS,
             new LinkedBlockingQueue<>(maxFetches),
-            task -> {
-              Thread thread = new Thread(task, "tailblame-loader-" + backend);
-              thread.setDaemon(true);
-              return thread;
-            });
+            Tasks.daemons("tailblame-loader-" + backend));
     threads.allowCoreThreadTimeOut(true);
   }
 

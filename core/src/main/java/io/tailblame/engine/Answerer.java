@@ -7,7 +7,6 @@ import io.tailblame.engine.PeerMessage.Declined;
 import io.tailblame.engine.PeerMessage.Found;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
-import io.tailblame.store.Partition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -49,13 +48,12 @@ final class Answerer {
         results.add(new Declined(index));
         continue;
       }
-      FeedState feed = backend.freshness.feed();
-      long stamp = backend.partition.read(key, sink);
-      if (stamp != Partition.ABSENT && feed.evidenceFor(stamp) >= oldestNanos) {
-        results.add(found(index, feed.vouchFor(sink.value(), stamp)));
+      Reading entry = backend.freshness.read(key, sink);
+      if (entry.satisfies(oldestNanos)) {
+        results.add(found(index, entry.vouchFor(sink.value())));
         replyBytes += sink.value().bytes().length;
         backend.recorder.peerLookup(key.hash(), sink.value().sizeBytes());
-        if (backend.needsRefresh(feed, stamp, arrivedNanos)) {
+        if (backend.needsRefresh(entry, arrivedNanos)) {
           backend.flights.refresh(backend, key, true, dispatch);
         }
       } else {

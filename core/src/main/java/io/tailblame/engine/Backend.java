@@ -132,10 +132,10 @@ public final class Backend {
   }
 
   /** Returns whether a hit on this entry should also fetch it in the background. */
-  boolean needsRefresh(FeedState feed, long stamp, long nowNanos) {
-    return !feed.renews(stamp)
+  boolean needsRefresh(Reading entry, long nowNanos) {
+    return !entry.renewed()
         && settings.refresh()
-        && nowNanos - Lease.evidenceNanos(stamp) > refreshAgeNanos();
+        && nowNanos - Lease.evidenceNanos(entry.stamp()) > refreshAgeNanos();
   }
 
   /**

@@ -3,7 +3,6 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.HeapSink;
-import io.tailblame.store.Partition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -76,13 +75,12 @@ final class CatchUp {
       released = held;
       held = new ArrayList<>();
     }
-    FeedState feed = backend.freshness.feed();
     Dispatch dispatch = new Dispatch();
     HeapSink sink = new HeapSink();
     for (Waiter waiter : released) {
-      long stamp = backend.partition.read(waiter.key, sink);
-      if (stamp != Partition.ABSENT && feed.evidenceFor(stamp) >= waiter.oldestNanos) {
-        waiter.answer(feed.vouchFor(sink.value(), stamp), false);
+      Reading entry = backend.freshness.read(waiter.key, sink);
+      if (entry.satisfies(waiter.oldestNanos)) {
+        waiter.answer(entry.vouchFor(sink.value()), false);
       } else {
         backend.flights.join(waiter, dispatch);
       }

@@ -1,10 +1,9 @@
 package io.tailblame.engine;
 
+import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Work that was decided under a lock and must be done outside it. It also does the batching: one
@@ -12,7 +11,6 @@ import org.slf4j.LoggerFactory;
  * it while it runs.
  */
 final class Dispatch {
-  private static final Logger LOG = LoggerFactory.getLogger(Dispatch.class);
 
   /** Flights bound for one place: a peer or, if that is null, their backend. */
   private record Group(@Nullable Peer peer, List<Flight> flights) {}
@@ -74,7 +72,7 @@ final class Dispatch {
         send(groups.get(groupsSent++));
       }
       for (int i = 0; i < callbacks.size(); i++) {
-        runLogged(callbacks.get(i));
+        Tasks.runLogged(callbacks.get(i));
       }
       callbacks.clear();
     } while (groupsSent < groups.size());
@@ -85,15 +83,6 @@ final class Dispatch {
       group.peer().asker.ask(group.peer(), group.flights());
     } else if (group.flights().get(0).backend.flights.admit(group.flights(), this)) {
       SourceBatch.send(group.flights(), this);
-    }
-  }
-
-  /** Runs a callback so that its failure cannot strand the ones after it. */
-  static void runLogged(Runnable callback) {
-    try {
-      callback.run();
-    } catch (RuntimeException e) {
-      LOG.error("A callback failed", e);
     }
   }
 }

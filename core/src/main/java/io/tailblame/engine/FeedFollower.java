@@ -63,7 +63,7 @@ final class FeedFollower {
       abandoned.cancel(false);
     }
     Position asked = freshness.feed().position();
-    CompletableFuture<Changes> request = ask(asked);
+    CompletableFuture<Changes> request = ChangeFeed.ask(feed, asked);
     synchronized (this) {
       open.add(request);
     }
@@ -76,14 +76,6 @@ final class FeedFollower {
                 failed(failure);
               }
             });
-  }
-
-  private CompletableFuture<Changes> ask(@Nullable Position asked) {
-    try {
-      return feed.changesSince(asked);
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 
   private void answered(@Nullable Position asked, long sentNanos, Changes changes) {

@@ -3,6 +3,7 @@ package io.tailblame.engine;
 import io.tailblame.attribution.BackendRecorder;
 import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
+import io.tailblame.data.ValueSink;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.store.Partition;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * batch of changes is noted, and is then found by it, or after, and is then checked against it. The
  * slow part of a batch runs outside that lock, or a write storm would hold up every arriving value.
  *
- * <p>Readers take no lock. They read {@link #feed()} first and the entry second, so whoever sees a
+ * <p>Readers take no lock. They read the feed's state first and the entry second, so whoever sees a
  * newer state also sees the entries that it changed. Any thread may call any method.
  */
 final class Freshness {
@@ -58,6 +59,12 @@ final class Freshness {
 
   FeedState feed() {
     return feed;
+  }
+
+  /** Reads the key's entry, and copies its value, however old, into {@code sink}. */
+  Reading read(Key key, ValueSink sink) {
+    FeedState before = feed;
+    return new Reading(before, partition.read(key, sink));
   }
 
   /**

@@ -2,6 +2,7 @@ package io.tailblame.engine;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.time.Tasks;
 import org.jspecify.annotations.Nullable;
 
 /** A lookup that the cache could not answer at once. It ends with a value or with a failure. */
@@ -70,7 +71,7 @@ public final class Miss extends Waiter {
 
   void notifyListener() {
     if (listener != null) {
-      Dispatch.runLogged(listener);
+      Tasks.runLogged(listener);
     }
   }
 

@@ -45,6 +45,14 @@ final class Refetcher {
   /** Refetches then rest for this many times as long as it took. */
   private static final double REST = 8;
 
+  /** A mean latency under this many times the usual one is a small change, and not a spell. */
+  private static final double SMALL_CHANGE = 1.25;
+
+  // The weight of a new mean in the usual latency. A spell takes hours to be accepted as usual.
+  private static final double NEWS_OF_SMALL_CHANGE = 0.02;
+  private static final double NEWS_OF_SPELL = 0.00002;
+
+  private static final int MAX_CARRIED_FETCHES = 4;
   private static final int UNHELD_PER_HELD = 4;
   private static final int ENOUGH_FETCHES = 16;
 
@@ -142,7 +150,9 @@ final class Refetcher {
     double drawnHits = (hits - spentHits) * SPENT_EACH_TICK;
     spentHits += drawnHits;
     double perLookup = slow ? PER_LOOKUP_WHEN_SLOW : PER_LOOKUP_WHEN_WELL;
-    ration = Math.min(ration, 4) + Math.min(drawn * perLookup, drawnHits * MOST_PER_HIT);
+    ration =
+        Math.min(ration, MAX_CARRIED_FETCHES)
+            + Math.min(drawn * perLookup, drawnHits * MOST_PER_HIT);
   }
 
   private void judgeSpeed() {
@@ -158,9 +168,16 @@ final class Refetcher {
     double mean = micros / (double) fetches;
     slow = failures > 0 || mean > SLOW * usualMicros;
     if (failures == 0) {
-      // The usual latency falls at once, follows small changes, and takes hours to accept a spell.
-      double news = mean * SLOW < usualMicros ? 1 : mean < 1.25 * usualMicros ? 0.02 : 0.00002;
-      usualMicros = (1 - news) * usualMicros + news * mean;
+      learnUsual(mean);
+    }
+  }
+
+  private void learnUsual(double meanMicros) {
+    if (meanMicros * SLOW < usualMicros) {
+      usualMicros = meanMicros;
+    } else {
+      double news = meanMicros < SMALL_CHANGE * usualMicros ? NEWS_OF_SMALL_CHANGE : NEWS_OF_SPELL;
+      usualMicros = (1 - news) * usualMicros + news * meanMicros;
     }
   }
 

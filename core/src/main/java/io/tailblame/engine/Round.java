@@ -7,9 +7,9 @@ import io.tailblame.attribution.PageTrace;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
-import io.tailblame.store.Partition;
 import io.tailblame.store.Tier;
 import io.tailblame.time.Scheduler;
+import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -88,22 +88,20 @@ public final class Round {
       measured = measuring;
     }
     Tier tier = backend.tierOf(key);
-    FeedState feed = backend.freshness.feed();
-    long stamp = backend.partition.read(key, measuring);
-    if (stamp != Partition.ABSENT) {
-      long evidenceNanos = feed.evidenceFor(stamp);
-      if (evidenceNanos >= oldestNanos) {
-        oldestHitNanos = Math.min(oldestHitNanos, evidenceNanos);
-        trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
-        if (backend.needsRefresh(feed, stamp, beganNanos)) {
-          addRefresh(backend, key);
-        }
-        return null;
+    Reading entry = backend.freshness.read(key, measuring);
+    if (entry.satisfies(oldestNanos)) {
+      oldestHitNanos = Math.min(oldestHitNanos, entry.evidenceNanos());
+      trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
+      if (backend.needsRefresh(entry, beganNanos)) {
+        addRefresh(backend, key);
       }
+      return null;
+    }
+    if (entry.present()) {
       backend.recorder.count(Counter.EXPIRED);
     }
     Miss miss = miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
-    miss.revivable = stamp != Partition.ABSENT && feed.renews(stamp);
+    miss.revivable = entry.renewed();
     return miss;
   }
 
@@ -219,7 +217,7 @@ public final class Round {
     }
     miss.notifyListener();
     if (finished != null) {
-      Dispatch.runLogged(finished);
+      Tasks.runLogged(finished);
     }
   }
 

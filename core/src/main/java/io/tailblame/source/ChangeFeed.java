@@ -13,4 +13,13 @@ public interface ChangeFeed {
    * @param since where the caller is, or null if it has no position yet
    */
   CompletableFuture<Changes> changesSince(@Nullable Position since);
+
+  /** Calls {@link #changesSince}, and returns whatever that throws as a failed future. */
+  static CompletableFuture<Changes> ask(ChangeFeed feed, @Nullable Position since) {
+    try {
+      return feed.changesSince(since);
+    } catch (RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
 }

@@ -22,9 +22,6 @@ public final class ArenaStore implements Store {
   /** The largest capacity. */
   public static final long MAX_CAPACITY_BYTES = 4L << 40;
 
-  /** The longest value that is cached. */
-  public static final int MAX_VALUE_BYTES = Slab.MAX_VALUE_BYTES;
-
   private final Memory memory;
   private final Ledger ledger;
   private final Upkeep upkeep;

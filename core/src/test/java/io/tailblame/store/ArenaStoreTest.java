@@ -248,9 +248,9 @@ class ArenaStoreTest {
 
   @Test
   void aValueTooLargeToCacheStillReplacesTheOldOne() {
-    use(a, 1, ArenaStore.MAX_VALUE_BYTES, Tier.HOME);
+    use(a, 1, Slab.MAX_VALUE_BYTES, Tier.HOME);
     assertThat(a.read(key(1), sink)).isZero();
-    a.write(key(1), Value.standIn(TOKEN, ArenaStore.MAX_VALUE_BYTES + 1), 1, Tier.HOME);
+    a.write(key(1), Value.standIn(TOKEN, Slab.MAX_VALUE_BYTES + 1), 1, Tier.HOME);
     assertThat(a.read(key(1), sink)).isEqualTo(Partition.ABSENT);
   }
 

@@ -117,7 +117,11 @@ abstract class Daemon implements Callable<Integer> {
 
   /** It has a thread of its own, so that a scrape never holds up a page. */
   private static Address serveHttp(
-      Address address, Role role, FleetWatcher watcher, Resources resources, Resources early) {
+      Address address,
+      Role role,
+      FleetWatcher watcher,
+      Resources resources,
+      Resources roleResources) {
     Network network = resources.own(new Network(watcher.first().security(), 1));
     AtomicBoolean ready = new AtomicBoolean(true);
     Prometheus prometheus = resources.own(new Prometheus());
@@ -129,7 +133,7 @@ abstract class Daemon implements Callable<Integer> {
     port.route("/status", "application/json", () -> Json.write(role.status()));
     role.route(port);
     // Readiness is withdrawn first, and health is served until the role has drained.
-    resources.own(early);
+    resources.own(roleResources);
     resources.own(() -> ready.set(false));
     return port.address();
   }

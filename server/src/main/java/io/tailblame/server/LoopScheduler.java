@@ -6,10 +6,9 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.tailblame.time.Scheduler;
+import io.tailblame.time.Tasks;
 import java.util.List;
 import java.util.stream.StreamSupport;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a timer on the event loop that set it, which takes no lock and wakes no other thread. A
@@ -17,7 +16,6 @@ import org.slf4j.LoggerFactory;
  * Any thread may call it.
  */
 final class LoopScheduler implements Scheduler {
-  private static final Logger LOG = LoggerFactory.getLogger(LoopScheduler.class);
 
   private final List<EventExecutor> loops;
   private final Scheduler others;
@@ -37,18 +35,10 @@ final class LoopScheduler implements Scheduler {
   public Timer schedule(long delayNanos, Runnable task) {
     for (EventExecutor loop : loops) {
       if (loop.inEventLoop() && !loop.isShuttingDown()) {
-        Future<?> timer = loop.schedule(() -> runLogged(task), delayNanos, NANOSECONDS);
+        Future<?> timer = loop.schedule(() -> Tasks.runLogged(task), delayNanos, NANOSECONDS);
         return () -> timer.cancel(false);
       }
     }
     return others.schedule(delayNanos, task);
-  }
-
-  private static void runLogged(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException e) {
-      LOG.error("A timer task failed", e);
-    }
   }
 }

@@ -102,9 +102,8 @@ public final class ControlCodec {
       shares.put(Wire.readText(in), readShare(in, format));
     }
     Map<String, Float> budgets = new TreeMap<>();
-    for (int left = format > 1 ? Wire.readCount(in, Measurements.MAX_BACKENDS) : 0;
-        left > 0;
-        left--) {
+    int budgetCount = format > 1 ? Wire.readCount(in, Measurements.MAX_BACKENDS) : 0;
+    for (int left = budgetCount; left > 0; left--) {
       budgets.put(Wire.readText(in), in.readFloat());
     }
     return new Policy(version, new Allocation(mode, shares, budgets));

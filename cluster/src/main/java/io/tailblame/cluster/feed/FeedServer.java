@@ -87,7 +87,7 @@ public final class FeedServer implements AutoCloseable {
       String reason = offer == null ? "no feed is offered for " : "too many polls wait for ";
       return CompletableFuture.completedFuture(Answer.failed(poll.id(), reason + poll.backend()));
     }
-    CompletableFuture<Changes> asked = changesSince(offer.feed(), poll);
+    CompletableFuture<Changes> asked = ChangeFeed.ask(offer.feed(), poll.since());
     return (asked.isDone() ? asked : asked.copy().orTimeout(MAX_WAIT_SECONDS, SECONDS))
         .handle(
             (changes, failure) -> {
@@ -97,14 +97,6 @@ public final class FeedServer implements AutoCloseable {
                   ? Answer.of(poll.id(), changes)
                   : Answer.failed(poll.id(), reason(failure));
             });
-  }
-
-  private static CompletableFuture<Changes> changesSince(ChangeFeed feed, Poll poll) {
-    try {
-      return feed.changesSince(poll.since());
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 
   private static String reason(Throwable failure) {

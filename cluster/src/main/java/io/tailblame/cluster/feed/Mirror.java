@@ -59,20 +59,12 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     if (log.head() == null) {
-      return askUpstream(since);
+      return ChangeFeed.ask(upstream, since);
     }
     Changes changes = log.read(since);
     return changes.from() == null && since != null
-        ? askUpstream(since)
+        ? ChangeFeed.ask(upstream, since)
         : CompletableFuture.completedFuture(changes);
-  }
-
-  private CompletableFuture<Changes> askUpstream(@Nullable Position since) {
-    try {
-      return upstream.changesSince(since);
-    } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(e);
-    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -82,7 +74,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     }
     long sentNanos = scheduler.nanos();
     Position since = log.head();
-    CompletableFuture<Changes> asked = askUpstream(since);
+    CompletableFuture<Changes> asked = ChangeFeed.ask(upstream, since);
     CompletableFuture<Boolean> more = asked.thenApply(changes -> take(since, changes, sentNanos));
     Scheduler.Timer giveUp = scheduler.schedule(GIVE_UP_NANOS, () -> asked.cancel(false));
     more.whenComplete(

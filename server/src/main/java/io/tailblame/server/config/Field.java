@@ -149,6 +149,11 @@ public final class Field {
     }
   }
 
+  /** Like {@link #parse}, but does not quote the text, since a URL or header can be secret. */
+  public <T> T parseSecret(Function<String, T> parser) {
+    return build(() -> parser.apply(text().strip()));
+  }
+
   /** Runs a constructor, and reports its {@link IllegalArgumentException} here, quoting nothing. */
   public <T> T build(Supplier<T> constructor) {
     try {

@@ -121,7 +121,7 @@ public record Fleet(
     Field secret = top.get("secret");
     Security security = Security.NONE;
     if (secret.present()) {
-      security = secret.build(() -> Security.withSecret(secret.text()));
+      security = secret.parseSecret(Security::withSecret);
     }
     Field tls = top.get("tls");
     if (!tls.present()) {

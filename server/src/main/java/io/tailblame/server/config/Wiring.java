@@ -1,6 +1,5 @@
 package io.tailblame.server.config;
 
-import io.netty.channel.EventLoopGroup;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.time.Scheduler;
 
@@ -13,10 +12,6 @@ public interface Wiring {
 
   /** Returns the process's event loops, with the fleet's secret and TLS settings. */
   Network network();
-
-  default EventLoopGroup loops() {
-    return network().loops();
-  }
 
   Scheduler scheduler();
 

@@ -31,13 +31,4 @@ record Adapter(
   static int connections(Field field) {
     return (int) field.integer(1, 1024);
   }
-
-  /** Like {@link Field#parse}, but does not quote the text, since a URL or header can be secret. */
-  static <T> T parseSecret(Field field, Function<String, T> parser) {
-    try {
-      return parser.apply(field.text().strip());
-    } catch (IllegalArgumentException e) {
-      throw field.error(String.valueOf(e.getMessage()));
-    }
-  }
 }

@@ -1,7 +1,5 @@
 package io.tailblame.server.sources;
 
-import static io.tailblame.server.sources.Adapter.parseSecret;
-
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Field;
@@ -17,14 +15,14 @@ public final class HttpType implements SourceType {
 
   @Override
   public Connector configure(Field source) {
-    HttpBackend backend = parseSecret(source.get("url"), HttpBackend::at);
-    source.get("batch_url").ifPresent(url -> parseSecret(url, backend::batchUrl));
+    HttpBackend backend = source.get("url").parseSecret(HttpBackend::at);
+    source.get("batch_url").ifPresent(url -> url.parseSecret(backend::batchUrl));
     Field feedUrl = source.get("feed_url");
-    feedUrl.ifPresent(url -> parseSecret(url, backend::feedUrl));
+    feedUrl.ifPresent(url -> url.parseSecret(backend::feedUrl));
     source
         .get("headers")
         .entries()
-        .forEach((name, value) -> parseSecret(value, text -> backend.header(name, text)));
+        .forEach((name, value) -> value.parseSecret(text -> backend.header(name, text)));
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
     FeedRoute route = feedUrl.present() ? FeedRoute.DIRECT : FeedRoute.NONE;
     return new Adapter(

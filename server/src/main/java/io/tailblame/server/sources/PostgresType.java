@@ -16,7 +16,7 @@ public final class PostgresType implements SourceType {
 
   @Override
   public Connector configure(Field source) {
-    PostgresBackend backend = Adapter.parseSecret(source.get("url"), PostgresBackend::at);
+    PostgresBackend backend = source.get("url").parseSecret(PostgresBackend::at);
     source.get("query").parse(backend::query);
     Map<String, Field> watched = source.get("watch").entries();
     watched.forEach((table, column) -> backend.watch(table, column.text().strip()));

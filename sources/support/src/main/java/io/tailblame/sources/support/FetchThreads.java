@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.source.Batch;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -71,7 +72,7 @@ public final class FetchThreads implements OpenSource {
             1,
             MINUTES,
             new LinkedBlockingQueue<>(maxLinks),
-            task -> Follower.daemon(threadName, task),
+            Tasks.daemons(threadName),
             // Work is refused only after close, which has failed its batch.
             new ThreadPoolExecutor.DiscardPolicy());
     threads.allowCoreThreadTimeOut(true);

@@ -7,6 +7,7 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -54,7 +55,7 @@ public final class Follower implements OpenFeed {
   private Follower(String backend, Sessions sessions) {
     this.backend = backend;
     this.sessions = sessions;
-    thread = daemon("tailblame-feed", this::follow);
+    thread = Tasks.daemons("tailblame-feed").newThread(this::follow);
   }
 
   /** Starts to follow in the background. The backend's description goes in logs. */
@@ -105,11 +106,5 @@ public final class Follower implements OpenFeed {
   public void close() {
     closed = true;
     thread.interrupt();
-  }
-
-  static Thread daemon(String name, Runnable task) {
-    Thread thread = new Thread(task, name);
-    thread.setDaemon(true);
-    return thread;
   }
 }

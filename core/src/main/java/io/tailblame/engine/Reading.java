@@ -1,0 +1,35 @@
+package io.tailblame.engine;
+
+import io.tailblame.data.Value;
+import io.tailblame.store.Partition;
+
+/**
+ * What a read of one key found: its entry's stamp, with the feed's state from just before.
+ *
+ * @param stamp is {@link Partition#ABSENT} if there was no entry
+ */
+record Reading(FeedState feed, long stamp) {
+  boolean present() {
+    return stamp != Partition.ABSENT;
+  }
+
+  /** Returns whether there is an entry, and its evidence is no older than this. */
+  boolean satisfies(long oldestNanos) {
+    return present() && evidenceNanos() >= oldestNanos;
+  }
+
+  /** Returns the best evidence for an entry that is present. */
+  long evidenceNanos() {
+    return feed.evidenceFor(stamp);
+  }
+
+  /** Returns whether there is an entry, and the feed's next answer would renew it. */
+  boolean renewed() {
+    return present() && feed.renews(stamp);
+  }
+
+  /** Attaches that evidence to the entry's value. */
+  Evidenced vouchFor(Value value) {
+    return feed.vouchFor(value, stamp);
+  }
+}
