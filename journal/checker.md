@@ -72,7 +72,7 @@ The first mend (495d667) excused every page sent while that backlog lasted. Revi
 lookup that lost its timer just then would pass. Now such a page's deadline counts from the end of the backlog. That is still
 looser than the first rule, so the pages that it spares are reported, and both verdicts can be read from one run.
 
-### What remains
+### Late pages that were left
 
 A second campaign (495d667) was stopped after 22 runs, to test newer code. By then the machines were about half as fast, and
 a dead server's pages went to the others. It had 732 late pages in 5 runs, 705 of them in one, and 187 more by the first
@@ -137,6 +137,26 @@ Ten bugs were also planted in real servers, each for one run of `bench --chaos -
 
 The last is weak: a restarted server usually hears from a controller before it is first asked.
 
+### Do they reach pacing and prefetching?
+
+Both came after the checker, and neither shows in a reply. So a throwaway build of 0e24ca8 counted them.
+
+| run | refetches and prefetches | prefetches alone | batches held back by a budget |
+| --- | --- | --- | --- |
+| The cell simulation, 15 seeds | 9,069 | 1,168 | 1,559 |
+| `chaos.yaml`, seed 31, pooling off, on | 131,450, 41,356 | 4,996, 1,439 | 0, 2,022 |
+| A draft of `chaos-overload.yaml`, seeds 32 and 33, both ways | 29,044 to 103,880 | 2 to 963 | 27,312 to 37,635 |
+
+A budget needs a backend that answers late, and most of chaos's faults leave one silent. So the second scenario was kept. Four
+more planted bugs were all caught:
+
+| planted bug | simulation | cases |
+| --- | --- | --- |
+| A refetch ignores what is in flight | 13 | 3 |
+| A batch that is held back is sent too | 14 | 6 |
+| A batch that is held back stays counted as in flight | 12 | 4 |
+| A budget never lapses | 0 | 1 |
+
 ## What was found, and how
 
 | bug | found by |
@@ -144,6 +164,7 @@ The last is weak: a restarted server usually hears from a controller before it i
 | The store could return another key's bytes: a reader matched a slot, then read it again after a writer had moved the key and reused the slot. | Reading the code. The window is a few nanoseconds. The concurrency test had passed, and one aimed at it then failed in 0.1 s. |
 | A peer's slow clock could undo a drop: the lease allows for drift, but a drop did not. | The simulation, in 2 seeds of 1,000, once it checked drops. |
 | Collector pauses outlasted the margin before a deadline. | Chaos. |
+| A restart brought back the saved policy's fetch budgets for 5 s; a key over the size limit was prefetched if a feed named it. | Reading the code, then a test for each. Both cost only errors or fetches, so no checker objects. |
 | Expired waiters leaked on a hung backend; a hot key starved in the fetch queue; a source that fails at once overflowed the stack; a home cut off from its backend failed its askers; a slow peer flapped. | Reading the code, then a test for each. |
 
 The simulation ran 1,000 seeds on the engine that had those last five bugs, and passed. None breaks a promise within half a
@@ -156,8 +177,13 @@ why the simulation ends by requiring a cell as good as new, and chaos ends with 
 | --- | --- | --- | --- | --- | --- | --- |
 | Pooling off and on, at 52394da | 181 million | 3,158 | not yet counted apart | 80 pages, in 7 runs of 40 | not yet counted | 0 |
 | Pooling on, at 79e472f | 95 million | 1,592 | 559 pages, in 7 runs of 20 | 652 pages, in 10 runs | 11,193 | 0 |
+| Pooling off and on, at e0f34d4 | 186 million | 3,158 | 2,019 pages, in 6 runs of 40 | 2,020 pages | 10,390 | 0 |
+| Pooling off and on, at 9356342 | 188 million | 3,158 | 0; the longest page took 540 ms | nothing is forgiven | | 0 |
+| Seeds 21 to 29, off and on, at 883c062 | 85 million | 1,403 | 0; 537 ms | | | 0 |
 
-Between the second and the last came two mends: accepting many connections in one turn of an event loop, and applying changes
+Between the second and the third came two mends: accepting many connections in one turn of an event loop, and applying changes
 outside the lock that arriving values need. Pooled runs with late pages fell from 7 in 20 to 3 in 20, but the worst run got worse, and
-three unpooled runs had 3 to 8. On machines whose speed varies twofold, that shows little. What is left is to run the storm's writer and
-the backends on another machine, so that a late page can only be the server's.
+three unpooled runs had 3 to 8. On machines whose speed varies twofold, that showed little. [Deadlines](deadlines.md) has what ended them.
+
+At 495d667, five runs of `larkspur-quick` on 8 servers had 57 to 295 late pages each. Those that were listed came in the first
+window, when cold JVMs met the full load. After a restart of the whole fleet, p99 was 913 ms in the first window back.

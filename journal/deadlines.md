@@ -84,6 +84,10 @@ Pooled runs of 40 s, each pair on one machine with one seed, all with the loop's
 On 4 or 5 cores it failed no more pages: 14.2% against 14.6%. On 3 it failed 21% against 14%. What remains is the first
 long stall after a calm, which nothing foretells. No server can answer while it has no core.
 
+Adding three stalls to the usual margin had a fault: stalls of a few milliseconds, which that margin covers, made nearly every
+timeout early. Since 99213aa the margin is the larger of a tenth of the deadline and four stalls. With a deadline of 500 ms that is
+narrower than before for stalls under 50 ms, and wider above. The table is from before that change.
+
 ## Forgiving nothing
 
 The driver's lag had been excused: a page was late only if the driver had looked after the deadline and found nothing. That hid
