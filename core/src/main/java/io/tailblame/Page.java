@@ -187,10 +187,6 @@ public final class Page implements AutoCloseable {
   /** Returns a future that the cache's executor completes once the misses have ended. */
   private <T> CompletableFuture<T> after(
       List<Miss> misses, BackendCache<?> from, Round current, Supplier<T> result) {
-    if (!timed) {
-      timed = true;
-      cache.sendTimer.add(current, this);
-    }
     CompletableFuture<T> future = new SendingFuture<>(this);
     Supplier<T> resultIfFresh =
         () -> {
@@ -206,6 +202,10 @@ public final class Page implements AutoCloseable {
           }
         };
     misses.forEach(miss -> miss.whenEnded(ended));
+    if (!timed) {
+      timed = true;
+      cache.sendTimer.add(current, this);
+    }
     return future;
   }
 

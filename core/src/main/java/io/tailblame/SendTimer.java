@@ -18,18 +18,30 @@ final class SendTimer {
   private final Scheduler scheduler;
   private final Map<Round, Page> gathering = new ConcurrentHashMap<>(256);
   private final AtomicBoolean set = new AtomicBoolean();
+  private volatile boolean closed;
 
   SendTimer(Scheduler scheduler) {
     this.scheduler = scheduler;
   }
 
+  /** Takes a round that is ready to be sent, which it may be inside this call. */
   void add(Round round, Page page) {
     gathering.put(round, page);
-    setIn(GATHER_NANOS);
+    if (closed) {
+      page.send();
+    } else {
+      setIn(GATHER_NANOS);
+    }
   }
 
   void remove(Round round) {
     gathering.remove(round);
+  }
+
+  /** Sends every round at once from now on, since no timer will. The engine must be closed. */
+  void close() {
+    closed = true;
+    gathering.values().forEach(Page::send);
   }
 
   private void setIn(long delayNanos) {

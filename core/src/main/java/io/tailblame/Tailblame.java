@@ -81,6 +81,7 @@ public final class Tailblame implements AutoCloseable {
   @Override
   public void close() {
     engine.close();
+    sendTimer.close();
     scheduler.close();
   }
 

@@ -278,4 +278,16 @@ class TailblameTest {
 
     assertThat(table.get("a")).contains("1");
   }
+
+  @Test
+  void lookupsThatNobodySendsFailOnceTheCacheIsClosed() {
+    BackendCache<String> table = table();
+    cache.close();
+
+    try (Page page = cache.openPage()) {
+      CompletableFuture<Void> all = CompletableFuture.allOf(page.get(table, "a"));
+
+      assertThatThrownBy(() -> all.get(30, SECONDS)).hasCauseInstanceOf(LookupException.class);
+    }
+  }
 }
