@@ -6,6 +6,7 @@ import io.tailblame.lab.baseline.HindsightCommand;
 import io.tailblame.lab.bench.BenchCommand;
 import io.tailblame.lab.bench.DemoCommand;
 import io.tailblame.lab.bench.UpCommand;
+import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.micro.MicroCommand;
 import io.tailblame.lab.sim.SimulateCommand;
 import io.tailblame.lab.versus.VersusCommand;
@@ -19,10 +20,8 @@ import picocli.CommandLine.ScopeType;
     name = "tailblame",
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
-    exitCodeOnExecutionException = Lab.FAILED)
+    exitCodeOnExecutionException = RunFlags.FAILED)
 public final class Lab {
-  /** The exit code when the run itself could not be carried out. */
-  public static final int FAILED = 3;
 
   private Lab() {}
 
@@ -33,12 +32,11 @@ public final class Lab {
   /** Returns the parser, with every command. */
   public static CommandLine commandLine() {
     CommandLine line = new CommandLine(new Lab());
-    // One line for each command.
     line.addSubcommand(new DemoCommand());
     line.addSubcommand(new UpCommand());
     line.addSubcommand(new BenchCommand());
     line.addSubcommand(new SimulateCommand());
-    line.addSubcommand(new CompareCommand());
+    line.addSubcommand(new CompareCommand(Lab.class));
     line.addSubcommand(new GenerateCommand());
     line.addSubcommand(new VersusCommand());
     line.addSubcommand(new MicroCommand());

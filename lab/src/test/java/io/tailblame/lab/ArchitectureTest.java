@@ -67,12 +67,8 @@ class ArchitectureTest {
   }
 
   @Test
-  void theCorePackagesHaveNoCycle() {
-    slices()
-        .matching("io.(**)")
-        .should()
-        .beFreeOfCycles()
-        .check(CODE.that(resideInAnyPackage(CORE)));
+  void packagesHaveNoCycle() {
+    slices().matching("io.(**)").should().beFreeOfCycles().check(CODE);
   }
 
   @Test

@@ -48,8 +48,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   private static Security security(TailblameProperties properties) {
-    String secret = properties.secret();
-    Security security = secret == null ? Security.NONE : Security.withSecret(secret);
+    Security security = Security.withSecretIfAny(properties.secret());
     TailblameProperties.TlsFiles tls = properties.tls();
     return tls == null
         ? security

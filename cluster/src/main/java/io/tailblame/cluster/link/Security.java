@@ -50,6 +50,11 @@ public final class Security {
     return new Security(stripped.getBytes(UTF_8), null);
   }
 
+  /** Returns {@link #NONE} for null, and otherwise what {@link #withSecret} does. */
+  public static Security withSecretIfAny(@Nullable String secret) {
+    return secret == null ? NONE : withSecret(secret);
+  }
+
   public Security withTls(Tls tls) {
     return new Security(secret, tls);
   }

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.tailblame.lab.Lab;
 import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
@@ -76,6 +75,13 @@ public final class CompareCommand implements Callable<Integer> {
       paramLabel = "FOLDER",
       description = "Keeps each run's JSON and log. A run found there is not repeated.")
   private @Nullable Path results;
+
+  private final Class<?> main;
+
+  /** Takes the class whose {@code main} method can run {@code simulate}. */
+  public CompareCommand(Class<?> main) {
+    this.main = main;
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
@@ -176,7 +182,7 @@ public final class CompareCommand implements Callable<Integer> {
       List<String> command = new ArrayList<>();
       command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
       command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
-      command.addAll(List.of("-cp", System.getProperty("java.class.path"), Lab.class.getName()));
+      command.addAll(List.of("-cp", System.getProperty("java.class.path"), main.getName()));
       command.addAll(List.of("simulate", scenario.toAbsolutePath().toString()));
       command.addAll(List.of("--json", json.toString()));
       SPACES.splitAsStream(runFlags.strip()).forEach(command::add);

@@ -2,10 +2,9 @@ package io.tailblame.lab.bench;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tailblame.lab.Lab;
-import io.tailblame.lab.RunFlags;
 import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.check.Verdict;
+import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Link;
@@ -91,7 +90,7 @@ final class Bench {
   /** Says why a fleet failed, and returns the exit code. */
   static int failed(FleetException failure) {
     System.err.println("tailblame: " + failure.getMessage());
-    return Lab.FAILED;
+    return RunFlags.FAILED;
   }
 
   private static List<InetSocketAddress> clients(ProcessFleet fleet, Router router) {

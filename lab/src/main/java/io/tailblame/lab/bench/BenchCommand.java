@@ -1,8 +1,9 @@
 package io.tailblame.lab.bench;
 
-import io.tailblame.lab.RunFlags;
+import io.tailblame.allocator.Allocators;
 import io.tailblame.lab.chaos.Chaos;
 import io.tailblame.lab.chaos.Disturbance;
+import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.scenario.Scenario;
@@ -47,7 +48,7 @@ public final class BenchCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
-    String policy = flags.policy(RunFlags.POLICIES);
+    String policy = flags.policy(Allocators.NAMES);
     long slackNanos = slack == null ? Bench.USUAL_SLACK_NANOS : RunFlags.nanos("--slack", slack);
     if (chaos) {
       fleet.suitChaos(scenario);

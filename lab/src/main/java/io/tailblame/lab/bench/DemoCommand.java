@@ -2,8 +2,9 @@ package io.tailblame.lab.bench;
 
 import static java.util.Objects.requireNonNull;
 
-import io.tailblame.lab.RunFlags;
+import io.tailblame.allocator.Allocators;
 import io.tailblame.lab.chaos.Disturbance;
+import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.scenario.Scenario;
@@ -29,10 +30,10 @@ public final class DemoCommand implements Callable<Integer> {
     try (InputStream in = requireNonNull(DemoCommand.class.getResourceAsStream("/" + FILE))) {
       scenario = flags.applyTo(ScenarioReader.read(FILE, in.readAllBytes()));
     }
-    String policy = flags.policy(RunFlags.POLICIES);
+    String policy = flags.policy(Allocators.NAMES);
     Setup setup = new FleetFlags().setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
     int exitCode = new Bench(setup, Disturbance.NONE, Bench.USUAL_SLACK_NANOS).run(flags);
-    if (policy.equals("tail-blame")) {
+    if (policy.equals(Allocators.TAIL_BLAME)) {
       System.out.println("\nTo see the same run with fixed shares, add --policy static.");
     }
     return exitCode;

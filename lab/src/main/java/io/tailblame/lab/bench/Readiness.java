@@ -8,6 +8,7 @@ import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.traffic.Resp;
 import io.tailblame.time.Clock;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -16,7 +17,6 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,11 +88,7 @@ final class Readiness {
 
   private static void call(Socket socket, BufferedReader in, List<String> words, int replyLines)
       throws IOException {
-    String request =
-        words.stream()
-            .map(word -> "$" + word.getBytes(UTF_8).length + "\r\n" + word + "\r\n")
-            .collect(Collectors.joining("", "*" + words.size() + "\r\n", ""));
-    socket.getOutputStream().write(request.getBytes(UTF_8));
+    socket.getOutputStream().write(Resp.request(words));
     for (int i = 0; i < replyLines; i++) {
       String line = in.readLine();
       if (line == null || line.startsWith("-")) {

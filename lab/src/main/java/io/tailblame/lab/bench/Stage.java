@@ -48,7 +48,7 @@ final class Stage implements AutoCloseable {
     writes =
         new Writes(
             run,
-            secret == null ? Security.NONE : Security.withSecret(secret),
+            Security.withSecretIfAny(secret),
             layout.backends().stream().map(BackendPorts::fetch).toList());
     events = new ProcessEvents(run, fleet, watch);
   }

@@ -2,8 +2,9 @@ package io.tailblame.lab.bench;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.lab.RunFlags;
+import io.tailblame.allocator.Allocators;
 import io.tailblame.lab.backend.BackendPorts;
+import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
@@ -62,7 +63,7 @@ public final class UpCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     long restartNanos = RunFlags.nanos("--restart-after", restartAfter);
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
-    Setup setup = fleetFlags.setup(scenario, host, flags.policy(RunFlags.POLICIES), flags.pooled());
+    Setup setup = fleetFlags.setup(scenario, host, flags.policy(Allocators.NAMES), flags.pooled());
     Layout layout = setup.layout();
     LoadPlan load = new LoadPlan(layout);
     boolean sendsPages = load.hosts().contains(host);

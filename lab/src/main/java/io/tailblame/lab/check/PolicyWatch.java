@@ -2,6 +2,7 @@ package io.tailblame.lab.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.lab.traffic.Resp;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.time.Clock;
 import java.io.BufferedReader;
@@ -92,12 +93,12 @@ public final class PolicyWatch implements AutoCloseable {
         BufferedReader in =
             new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
         if (secret != null) {
-          socket.getOutputStream().write(command("AUTH", secret));
+          socket.getOutputStream().write(Resp.request(List.of("AUTH", secret)));
           readLine(in);
         }
         while (true) {
           long askedNanos = Clock.SYSTEM.nanos();
-          socket.getOutputStream().write(command("INFO"));
+          socket.getOutputStream().write(Resp.request(List.of("INFO")));
           int backends = judge(server, readBulk(in), askedNanos).targetBytes().size();
           Thread.sleep(Math.max(INTERVAL_MILLIS, MILLIS_A_BACKEND * backends));
         }
@@ -105,14 +106,6 @@ public final class PolicyWatch implements AutoCloseable {
         Thread.sleep(INTERVAL_MILLIS);
       }
     }
-  }
-
-  private static byte[] command(String... words) {
-    StringBuilder text = new StringBuilder("*" + words.length + "\r\n");
-    for (String word : words) {
-      text.append("$").append(word.getBytes(UTF_8).length).append("\r\n" + word + "\r\n");
-    }
-    return text.toString().getBytes(UTF_8);
   }
 
   private static String readBulk(BufferedReader in) throws IOException {

@@ -22,8 +22,7 @@ public final class Child {
       Main.main(arguments);
       return;
     }
-    String secret = System.getenv(Setup.SECRET_VARIABLE);
-    Security security = secret == null ? Security.NONE : Security.withSecret(secret);
+    Security security = Security.withSecretIfAny(System.getenv(Setup.SECRET_VARIABLE));
     try {
       BackendHost.run(Path.of(arguments[1]), Path.of(arguments[2]), security);
     } catch (IOException e) {

@@ -22,15 +22,9 @@ public interface Fleet {
 
   void resume(Node node);
 
-  /** Returns whether the node has a process, which may be paused or still starting. */
-  boolean isRunning(Node node);
-
   /** Returns the directory that outlives the node's process. */
   Path dataDirectory(Node node);
 
   /** Returns where a server speaks the Redis protocol, with no proxy in between. */
   InetSocketAddress clientAddress(Node server);
-
-  /** Returns where a server, controller or relay serves its status, with no proxy in between. */
-  InetSocketAddress adminAddress(Node node);
 }

@@ -99,7 +99,7 @@ final class NodeProcess {
     freezer = null;
   }
 
-  synchronized boolean isRunning() {
+  private boolean isRunning() {
     return process != null && process.isAlive();
   }
 

@@ -125,11 +125,6 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
   }
 
   @Override
-  public boolean isRunning(Node node) {
-    return process(node).isRunning();
-  }
-
-  @Override
   public Path dataDirectory(Node node) {
     return folder(node).resolve("data");
   }
@@ -137,11 +132,6 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
   @Override
   public InetSocketAddress clientAddress(Node server) {
     return Layout.socket(layout.client(server));
-  }
-
-  @Override
-  public InetSocketAddress adminAddress(Node node) {
-    return Layout.socket(layout.admin(node));
   }
 
   private Path folder(Node node) {

@@ -76,7 +76,7 @@ public final class LoadPost implements AutoCloseable {
     this.part = part;
     this.timeline = new Timeline(part.scenario());
     this.secret = secret;
-    this.network = new Network(secret == null ? Security.NONE : Security.withSecret(secret), 1);
+    this.network = new Network(Security.withSecretIfAny(secret), 1);
     this.listener = network.listen(address, PROTOCOL, "load", this::asked);
   }
 

@@ -1,18 +1,17 @@
 package io.tailblame.lab.load;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.util.concurrent.Future;
 import io.tailblame.data.Value;
 import io.tailblame.lab.traffic.PageRequest;
+import io.tailblame.lab.traffic.Resp;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.List;
@@ -61,9 +60,7 @@ final class PageConnection extends ByteToMessageDecoder {
     ChannelHandlerContext channel = requireNonNull(context);
     ByteBuf out = channel.alloc().ioBuffer(USUAL_NAME_BYTES * (page.lookups() + 1));
     if (unsentSecret != null) {
-      int length = ByteBufUtil.utf8Bytes(unsentSecret);
-      out.writeCharSequence(
-          "*2\r\n$4\r\nAUTH\r\n$" + length + "\r\n" + unsentSecret + "\r\n", UTF_8);
+      out.writeBytes(Resp.request(List.of("AUTH", unsentSecret)));
       unsentSecret = null;
       awaitingAuth = true;
     }

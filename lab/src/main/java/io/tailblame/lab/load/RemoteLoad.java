@@ -46,8 +46,7 @@ public final class RemoteLoad implements Load {
     this.run = run;
     this.plan = plan;
     this.tally = new Tally(run);
-    this.network =
-        new Network(secret == null ? Security.NONE : Security.withSecret(secret), THREADS);
+    this.network = new Network(Security.withSecretIfAny(secret), THREADS);
     this.posts = addresses.stream().map(Post::new).toList();
   }
 

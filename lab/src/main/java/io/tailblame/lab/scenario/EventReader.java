@@ -1,7 +1,5 @@
 package io.tailblame.lab.scenario;
 
-import static io.tailblame.lab.scenario.ScenarioReader.duration;
-
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.server.config.Field;
 import java.util.ArrayList;
@@ -62,15 +60,15 @@ final class EventReader {
 
     Field length = effect.hitsServers() ? item.get("for").or("0s") : item.get("for");
     Field every = item.get("every");
-    long forNanos = length.present() ? duration(length, "0s", LONGEST) : Event.FOREVER;
-    long rampNanos = duration(item.get("ramp").or("0s"), "0s", LONGEST);
+    long forNanos = length.present() ? length.durationNanos("0s", LONGEST) : Event.FOREVER;
+    long rampNanos = item.get("ramp").or("0s").durationNanos("0s", LONGEST);
     if (rampNanos > forNanos) {
       throw item.get("ramp").error("the ramp is part of 'for'; make it no longer than that");
     }
     return new Event(
-        duration(item.get("at"), "0s", LONGEST),
+        item.get("at").durationNanos("0s", LONGEST),
         forNanos,
-        every.present() ? duration(every, "1ms", LONGEST) : Event.FOREVER,
+        every.present() ? every.durationNanos("1ms", LONGEST) : Event.FOREVER,
         effect.hitsBackends() ? targets(item.get("backends")) : List.of(),
         effect,
         amount(item.get(name(effect)), effect),
@@ -101,7 +99,7 @@ final class EventReader {
       case NEW_KEYS, REPORT_LOSS -> field.number(0, 1);
       case DOWN, CONTROLLER_DOWN -> field.flag() ? 1 : 0;
       case RESTART_SERVERS, PAUSE_SERVERS -> (double) field.integer(1, servers);
-      case REPORT_DELAY -> (double) duration(field, "0s", "1h");
+      case REPORT_DELAY -> (double) field.durationNanos("0s", "1h");
     };
   }
 }

@@ -33,17 +33,17 @@ public final class ScenarioReader {
 
   private static Scenario scenario(Field top) {
     int servers = (int) top.get("servers").integer(1, MAX_SERVERS);
-    long windowNanos = duration(top.get("window").or("5s"), "1ms", "1h");
-    long warmupNanos = duration(top.get("warmup").or("0s"), "0s", "48h");
-    long durationNanos = duration(top.get("duration"), "1ms", "48h");
+    long windowNanos = top.get("window").or("5s").durationNanos("1ms", "1h");
+    long warmupNanos = top.get("warmup").or("0s").durationNanos("0s", "48h");
+    long durationNanos = top.get("duration").durationNanos("1ms", "48h");
     List<BackendSpec> backends = backends(top.get("backends"));
     return new Scenario(
         top.get("name").or("unnamed").text(),
         top.get("seed").or("1").integer(Long.MIN_VALUE, Long.MAX_VALUE),
         servers,
         top.get("cache").parse(ScenarioReader::cacheBytes),
-        duration(top.get("goal"), "1ms", "1m"),
-        duration(top.get("deadline"), "1ms", "1500ms"),
+        top.get("goal").durationNanos("1ms", "1m"),
+        top.get("deadline").durationNanos("1ms", "1500ms"),
         windowNanos,
         warmupNanos,
         durationNanos,
@@ -111,7 +111,7 @@ public final class ScenarioReader {
         field.get("write_zipf").or("0.5").number(0, MAX_ZIPF),
         field.get("feed").or("true").flag(),
         (int) field.get("workers").integer(1, 1_000_000),
-        duration(field.get("service"), "0.001ms", "1m"),
+        field.get("service").durationNanos("0.001ms", "1m"),
         field.get("service_sigma").or("0.5").number(0, MAX_SIGMA));
   }
 
@@ -120,14 +120,6 @@ public final class ScenarioReader {
       throw new IllegalArgumentException("use up to 64 letters, digits, '-', '_' and '.'");
     }
     return text;
-  }
-
-  static long duration(Field field, String min, String max) {
-    long nanos = field.durationNanos();
-    if (nanos < Units.durationNanos(min) || nanos > Units.durationNanos(max)) {
-      throw field.error("out of range; write a duration from " + min + " to " + max);
-    }
-    return nanos;
   }
 
   /** Parses one server's capacity. An {@link IllegalArgumentException} states the fix. */

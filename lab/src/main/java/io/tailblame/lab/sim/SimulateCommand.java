@@ -1,12 +1,13 @@
 package io.tailblame.lab.sim;
 
 import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.Allocators;
 import io.tailblame.allocator.BackendRule;
 import io.tailblame.cluster.control.Controller;
-import io.tailblame.lab.RunFlags;
-import io.tailblame.lab.RunFlags.Switch;
 import io.tailblame.lab.baseline.CaffeineStore;
 import io.tailblame.lab.baseline.LruStore;
+import io.tailblame.lab.flags.RunFlags;
+import io.tailblame.lab.flags.RunFlags.Switch;
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
@@ -49,7 +50,7 @@ public final class SimulateCommand implements Callable<Integer> {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final String CAFFEINE = "caffeine";
   private static final List<String> POLICIES =
-      Stream.concat(RunFlags.POLICIES.stream(), Stream.of(CAFFEINE)).toList();
+      Stream.concat(Allocators.NAMES.stream(), Stream.of(CAFFEINE)).toList();
 
   /** With fewer pages a second than this, a thread would mostly wait for the others. */
   private static final int PAGES_A_THREAD = 1000;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.lab.Lab;
+import io.tailblame.lab.traffic.Resp;
 import io.tailblame.server.Main;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -161,11 +162,7 @@ class RealProcessesTest {
 
   private static String call(int port, String... words) throws IOException {
     try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-      StringBuilder request = new StringBuilder("*" + words.length + "\r\n");
-      for (String word : words) {
-        request.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
-      }
-      socket.getOutputStream().write(request.toString().getBytes(UTF_8));
+      socket.getOutputStream().write(Resp.request(List.of(words)));
       BufferedReader in = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
       String first = in.readLine();
       return first.startsWith("$") ? in.readLine() : first;

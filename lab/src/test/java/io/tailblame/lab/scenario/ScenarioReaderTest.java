@@ -47,10 +47,10 @@ class ScenarioReaderTest {
         "value_sigma | value_sigm | value_sigm: unknown field",
         "name: review | name: price | another backend has this name",
         "name: review | name: 'a:b' | use up to 64 letters",
-        "deadline: 500ms | deadline: 2s | deadline: out of range",
+        "deadline: 500ms | deadline: 2s | deadline: cannot use '2s'; write a duration from 1ms to 1500ms",
         "[[0s, 200]] | [[5s, 200], [1s, 9]] | put them in order of time",
         "[[0s, 200]] | [[0s, 0]] | no page would arrive",
-        "duration: 16s | duration: 49h | duration: out of range",
+        "duration: 16s | duration: 49h | duration: cannot use '49h'; write a duration from 1ms to 48h",
       })
   void namesTheFieldAndTheFix(String good, String bad, String message) {
     assertThatThrownBy(() -> Scenarios.parse(SMALL.replace(good, bad)))

@@ -1,5 +1,6 @@
-package io.tailblame.lab;
+package io.tailblame.lab.flags;
 
+import io.tailblame.allocator.Allocators;
 import io.tailblame.lab.scenario.Limits;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
@@ -20,9 +21,8 @@ import picocli.CommandLine.Option;
 
 /** The flags of every command that runs a scenario. A bad one is a {@link ConfigException}. */
 public final class RunFlags {
-  /** The policies that a controller can run. */
-  public static final List<String> POLICIES =
-      List.of("tail-blame", "robinhood", "static", "shared-lru");
+  /** The exit code when the run itself could not be carried out. */
+  public static final int FAILED = 3;
 
   /** The value of a flag that switches something. */
   public enum Switch {
@@ -34,7 +34,7 @@ public final class RunFlags {
       names = "--policy",
       paramLabel = "NAME",
       description = "tail-blame (the default), robinhood, static or shared-lru.")
-  private String policy = "tail-blame";
+  private String policy = Allocators.TAIL_BLAME;
 
   @Option(
       names = "--pool",
