@@ -169,7 +169,7 @@ public final class Audit implements Callable<Integer> {
         "keys fetched ahead that nobody read: %s; a server took %,d MB at most%n",
         history.fetches.stream()
             .map(Fetch::key)
-            .filter(key -> key.rank() > key.backend().keys)
+            .filter(Key::isUnread)
             .collect(groupingBy(Key::backend, counting())),
         history.footprints.stream().mapToLong(Footprint::peakBytes).max().orElse(0) >> 20);
   }

@@ -1,5 +1,7 @@
 package io.tailblame.audit;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
@@ -12,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * The seeded faults. They run in lanes, each a thread that owns some targets and hits one at a
@@ -85,8 +88,10 @@ final class Faults {
       case 3, 4 -> striker.pause(child, Effect.SERVER_DOWN, millis);
       case 5, 6 -> striker.cut(name, "peers", List.of(server.peers()), Effect.NONE, millis);
       case 7 -> striker.cut(name, "relays", server.relays(), Effect.NONE, millis);
-      case 8 ->
-          striker.hold(name, "file edited", Effect.NONE, 1500, () -> Fleet.edit(child), () -> {});
+      case 8 -> {
+        Effect effect = Fleet.refreshes(child) ? Effect.REFRESH_OFF : Effect.REFRESH_ON;
+        striker.hold(name, "file edited", effect, 1500, () -> Fleet.edit(child), () -> {});
+      }
       default -> striker.cut(name, "controllers", server.controllers(), Effect.UNHEARD, millis);
     }
   }
@@ -160,7 +165,9 @@ final class Faults {
         striker.hold(name, "takes " + delayMs + " ms", effect, millis, slow, mend);
       }
       case 3, 4 -> {
-        Manner manner = striker.pick(List.of(Manner.FAILING, Manner.STALLING, Manner.CUT_SHORT));
+        Manner manner =
+            striker.pick(
+                List.of(Manner.FAILING, Manner.STALLING, Manner.CUT_SHORT, Manner.DROPPING));
         Task mend = () -> service.manner = Manner.WELL;
         striker.hold(name, manner.name(), down, millis, () -> service.manner = manner, mend);
       }
@@ -176,10 +183,25 @@ final class Faults {
 
   private void redis() throws Exception {
     striker.rest(8, 20);
-    if (striker.random.nextBoolean()) {
-      striker.end(fleet.redis, "KILL", Effect.BACKEND_DOWN, striker.length());
-    } else {
-      striker.pause(fleet.redis, Effect.BACKEND_DOWN, striker.length());
+    switch (striker.random.nextInt(3)) {
+      case 0 -> striker.end(fleet.redis, "KILL", Effect.BACKEND_DOWN, striker.length());
+      case 1 -> striker.pause(fleet.redis, Effect.BACKEND_DOWN, striker.length());
+      default -> {
+        String type = striker.pick(List.of("normal", "pubsub"));
+        Task kill =
+            () -> {
+              try (Client client = fleet.redisClient()) {
+                byte[][] words =
+                    Stream.of("KILL", "TYPE", type)
+                        .map(word -> word.getBytes(UTF_8))
+                        .toArray(byte[][]::new);
+                if (client.call("CLIENT", words).isEmpty()) {
+                  throw new IOException("Redis refused CLIENT KILL");
+                }
+              }
+            };
+        striker.during(fleet.redis.name, type + " connections killed", Effect.BACKEND_DOWN, kill);
+      }
     }
   }
 

@@ -186,12 +186,15 @@ final class Fleet {
         .orElseThrow(() -> new IllegalStateException("no " + meter + " on port " + httpPort));
   }
 
-  /** Changes a setting that makes a running server reopen the catalog. */
+  static boolean refreshes(Child server) throws IOException {
+    return Files.readString(server.directory.resolve("fleet.yaml")).contains("refresh: true");
+  }
+
+  /** Turns the catalog's {@code refresh} off, or on again, under a running server. */
   static void edit(Child server) throws IOException {
     Path file = server.directory.resolve("fleet.yaml");
     String text = Files.readString(file);
-    String edited =
-        text.replaceFirst("refresh: \\w+", "refresh: " + text.contains("refresh: false"));
+    String edited = text.replaceFirst("refresh: \\w+", "refresh: " + !refreshes(server));
     Files.move(
         Files.writeString(server.directory.resolve("edited"), edited),
         file,

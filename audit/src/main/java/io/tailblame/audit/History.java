@@ -129,6 +129,10 @@ final class History {
     BACKEND_DOWN,
     /** The target was the leading controller, and the other is well. */
     LEADER_DOWN,
+    /** From its end, the target server must fetch nothing that nobody asked for. */
+    REFRESH_OFF,
+    /** From its start, it may again. */
+    REFRESH_ON,
     NONE
   }
 

@@ -46,7 +46,9 @@ final class HttpService {
     /** With a pause half way through the body. */
     STALLING,
     /** With half of the body, and then it closes the connection. */
-    CUT_SHORT
+    CUT_SHORT,
+    /** Not at all: it closes the connection at once, and works on for the fetch's lifetime. */
+    DROPPING
   }
 
   volatile double delayMs = 1;
@@ -118,9 +120,9 @@ final class HttpService {
     return epoch + ":" + changes.size();
   }
 
-  /** A server may fetch ahead the keys that a storm names, which lie past the backend's own. */
+  /** A server may fetch ahead the keys that a storm names. */
   private int version(Key key) {
-    return key.rank() > backend.keys ? 0 : versions.get(key.rank());
+    return key.isUnread() ? 0 : versions.get(key.rank());
   }
 
   private void one(HttpExchange exchange) throws IOException {
@@ -164,14 +166,16 @@ final class HttpService {
     int lifetimeMs =
         Integer.parseInt(exchange.getRequestHeaders().getFirst("Tailblame-Timeout-Ms"));
     double delay = delayMs + queue(keys.size(), lifetimeMs);
+    Manner now = manner;
+    boolean dropped = now == Manner.DROPPING;
     boolean hung = delay > lifetimeMs + OVERRUN_MS;
-    Threads.sleep(hung ? lifetimeMs : delay);
-    double ended = Math.min(History.now(), arrived + lifetimeMs);
+    Threads.sleep(dropped ? 0 : hung ? lifetimeMs : delay);
+    double ended = dropped ? arrived + lifetimeMs : Math.min(History.now(), arrived + lifetimeMs);
     keys.forEach(key -> history.fetches.add(new Fetch(process, key, arrived, ended)));
-    if (hung) {
+    if (hung || dropped) {
       exchange.close();
     } else {
-      send(exchange, status, body, manner);
+      send(exchange, status, body, now);
     }
   }
 

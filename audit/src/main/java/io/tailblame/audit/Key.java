@@ -34,6 +34,11 @@ record Key(Backend backend, int rank) {
     return rank % 10 == 3 && (rank / 10 + version) % 2 == 0;
   }
 
+  /** A storm names keys past the backend's own, which are never read. */
+  boolean isUnread() {
+    return rank > backend.keys;
+  }
+
   byte[] value(int version) {
     return backend == Backend.MEDIA && version == 0
         ? LARGE.computeIfAbsent(this, key -> generate(0))

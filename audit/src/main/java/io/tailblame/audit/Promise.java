@@ -16,6 +16,7 @@ enum Promise {
   POLICY_SPREAD("with the controllers well, no server is 5 s behind another"),
   ONE_FETCH("a server has one fetch of a key outstanding"),
   FETCH_CAP("a server keeps within max_fetches"),
+  NO_REFRESH("with refresh off, a server fetches no key that nobody asked for"),
   PACED("a backend that queues until lookups fail is given a fetch budget"),
   DEADLINE("a page is answered by its deadline"),
   NOT_EARLY("a timeout is at most a tenth early, or says so and is at most half"),

@@ -40,6 +40,7 @@ final class ServerJudge {
     history.infos.forEach(judge::capacity);
     history.rereads.forEach(judge::feed);
     history.footprints.forEach(judge::memory);
+    history.fetches.stream().filter(fetch -> fetch.key().isUnread()).forEach(judge::fetchedAhead);
     judge.policySpread();
     for (List<Info> infos : history.infos.stream().collect(groupingBy(Info::server)).values()) {
       judge.policyOrder(infos);
@@ -140,6 +141,19 @@ final class ServerJudge {
       verdict.check(
           Promise.FETCH_CAP, open.size() <= MAX_FETCHES, () -> open.size() + " with " + fetch);
     }
+  }
+
+  private void fetchedAhead(Fetch fetch) {
+    boolean off =
+        history.faults.stream()
+            .filter(f -> f.effect() == Effect.REFRESH_OFF || f.effect() == Effect.REFRESH_ON)
+            .filter(
+                f -> fetch.process().startsWith(f.target() + ".") && f.from() <= fetch.arrived())
+            .max(comparingDouble(Fault::from))
+            .filter(f -> f.effect() == Effect.REFRESH_OFF && f.to() < fetch.arrived())
+            .isPresent();
+    verdict.check(
+        Promise.NO_REFRESH, !off || fetch.key().backend() != Backend.CATALOG, fetch::toString);
   }
 
   private boolean suffered(String server, double from, double to, Set<Effect> effects) {

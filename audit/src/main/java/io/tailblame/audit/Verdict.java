@@ -6,6 +6,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the cases and the violations of each promise. Any thread may call it. */
 final class Verdict {
@@ -14,6 +15,7 @@ final class Verdict {
   private static final class Tally {
     long cases;
     long violations;
+    @Nullable Supplier<String> last;
     final List<String> examples = new ArrayList<>();
   }
 
@@ -22,10 +24,15 @@ final class Verdict {
   synchronized void check(Promise promise, boolean kept, Supplier<String> evidence) {
     Tally tally = tally(promise);
     tally.cases++;
-    // The first few, and then ever fewer, so that one burst does not hide the others.
-    if (!kept && (++tally.violations <= EXAMPLES || Long.bitCount(tally.violations) == 1)) {
+    if (kept) {
+      return;
+    }
+    // The first few, then ever fewer, and the last, so that one burst does not hide the others.
+    boolean shown = ++tally.violations <= EXAMPLES || Long.bitCount(tally.violations) == 1;
+    if (shown) {
       tally.examples.add(evidence.get());
     }
+    tally.last = shown ? null : evidence;
   }
 
   synchronized List<Promise> broken() {
@@ -40,6 +47,9 @@ final class Verdict {
           "%-6s %-13s %,11d cases %,7d violations  %s%n",
           state, promise, tally.cases, tally.violations, promise.text);
       tally.examples.forEach(example -> out.println("         " + example));
+      if (tally.last != null) {
+        out.println("         " + tally.last.get());
+      }
     }
   }
 

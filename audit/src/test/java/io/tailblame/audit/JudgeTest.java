@@ -259,6 +259,19 @@ class JudgeTest {
   }
 
   @Test
+  void fetchingAheadWithRefreshOff() {
+    var unread = new Key(Backend.CATALOG, Backend.CATALOG.keys + 1);
+    fault("s", Effect.REFRESH_OFF, 0, 10);
+    fault("s", Effect.REFRESH_ON, 20, 30);
+    history.fetches.add(new Fetch("s.1", unread, 10, 11));
+    history.fetches.add(new Fetch("s.1", KEY, 15, 16));
+    history.fetches.add(new Fetch("s.1", unread, 20, 21));
+    assertBroken();
+    history.fetches.add(new Fetch("s.1", unread, 15, 16));
+    assertBroken(Promise.NO_REFRESH);
+  }
+
+  @Test
   void aFeedThatNeverCameBack() {
     history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 45, 5, 0));
     assertBroken();
