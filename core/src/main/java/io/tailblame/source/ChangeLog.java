@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,17 +19,35 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An answer leaves out most repeats of a key. Writes are skewed, so in a storm that spares every
  * reader most of its work.
+ *
+ * <p>A process may mirror any number of backends, so its mirrors also have a bound in common: they
+ * keep only the latest changes that together fit a quarter of the heap.
  */
 public final class ChangeLog implements ChangeFeed {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int RECENT_SLOTS = 1 << 14;
 
-  /** A change, with the offset of an earlier one to its key, or {@link #NEVER} if none is known. */
-  private record Entry(long offset, Key key, long earlierOffset) {}
+  private static final Window MIRRORS = new Window(Runtime.getRuntime().maxMemory() / 4);
+
+  /**
+   * A change.
+   *
+   * @param earlierOffset that of an earlier one to its key, or {@link #NEVER} if none is known
+   * @param stamp how far its {@link Window} had moved when it was added
+   */
+  private record Entry(long offset, Key key, long earlierOffset, long stamp) {}
+
+  /** The latest bytes that some logs have taken between them, which are all that they may keep. */
+  record Window(long bytes, AtomicLong moved) {
+    Window(long bytes) {
+      this(bytes, new AtomicLong());
+    }
+  }
 
   private final @Nullable Clock mirrorClock;
   private final long capacityBytes;
+  private final Window window;
   private final List<Entry> entries = new ArrayList<>();
 
   /** The latest entry for each hash. A collision only lets a repeat through. */
@@ -39,21 +58,22 @@ public final class ChangeLog implements ChangeFeed {
   private long oldestOffset;
   private long confirmedNanos = NEVER;
 
-  private ChangeLog(@Nullable Clock mirrorClock, long capacityBytes) {
+  ChangeLog(@Nullable Clock mirrorClock, long capacityBytes, Window window) {
+    this.window = window;
     this.mirrorClock = mirrorClock;
     this.capacityBytes = capacityBytes;
   }
 
   /** Returns a log that sees every write. The epoch must differ each time the backend starts. */
   public static ChangeLog origin(long epoch, long capacityBytes) {
-    ChangeLog log = new ChangeLog(null, capacityBytes);
+    ChangeLog log = new ChangeLog(null, capacityBytes, new Window(Long.MAX_VALUE));
     log.restartAt(new Position(epoch, 0));
     return log;
   }
 
   /** Returns a log that follows another history. It fails its readers until {@link #restartAt}. */
   public static ChangeLog mirror(Clock clock, long capacityBytes) {
-    return new ChangeLog(clock, capacityBytes);
+    return new ChangeLog(clock, capacityBytes, MIRRORS);
   }
 
   /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
@@ -82,19 +102,23 @@ public final class ChangeLog implements ChangeFeed {
     if (offset < before.offset() || (offset == before.offset() && !keys.isEmpty())) {
       throw new IllegalArgumentException("offset " + offset + " is not after " + before.offset());
     }
+    long addedBytes = 0;
+    for (Key key : keys) {
+      addedBytes += weight(key);
+    }
+    // What this log cannot keep must not push out the others' changes.
+    long stamp = window.moved().addAndGet(Math.min(addedBytes, capacityBytes));
     for (Key key : keys) {
       Entry earlier = recent[slot(key)];
       Entry entry =
           earlier != null && earlier.key().equals(key)
-              ? new Entry(offset, earlier.key(), earlier.offset())
-              : new Entry(offset, key, NEVER);
+              ? new Entry(offset, earlier.key(), earlier.offset(), stamp)
+              : new Entry(offset, key, NEVER, stamp);
       recent[slot(key)] = entry;
       entries.add(entry);
-      heldBytes += key.length() + ENTRY_OVERHEAD_BYTES;
     }
-    if (heldBytes > capacityBytes) {
-      dropOldest();
-    }
+    heldBytes += addedBytes;
+    trim();
     head = new Position(before.epoch(), offset);
     return head;
   }
@@ -102,6 +126,7 @@ public final class ChangeLog implements ChangeFeed {
   /** Says that a mirror holds every write acknowledged before this reading of its clock. */
   public synchronized void confirm(long asOfNanos) {
     confirmedNanos = Math.max(confirmedNanos, asOfNanos);
+    trim();
   }
 
   @Override
@@ -162,17 +187,34 @@ public final class ChangeLog implements ChangeFeed {
   }
 
   /** Frees a quarter of the log at once, so that the cost of shifting the rest is spread thin. */
-  private void dropOldest() {
+  private void trim() {
+    if (!exceeds(0, capacityBytes, window.bytes())) {
+      return;
+    }
     int count = 0;
-    while (heldBytes > capacityBytes - capacityBytes / 4) {
+    while (exceeds(count, threeQuarters(capacityBytes), threeQuarters(window.bytes()))) {
       Entry entry = entries.get(count++);
-      heldBytes -= entry.key().length() + ENTRY_OVERHEAD_BYTES;
+      heldBytes -= weight(entry.key());
       oldestOffset = entry.offset();
       if (entry.equals(recent[slot(entry.key())])) {
         recent[slot(entry.key())] = null;
       }
     }
     entries.subList(0, count).clear();
+  }
+
+  private boolean exceeds(int oldest, long ownBytes, long sharedBytes) {
+    return oldest < entries.size()
+        && (heldBytes > ownBytes
+            || window.moved().get() - entries.get(oldest).stamp() > sharedBytes);
+  }
+
+  private static long threeQuarters(long bytes) {
+    return bytes - bytes / 4;
+  }
+
+  private static int weight(Key key) {
+    return key.length() + ENTRY_OVERHEAD_BYTES;
   }
 
   private static int slot(Key key) {

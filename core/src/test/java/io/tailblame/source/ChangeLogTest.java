@@ -4,16 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ChangeLogTest {
   private static final Key A = Key.of("a");
   private static final Key B = Key.of("b");
+  private static final long CHANGE_BYTES = 65;
 
   @Test
   void givesTheChangesAfterAPosition() {
@@ -64,6 +67,54 @@ class ChangeLogTest {
     assertThat(log.read(new Position(7, 1))).isEqualTo(afresh);
     assertThat(log.read(new Position(8, 100))).isEqualTo(afresh);
     assertThat(log.read(new Position(7, 101))).isEqualTo(afresh);
+  }
+
+  @Test
+  void manyMirrorsKeepOnlyTheLatestChangesThatFitTheirWindow() {
+    int changesThatFit = 1000;
+    ChangeLog.Window window = new ChangeLog.Window(changesThatFit * CHANGE_BYTES);
+    List<ChangeLog> logs = Stream.generate(() -> mirror(1 << 20, window)).limit(10).toList();
+    for (int i = 0; i < 5000; i++) {
+      logs.forEach(log -> log.append(A));
+    }
+
+    for (ChangeLog log : logs) {
+      assertThat(log.read(new Position(7, 5000 - 70)).keys()).containsExactly(A);
+      assertThat(log.read(new Position(7, 5000 - 102)))
+          .isEqualTo(Changes.startAt(new Position(7, 5000)));
+    }
+  }
+
+  @Test
+  void aQuietMirrorLetsGoOfOldChangesButKeepsAReaderThatHasThem() {
+    ChangeLog.Window window = new ChangeLog.Window(100 * CHANGE_BYTES);
+    ChangeLog quiet = mirror(1 << 20, window);
+    ChangeLog busy = mirror(1 << 20, window);
+    Position head = quiet.append(A);
+    for (int i = 0; i < 200; i++) {
+      busy.append(B);
+    }
+    quiet.confirm(0);
+
+    assertThat(quiet.read(new Position(7, 0))).isEqualTo(Changes.startAt(head));
+    assertThat(quiet.read(head)).isEqualTo(new Changes(head, head, List.of(), 0, false));
+  }
+
+  @Test
+  void aTransactionTooLargeForOneMirrorCostsTheOthersNothing() {
+    ChangeLog.Window window = new ChangeLog.Window(100 * CHANGE_BYTES);
+    ChangeLog other = mirror(10 * CHANGE_BYTES, window);
+    other.append(A);
+    mirror(10 * CHANGE_BYTES, window).append(1, Collections.nCopies(1000, B));
+    other.confirm(0);
+
+    assertThat(other.read(new Position(7, 0)).keys()).containsExactly(A);
+  }
+
+  private static ChangeLog mirror(long capacityBytes, ChangeLog.Window window) {
+    ChangeLog log = new ChangeLog(() -> 0, capacityBytes, window);
+    log.restartAt(new Position(7, 0));
+    return log;
   }
 
   @Test
