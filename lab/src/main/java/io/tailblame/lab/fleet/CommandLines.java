@@ -18,6 +18,8 @@ final class CommandLines {
   private static final List<String> SMALL_HEAP =
       List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m", "-Xmx1g");
   private static final List<String> LARGE_HEAP = List.of("-XX:+UseG1GC", "-Xmx1g");
+  private static final List<String> GROWING_HEAP =
+      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms256m", "-Xmx1g");
 
   private final Setup setup;
   private final FleetFiles files;
@@ -55,10 +57,7 @@ final class CommandLines {
                 "-XX:CICompilerCount=2",
                 "-Dio.netty.leakDetection.level=disabled",
                 "--enable-native-access=ALL-UNNAMED"));
-    // A controller's heap grows with the fleet.
-    boolean large =
-        node.role() == Role.CONTROLLER && setup.layout().scenario().servers() > MANY_SERVERS;
-    options.addAll(large ? LARGE_HEAP : SMALL_HEAP);
+    options.addAll(heap(node.role()));
     if (coresEach == 0) {
       options.add("-XX:TieredStopAtLevel=1");
     }
@@ -66,6 +65,16 @@ final class CommandLines {
       options.addAll(setup.javaOptions());
     }
     return options;
+  }
+
+  private List<String> heap(Role role) {
+    if (role == Role.BACKENDS) {
+      // They keep every written row, and a full collection would be an outage that no event names.
+      return GROWING_HEAP;
+    }
+    // A controller's heap grows with the fleet.
+    boolean large = role == Role.CONTROLLER && setup.layout().scenario().servers() > MANY_SERVERS;
+    return large ? LARGE_HEAP : SMALL_HEAP;
   }
 
   private List<String> flags(Node node, Path data) {
