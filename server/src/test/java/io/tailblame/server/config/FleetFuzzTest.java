@@ -63,7 +63,17 @@ class FleetFuzzTest {
             "|",
             "~",
             "---\n",
-            "${SECRET}")
+            "${SECRET}",
+            "]",
+            "}",
+            ",",
+            ">",
+            "'",
+            "`",
+            "#",
+            "\t",
+            "\0",
+            "<")
         .thinnedBy(5)
         .refusingWith(ConfigException.class)
         .allowingBytes(2 << 20)

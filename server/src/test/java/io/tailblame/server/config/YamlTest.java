@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,26 +121,5 @@ class YamlTest {
           .isInstanceOf(ConfigException.class)
           .hasMessageNotContaining("horse");
     }
-  }
-
-  @Test
-  void aDamagedFileIsReadOrRefusedButNeverCrashesTheReader() {
-    String marks = ":-[]{},&*!|>'\"%@`?#\n\t \0\\<";
-    int refused = 0;
-    for (int seed = 0; seed < 3000; seed++) {
-      Random random = new Random(seed);
-      StringBuilder text = new StringBuilder(FILE);
-      for (int i = random.nextInt(4); i >= 0; i--) {
-        int at = random.nextInt(text.length());
-        text.replace(at, at + random.nextInt(2), "" + marks.charAt(random.nextInt(marks.length())));
-      }
-      try {
-        read(text.toString().getBytes(UTF_8));
-      } catch (ConfigException e) {
-        assertThat(e).as("seed %d", seed).hasMessageStartingWith("f.yaml");
-        refused++;
-      }
-    }
-    assertThat(refused).isBetween(2000, 2999);
   }
 }

@@ -73,7 +73,7 @@ class CommandsTest {
   void aLookupPastItsDeadlineIsAnError() throws IOException {
     rig.slow.hold();
     client.send(frame("GET", "slow:1"));
-    await().until(() -> rig.slow.fetches.get() == 1);
+    rig.awaitSlowFetches(1);
     rig.time.advance(Duration.ofMillis(500));
     assertThat(client.read()).asString().startsWith("-TIMEOUT");
     await().until(() -> rig.engine.measure().failedPages() == 1);
@@ -85,7 +85,7 @@ class CommandsTest {
     rig.slow.hold();
     client.send(frame("GET", "slow:1") + frame("MGET", "reviews:1", "reviews:1"));
     client.send(frame("GET", "slow:2"));
-    await().until(() -> rig.slow.fetches.get() == 2);
+    rig.awaitSlowFetches(2);
     rig.time.pause(Duration.ofSeconds(3));
     rig.slow.release();
     rig.time.advance(Duration.ZERO);
@@ -101,7 +101,7 @@ class CommandsTest {
     client.call("GET", "reviews:1");
     rig.slow.hold();
     client.send(frame("GET", "slow:1") + frame("GET", "reviews:1") + "PING\r\nGET slow:2\r\n");
-    await().until(() -> rig.slow.fetches.get() == 2);
+    rig.awaitSlowFetches(2);
     rig.time.advance(Duration.ofMillis(200));
     rig.slow.release();
     assertThat(Arrays.asList(client.read(), client.read(), client.read(), client.read()))
@@ -114,7 +114,7 @@ class CommandsTest {
   void aReplyKeepsTheProtocolThatItsCommandWasSentIn() throws IOException {
     rig.slow.hold();
     client.send("GET slow:9\r\nHELLO 3\r\nGET slow:8\r\nQUIT\r\n");
-    await().until(() -> rig.slow.fetches.get() == 2);
+    rig.awaitSlowFetches(2);
     rig.slow.release();
     assertThat(new String(client.socket.getInputStream().readAllBytes(), UTF_8))
         .startsWith("$-1\r\n%7\r\n")
@@ -157,7 +157,7 @@ class CommandsTest {
   void thePageOfAClientThatGaveUpIsStillBlamed() throws IOException {
     rig.slow.hold();
     client.send(frame("GET", "slow:1"));
-    await().until(() -> rig.slow.fetches.get() == 1);
+    rig.awaitSlowFetches(1);
     client.socket.setSoLinger(true, 0);
     client.close();
     await().until(() -> rig.server.clients().connections() == 0);
@@ -170,7 +170,7 @@ class CommandsTest {
     rig.slow.hold();
     client.send("GET slow:1\n");
     client.socket.shutdownOutput();
-    await().until(() -> rig.slow.fetches.get() == 1);
+    rig.awaitSlowFetches(1);
     rig.slow.release();
     assertThat(client.read()).isEqualTo("late");
     assertThat(client.atEnd()).isTrue();
@@ -180,7 +180,7 @@ class CommandsTest {
   void stoppingAnswersThePagesInFlight() throws Exception {
     rig.slow.hold();
     client.send(frame("GET", "slow:1"));
-    await().until(() -> rig.slow.fetches.get() == 1);
+    rig.awaitSlowFetches(1);
     rig.server.clients().drain();
     rig.slow.release();
     assertThat(client.read()).isEqualTo("late");

@@ -65,8 +65,7 @@ class DeadlineTest {
       rig.server.backendsChanged();
       RawClient client = rig.connect();
       client.send(frame("GET", "costly:1") + frame("GET", "costly:2") + frame("GET", "slow:1"));
-      await().until(() -> rig.slow.fetches.get() == 1);
-      rig.connect().call("PING");
+      rig.awaitSlowFetches(1);
       rig.time.advance(Duration.ofMillis(250));
       assertThat(client.read()).asString().startsWith("-TIMEOUT");
       assertThat(client.read()).asString().startsWith("-TIMEOUT");

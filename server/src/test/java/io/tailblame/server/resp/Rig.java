@@ -1,5 +1,7 @@
 package io.tailblame.server.resp;
 
+import static org.awaitility.Awaitility.await;
+
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -51,6 +53,14 @@ final class Rig implements AutoCloseable {
 
   int port() {
     return server.address().port();
+  }
+
+  /**
+   * Waits until the slow backend has had this many fetches, and their deadlines' timers are set.
+   */
+  void awaitSlowFetches(int count) {
+    await().until(() -> slow.fetches.get() == count);
+    network.loops().submit(() -> {}).syncUninterruptibly();
   }
 
   RawClient connect() throws IOException {

@@ -2,7 +2,6 @@ package io.tailblame.server.resp;
 
 import static io.tailblame.server.RawClient.frame;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.tailblame.server.RawClient;
 import java.io.IOException;
@@ -38,9 +37,7 @@ class StallsTest {
 
       rig.slow.hold();
       client.send(frame("GET", "slow:1"));
-      await().until(() -> rig.slow.fetches.get() == 1);
-      // The loop has set the deadline's timer by the time that it serves another client.
-      rig.connect().call("PING");
+      rig.awaitSlowFetches(1);
       rig.time.advance(Duration.ofMillis(fetchMillis));
       rig.slow.release();
 
