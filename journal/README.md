@@ -8,6 +8,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | The score | [allocation](allocation.md) | What is a byte worth to each backend? |
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
+| | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |

@@ -46,11 +46,38 @@ We expected it to be unstable. It tied on the generated scenarios and won on all
 keys more finely than a sampled curve can, and each server finds its own split. We kept shares, for reasons that are not about
 the score. Floors, ceilings, the limit on a donor's loss, the space for copies and the operator's view all need them, and the
 prototype had none of those, nor a wire format. Using the costs only to pick among donors, under the same shares, gave 15.6 / 3.44
-on the generated ones and was not run on the rest. Costs within loose shares are the first thing to try next.
+on the generated ones and was not run on the rest. That was release 0.1.0.
+
+## Costs within loose bounds
+
+0.2.0 took the loser's idea after all (`7bbd9ae`; `d517d37` has the shares that it replaced). A policy carries a cost and two bounds
+for each backend. The least bound holds the floor and the limit on a donor's loss. The most bound holds the ceiling. The share became
+a forecast, for the operator. [Fetch budgets](pacing.md) came in the same commit, so these are compared with them off:
+
+| | shares (0.1.0) | costs, `--pacing off` (`883c062`) |
+| --- | --- | --- |
+| Larkspur/5, seed 1 | 2.5 / 1.37 | 0.56 / 0.099, but with [prefetching](refetch.md#prefetching) too |
+| quick, 40 servers, 3 seeds (budgets on) | 0 / 0.037 | 0 / 0.035 |
+| `stale-policy`, 3 seeds | 23–25 / 9.0–9.7 | 27–28 / 10.3 |
+| `blind-late`, seed 1 against 3 seeds | 5–10 / 1.6–3.1 | 6.7 / 1.8 |
+| The blind scenario with everything heard, seed 1 | 0 / 0.06 | 3.3 / 0.66 |
+
+So it is no clean win. On Larkspur/5, with budgets and no prefetching for either, it is level with one shared cache (1.94 / 0.42 against
+2.22 / 0.42), where shares had been a fifth worse. It is worse than shares where equal backends take turns. There a slow backend that is far from its ceiling goes on buying space (to 60% of the cache), and the next offender starts from 8%.
+It refills at half a percent a second and sits at its ceiling for ten. We saw this in our own scenario and did not tune for it.
+
+Two things had to be added that the prototype lacked:
+
+- **A most bound from the miss curve.** The store counts a key's uses, and cannot tell which were misses all the same. It would pay
+  for a costly backend's expired and changed keys.
+- **Copies keep to their part.** They could push a backend past its most, and so evict its homes.
+
+The discount on guessed ceilings, below, now stops at 1.5 and not 2, since it starved the next backend to slow down. And the
+queues of a cold start no longer count as evidence for those guesses.
 
 ## The limit
 
-On the 23 generated scenarios where every baseline misses 5% of windows or more, the median of our slow pages over the best
+These figures, and those below, are from 0.1.0. On the 23 generated scenarios where every baseline misses 5% of windows or more, the median of our slow pages over the best
 baseline's is 0.98. The aim was 0.5. The 16 GB cache gets 0.81: in most of them, a backend cannot serve even the misses that
 no size cures. The geometric mean over all 32 is 0.83, and
 one scenario (seed 10) is more than 20% worse than the best baseline. There a second offender needs most of the cache while the

@@ -42,10 +42,38 @@ On `thousand.yaml`, whose backends have many writes and cold keys, four real ser
 cache at all. We had only tried backends that mostly hit. Refetches are now also held to three quarters of the hits, so they spend only what
 the cache has saved. That binds below a hit ratio of about two thirds. The figures above are from before it.
 
-## What is left
+## What was left
 
-All six windows that remain are `pricing`, five times slower at the peak. It can then serve 6.5% of its lookups, and about 9% are keys that the server
-has never seen. Three allocators with very different priors gave the same six. Only pooling cures that.
+All six windows that remained were `pricing`, five times slower at the peak. It can then serve 6.5% of its lookups, and about 9% are keys that the server
+has never seen. Three allocators with very different priors gave the same six. We thought that only pooling could cure that.
 
-Two things were not built. Fetching every key that the feed names, cached or not, would by our estimate leave `pricing` at 7%, still over. And holding back
-fetches from a backend that queues would save many of its pages but few windows.
+## Prefetching
+
+We had estimated that fetching every key that the feed names, cached or not, would leave `pricing` at 7% and still over, and did not
+build it. The estimate was about right, and the conclusion wrong. It lands at 6.3 to 6.7%, and a backend that is 5 to 15% over its ceiling
+for 20 s queues for a few windows, where one that is 40% over fails most pages for the whole spell.
+
+Larkspur with 5 servers, seed 1, when it was built (`eded3cd`):
+
+| | windows over goal | slow pages |
+| --- | --- | --- |
+| One shared cache | 1.9% | 0.36% |
+| The same, of 1 TB | 1.9% | 0.31% |
+| `tail-blame`, which picks the backends to prefetch | 0.8% | 0.10% |
+| One shared cache, prefetching for every backend | 0.6% | 0.07% |
+
+After the last changes to pacing (`3cd7c63`) the same seed gave `tail-blame` 1.67% / 0.40%, or 1.94% / 0.42% with no prefetching, and the shared
+cache 0.83% / 0.16% with it. One spell on a knife's edge decides each of these, so one seed at this size proves little.
+
+The gain is prefetching's, and none of it comes from moving bytes. What the allocator adds is the choice: it asks only for backends whose
+first sightings do harm and whose values are cheap, and spares the others the load. `simulate --prefetch on` exists so that the baselines
+can have it too.
+
+Prefetching hides its own need: once the misses are gone, so is the harm that justified it. So a backend that has it is judged four times
+more kindly. A key over the size limit, which no lookup could ask for, was prefetched all the same until `9fac037`.
+
+## Refetches made their own queue
+
+Forty servers that are each idle at a backend can still queue there together. A server now rests its refetches after any answer three times
+slower than usual. The first form also rested for a backend known to be slow, all of whose answers are, and so lost the small ration that
+kept its hottest keys fresh (`c93df37`).

@@ -1,0 +1,46 @@
+# Pacing an overloaded backend
+
+## The problem
+
+A backend that is 10% past its ceiling has the workers for nine fetches in ten. Yet with a queue served in order of arrival, all ten wait
+until the deadline. On `harmful-moves` under RobinHood, `catalog` runs at about its ceiling and 57% of pages were slow. `max_fetches` does
+not help: it is a fixed number on each server, and a fleet often has more servers than the backend has workers.
+
+## The design
+
+The controller sees the whole fleet's fetches in flight and their latency, so it sets the budget (`Throttle`), and servers keep to it on
+average (`Pacer`). A limit found by each server alone was not built: one server has too few fetches in flight to measure a queue by, and the
+right limit is often under one. The budget counts fetches in flight and not fetches a second, so it loosens by itself when the backend
+recovers. Every policy gets it, so it flatters none.
+
+## With and without
+
+At `883c062`, pool off, seed 1, as *windows over goal / slow pages / failed pages*, in percent.
+
+| | `--pacing off` | on |
+| --- | --- | --- |
+| `stale-policy`, `tail-blame` | 27.5 / 10.3 / 7.7 | 17.5 / 3.1 / 1.8 |
+| `stale-policy`, `robinhood` | 66.7 / 28.3 / 24.0 | 54.2 / 5.4 / 3.6 |
+| `stale-policy`, `static` | 80 / 34.2 / 31.8 | 80 / 6.4 / 3.0 |
+| `harmful-moves`, 4 GB at once | 90 / 57.2 / 56.9 | 90 / 5.7 / 4.8 |
+| `blind-late` | 6.7 / 1.8 / 0.9 | the same: no budget started |
+| Larkspur with 5 servers, `--duration 20m`, seed 1 | 0.83 / 0.13 / 0 | 2.5 / 0.53 / 0 |
+| The same, seed 2 | 0.42 / 0.036 / 0 | 0.42 / 0.046 / 0 |
+
+We feared that it would trade late pages for failed ones. Both fall, by three to ten times. It saves few windows, since the excess is still
+over 1% of pages. It helps the baselines more than it helps us, and so narrows our lead on slow pages.
+
+Larkspur's scored spells never fail a lookup, so no budget starts in them. Its warm-up has several, where a budget cuts slow pages from
+45–65% to about 12%. Why seed 1 is then worse an hour later is not proved. Its two overloads are on a knife's edge, and `stock` enters the
+first with a hit ratio half a point lower; refetches stop under a budget, which may be the reason.
+
+## Wrong guesses
+
+**That latencies can tell a queue from a slow backend.** The first version started a budget when latencies bunched. An outside check added
+a flat delay to a healthy service, which bunches them too, and the budget failed lookups that would have been answered in time. A budget now
+starts only when lookups are failing already (`ef6b3d5`). The price is that a queue runs unchecked until it reaches the deadline.
+
+**That an idle server saves slack by itself.** Slack is counted in turns of the backend's latency, and a server that had timed no fetch had no
+turn, so it might never send one.
+
+**That a budget belongs in the saved policy.** A restarted server brought it back, and held a healthy backend's fetches for up to 5 s (`3f91b85`).
