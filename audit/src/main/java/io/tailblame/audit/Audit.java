@@ -9,6 +9,7 @@ import io.tailblame.audit.History.Answer;
 import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Page;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -142,7 +143,7 @@ public final class Audit implements Callable<Integer> {
         load.longestStallMs, load.longestStallFrom);
     verdict.print(System.out);
     if (!verdict.broken().isEmpty()) {
-      Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());
+      keep(history, root);
       return 1;
     }
     for (Path path : tree(root)) {
@@ -172,6 +173,14 @@ public final class Audit implements Callable<Integer> {
             .filter(Key::isUnread)
             .collect(groupingBy(Key::backend, counting())),
         history.footprints.stream().mapToLong(Footprint::peakBytes).max().orElse(0) >> 20);
+  }
+
+  private static void keep(History history, Path root) throws IOException {
+    Files.write(root.resolve("faults"), history.faults.stream().map(Object::toString).toList());
+    Files.write(root.resolve("budgets"), history.budgets.stream().map(Object::toString).toList());
+    Files.write(
+        root.resolve("failed-pages"),
+        history.pages.stream().filter(page -> !page.error().isEmpty()).map(Page::brief).toList());
   }
 
   /** Lists a directory's contents before the directory. */

@@ -16,11 +16,14 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
@@ -163,27 +166,27 @@ final class Fleet {
     return status(controller.httpPort()).contains("\"LEADING\"");
   }
 
-  /** The most that any controller shows. */
-  double fetchBudget(Backend backend) {
-    return controllers.stream()
-        .mapToDouble(c -> meter(c.httpPort(), "tailblame_fleet_fetch_budget", backend))
-        .max()
-        .orElseThrow();
+  /** Those above zero. Empty too if it does not answer. */
+  Map<Backend, Double> fetchBudgets(Controller controller) {
+    Map<Backend, Double> budgets = meters(controller.httpPort(), "tailblame_fleet_fetch_budget");
+    budgets.values().removeIf(budget -> budget <= 0);
+    return budgets;
   }
 
   /** How many of that server's lookups have found an entry too old. */
   long expired(Server server, Backend backend) {
-    return (long) meter(server.httpPort(), "tailblame_expired_total", backend);
+    Double expired = meters(server.httpPort(), "tailblame_expired_total").get(backend);
+    return Objects.requireNonNull(expired).longValue();
   }
 
-  private double meter(int httpPort, String name, Backend backend) {
-    String meter = name + "{cache=\"" + backend.label + "\"}";
-    return get(httpPort, "/metrics")
-        .lines()
-        .filter(line -> line.startsWith(meter))
-        .mapToDouble(line -> Double.parseDouble(line.substring(meter.length())))
-        .findFirst()
-        .orElseThrow(() -> new IllegalStateException("no " + meter + " on port " + httpPort));
+  private Map<Backend, Double> meters(int httpPort, String name) {
+    Map<Backend, Double> meters = new EnumMap<>(Backend.class);
+    Pattern meter = Pattern.compile(name + "\\{cache=\"(\\w+)\"} (\\S+)");
+    for (Matcher line = meter.matcher(get(httpPort, "/metrics")); line.find(); ) {
+      meters.put(
+          Backend.valueOf(line.group(1).toUpperCase(Locale.ROOT)), Double.valueOf(line.group(2)));
+    }
+    return meters;
   }
 
   static boolean refreshes(Child server) throws IOException {

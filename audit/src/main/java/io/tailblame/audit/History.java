@@ -20,6 +20,7 @@ final class History {
   final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
   final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
   final Collection<Footprint> footprints = new ConcurrentLinkedQueue<>();
+  final Collection<Budget> budgets = new ConcurrentLinkedQueue<>();
 
   static double now() {
     return (System.nanoTime() - START_NANOS) / 1e6;
@@ -41,6 +42,10 @@ final class History {
       String server, Read read, double sent, double arrived, List<Answer> answers, String error) {
     Page {
       answers = new Packed(answers);
+    }
+
+    String brief() {
+      return "%s %s %.1f..%.1f %s".formatted(server, read, sent, arrived, error);
     }
   }
 
@@ -111,6 +116,9 @@ final class History {
 
   /** How many cached keys a server had to fetch when they were read again after over 2 s. */
   record Reread(String server, Backend backend, int keys, long hits, long fetched, long expired) {}
+
+  /** Fetches a second, as a controller showed them. */
+  record Budget(String controller, double arrived, Map<Backend, Double> budgets) {}
 
   /** The most memory that a server's process had. */
   record Footprint(String server, long capacityBytes, long peakBytes) {}

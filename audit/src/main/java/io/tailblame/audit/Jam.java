@@ -62,7 +62,9 @@ final class Jam {
           boolean paced = false;
           while (!paced && History.now() < giveUp) {
             Threads.sleep(200);
-            paced = fleet.fetchBudget(BACKEND) > 0;
+            paced =
+                fleet.controllers.stream()
+                    .anyMatch(c -> fleet.fetchBudgets(c).containsKey(BACKEND));
           }
           verdict.check(Promise.PACED, paced, () -> "no budget by %.0f".formatted(giveUp));
           Threads.sleep(PACED_MS);

@@ -2,7 +2,9 @@ package io.tailblame.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.audit.Fleet.Controller;
 import io.tailblame.audit.Fleet.Server;
+import io.tailblame.audit.History.Budget;
 import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
@@ -10,6 +12,7 @@ import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 final class Load {
   static final int INFO_PERIOD_MS = 50;
   private static final int CHASE_PERIOD_MS = 100;
+  private static final int BUDGET_PERIOD_MS = 500;
   private static final int PAGE_KEYS = 50;
 
   /** Most writes go to this many of the hottest keys. */
@@ -58,6 +62,7 @@ final class Load {
         tasks.add(() -> read(fleet.client(server), random));
       }
     }
+    fleet.controllers.forEach(controller -> tasks.add(() -> watch(controller)));
     tasks.add(this::timeStalls);
     tasks.forEach(task -> threads.add(Threads.start(task::run)));
   }
@@ -167,6 +172,16 @@ final class Load {
     while (running) {
       client.info().ifPresent(history.infos::add);
       Threads.sleep(INFO_PERIOD_MS);
+    }
+  }
+
+  private void watch(Controller controller) {
+    while (running) {
+      Map<Backend, Double> budgets = fleet.fetchBudgets(controller);
+      if (!budgets.isEmpty()) {
+        history.budgets.add(new Budget(controller.child().name, History.now(), budgets));
+      }
+      Threads.sleep(BUDGET_PERIOD_MS);
     }
   }
 

@@ -173,7 +173,6 @@ final class PageJudge {
   private String describe(Page page) {
     List<Fault> near =
         faults.stream().filter(f -> f.overlaps(page.sent() - RECOVERY_MS, page.arrived())).toList();
-    return "%s %s %.1f..%.1f %s; faults %s"
-        .formatted(page.server(), page.read(), page.sent(), page.arrived(), page.error(), near);
+    return page.brief() + "; faults " + near;
   }
 }
