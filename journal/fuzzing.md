@@ -1,4 +1,6 @@
-# Fuzzing what backends send
+# Fuzzing
+
+## What backends send
 
 The wire's parsers were fuzzed from the start. Those that read a backend's replies, the allocator's learned state and
 page logs were not, since their input comes from trusted places. But a parser that hangs or guesses does the same harm
@@ -21,3 +23,36 @@ Damage that leaves a message well formed cannot be detected, so the tests assert
 accepted: a value is a whole record of the reply, a position never goes back, a key stays in its place in the URL.
 One such assertion was wrong at first: damage can make a valid table whose key is its second column, which the delete that
 followed left null. After a table's description, that delete now holds the key in both.
+
+## The long run
+
+12 seeds (2401 to 2404, 2501 to 2504, 2601 to 2602, 2701 to 2702), on commits from `26a9c12` to `b3848ed`, with a 512 MB heap. Each was
+[the documented command](../docs/security.md#tests), cut down to the tests that fuzz, and took about 11 minutes on one core of an AMD EPYC.
+
+| input | million cases |
+| --- | --- |
+| The Redis protocol: whole, split and damaged | 36 |
+| Handshakes and frames | 24 |
+| Peer messages | 12 |
+| Reports, in both formats, each then put through a controller's round | 24 |
+| Controllers' messages, in both formats | 24 |
+| Policies, in both formats, each then applied to a store | 24 |
+| A relay's polls and answers | 24 |
+| The saved policy | 12 |
+| Learned state | 14 |
+| HTTP feed and batch replies, `since`, keys in URLs, whole responses | 54 |
+| PostgreSQL's replication messages | 12 |
+| Redis's reply to `MGET` | 12 |
+| The fleet file and scenarios | 5 |
+| Page logs | 6 |
+
+In these 283 million cases no parser crashed, hung, passed its cap on memory or gave a wrong answer. The fuzzer has no
+feedback from coverage, so it finds little that is more than a few edits from its samples.
+
+Before the run, the fleet file and scenarios had no fuzzer, and the Redis protocol's always used the same seeds and had no caps.
+The latter then failed on four seeds through its own fault. Its rig kept every embedded event loop, the collector paused, and a
+timer of 200 ms closed the channel in mid-case. It now freezes time and renews the rig, and passes on those seeds.
+
+Not fuzzed: what Netty, Jedis, the JDBC driver and Jackson parse for us, a few one-line splits such as `pg_current_snapshot()`, and the
+messages between the lab's own processes. 6,296 damaged requests to the five ports of a live server and controller left both
+serving, with no error logged.
