@@ -1,20 +1,24 @@
 package io.tailblame.audit;
 
 import io.tailblame.audit.Fleet.Controller;
+import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.Threads.Task;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 
 /**
  * Makes a backend queue until servers are told to hold their fetches back, and then mends it. The
- * budget must not outlast the queue, even if no controller is left to lift it.
+ * budget must not outlast the queue, even if no controller is left to lift it. Nor may one lengthen
+ * a plain outage.
  */
 final class Jam {
   private static final Backend BACKEND = Backend.CATALOG;
   private static final int KEYS_PER_SECOND = 200;
   private static final int PATIENCE_MS = 20_000;
   private static final int PACED_MS = 3000;
+  private static final List<Integer> OUTAGES_MS = List.of(2700, 6000);
 
   /** How long a mended backend is watched, once its excuse has run out. */
   private static final int WATCH_MS = 3000;
@@ -35,6 +39,35 @@ final class Jam {
     Threads.sleep(PageJudge.RECOVERY_MS);
     jam.jam(() -> {});
     jam.withControllersLost();
+    for (int millis : OUTAGES_MS) {
+      jam.outage(millis);
+    }
+  }
+
+  /**
+   * Three backends stall with no queue, which a budget cannot help. The relays stay away for
+   * longer, so that the mended backends meet many misses.
+   */
+  private void outage(int millis) throws Exception {
+    HttpService service = fleet.service(BACKEND);
+    Effect down = Effect.BACKEND_DOWN;
+    double watchedMs = millis + PageJudge.RECOVERY_MS + WATCH_MS;
+    List<Task> stalls = new ArrayList<>();
+    stalls.add(() -> striker.pause(fleet.redis, down, millis));
+    stalls.add(() -> striker.pause(fleet.postgres.child, down, millis));
+    stalls.add(
+        () ->
+            striker.hold(
+                BACKEND.host(),
+                "takes 1700 ms",
+                down,
+                millis,
+                () -> service.delayMs = 1700,
+                () -> service.delayMs = 1));
+    for (Relay relay : fleet.relays) {
+      stalls.add(() -> striker.pause(relay.child(), Effect.NONE, watchedMs));
+    }
+    Threads.runAll(stalls);
   }
 
   /** A server also restarts meanwhile, from a saved policy that has the budget in it. */

@@ -6,7 +6,7 @@ import io.tailblame.audit.Threads.Task;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Begins a fault, holds it, undoes it and records it. For one thread, whose draws it makes. */
+/** Begins a fault, holds it, undoes it and records it. Only one thread may make its draws. */
 final class Striker {
   final SplittableRandom random;
   private final History history;
