@@ -12,7 +12,8 @@ import java.util.List;
  *
  * <p>A fleet often has more servers than the backend has workers, so a budget may be a fraction.
  * Time spent under it is saved as slack, which lets later fetches go over. A budget counts fetches
- * in flight and not fetches a second, so it loosens by itself when the backend recovers.
+ * in flight and not fetches a second, so it loosens by itself when the backend recovers. Fetches
+ * sent before it began are not charged to it, since they may be from an outage that is over.
  *
  * <p>As slack runs out, fetches are held back in this order: those that are late already, those of
  * a page that needs several, those of a page that needs one, and those that many pages need.
@@ -32,17 +33,21 @@ final class Pacer {
 
   private static final double LATENCY_NEWS = 0.25;
 
-  /** A high guess, until a fetch is timed. With none, an idle server would never save slack. */
-  private static final double UNTIMED_LATENCY_NANOS = 0.5e9;
+  /**
+   * Slack moves in turns of the backend's latency, or of this if that is longer or not yet timed. A
+   * server in debt sends nothing, so it would not otherwise learn of a recovery for many seconds.
+   */
+  private static final double LONGEST_TURN_NANOS = 0.5e9;
 
   private final Clock clock;
   private volatile boolean on;
   private double budget;
+  private long beganNanos;
   private long lapsesNanos;
   private double slack;
   private long settledNanos;
 
-  /** The recent time that a fetch takes, or 0 until one is answered. */
+  /** The recent time that a fetch takes, or 0 until one sent under this budget is answered. */
   private double latencyNanos;
 
   Pacer(Clock clock) {
@@ -59,6 +64,7 @@ final class Pacer {
     if (!on) {
       slack = 0;
       latencyNanos = 0;
+      beganNanos = nowNanos;
       settledNanos = nowNanos;
     }
     budget = fetches;
@@ -72,8 +78,8 @@ final class Pacer {
     }
   }
 
-  void answered(long tookNanos) {
-    if (on) {
+  void answered(long tookNanos, long nowNanos) {
+    if (on && tookNanos <= nowNanos - beganNanos) {
       double news = latencyNanos == 0 ? 1 : LATENCY_NEWS;
       latencyNanos += news * (Math.max(1, tookNanos) - latencyNanos);
     }
@@ -83,9 +89,11 @@ final class Pacer {
   void settle(int inFlight) {
     if (on) {
       long nowNanos = clock.nanos();
-      double turnNanos = latencyNanos == 0 ? UNTIMED_LATENCY_NANOS : latencyNanos;
+      double turnNanos =
+          latencyNanos == 0 ? LONGEST_TURN_NANOS : Math.min(LONGEST_TURN_NANOS, latencyNanos);
       double turns = (nowNanos - settledNanos) / turnNanos;
-      slack = Math.max(-fullSlack(), Math.min(fullSlack(), slack + (budget - inFlight) * turns));
+      double least = latencyNanos == 0 ? 0 : -fullSlack();
+      slack = Math.max(least, Math.min(fullSlack(), slack + (budget - inFlight) * turns));
       settledNanos = nowNanos;
     }
   }

@@ -102,6 +102,34 @@ class PacingTest {
     assertThat(reads).allMatch(PacingTest::isQuick);
   }
 
+  @Test
+  void aBudgetThatComesAsAnOutageEndsDoesNotProlongIt() {
+    server.fetchReplies.delay(1700 * MS, 0);
+    pagesFor(2 * SECOND, 1);
+    server.fetchReplies.delay(MS, 0);
+    limit(0.7f);
+    pagesFor(1700 * MS, 1);
+
+    assertThat(pagesFor(SECOND, 1)).allMatch(PacingTest::isQuick);
+  }
+
+  @Test
+  void aDebtFromAVerySlowSpellIsSoonRepaid() {
+    server.fetchReplies.delay(1700 * MS, 0);
+    limit(2);
+    pagesFor(20 * MS, 1);
+    time.pass(4 * SECOND);
+    limit(2);
+    pagesFor(20 * MS, 20);
+    assertThat(server.fetches).isEqualTo(21);
+    server.fetchReplies.delay(MS, 0);
+    time.pass(1700 * MS);
+    limit(2);
+    time.pass(1600 * MS);
+
+    assertThat(pagesFor(SECOND, 1)).allMatch(PacingTest::isQuick);
+  }
+
   private static boolean isQuick(Read read) {
     return read.content.equals("v0") && read.tookNanos < FETCH_NANOS + 5 * MS;
   }
