@@ -95,16 +95,19 @@ public final class PostgresBackend {
     return this;
   }
 
-  /** Returns a source that connects when it is first used. */
+  /** Returns a source, which at once tries a connection in the background to load the driver. */
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
     String sql = requiredQuery();
     Allowance allowance = new Allowance();
-    return new FetchThreads(
-        "tailblame-postgres",
-        dataset(),
-        connections,
-        () -> QueryLink.open(database, sql, allowance));
+    var source =
+        new FetchThreads(
+            "tailblame-postgres",
+            dataset(),
+            connections,
+            () -> QueryLink.open(database, sql, allowance));
+    source.warmUp();
+    return source;
   }
 
   /** Returns every setting that decides the values or their feed, which no credential does. */

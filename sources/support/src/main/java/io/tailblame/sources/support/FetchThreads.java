@@ -78,6 +78,24 @@ public final class FetchThreads implements OpenSource {
     threads.allowCoreThreadTimeOut(true);
   }
 
+  /**
+   * Opens and closes one connection in the background, so that the first fetch does not wait for
+   * the client's code to load. Call it before any fetch.
+   */
+  public synchronized void warmUp() {
+    working++;
+    threads.execute(
+        () -> {
+          try {
+            connector.call().close();
+          } catch (Exception ignored) {
+            // The first fetch will meet the same failure, and report it.
+          } finally {
+            work();
+          }
+        });
+  }
+
   @Override
   public void fetch(Batch batch) {
     String refusal = null;

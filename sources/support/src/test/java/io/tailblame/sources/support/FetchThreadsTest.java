@@ -8,6 +8,7 @@ import io.tailblame.sources.testkit.Outcomes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -73,6 +74,30 @@ class FetchThreadsTest {
     assertThat(Outcomes.of("b").from(source)).containsExactly("b");
     assertThat(requests).hasSize(3);
     assertThat(closed).hasValue(2);
+  }
+
+  @Test
+  void aWarmUpConnectsUnaskedAndSendsNothing() {
+    source.warmUp();
+    eventually().until(() -> closed.get() == 1);
+    assertThat(Outcomes.of("a").from(source)).containsExactly("a");
+    assertThat(requests).containsExactly(List.of("a"));
+  }
+
+  @Test
+  void aWarmUpThatFailsCostsNoFetch() {
+    AtomicInteger tries = new AtomicInteger();
+    Callable<FetchThreads.Link> connector =
+        () -> {
+          if (tries.incrementAndGet() == 1) {
+            throw new IOException("refused");
+          }
+          return new EchoLink();
+        };
+    try (FetchThreads cold = new FetchThreads("test", "", 1, connector)) {
+      cold.warmUp();
+      assertThat(Outcomes.of("a").from(cold)).containsExactly("a");
+    }
   }
 
   @Test
