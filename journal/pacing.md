@@ -44,3 +44,10 @@ starts only when lookups are failing already (`ef6b3d5`). The price is that a qu
 turn, so it might never send one.
 
 **That a budget belongs in the saved policy.** A restarted server brought it back, and held a healthy backend's fetches for up to 5 s (`3f91b85`).
+
+**That it loosens by itself when the backend recovers.** It does only if something is sent. The outside check paused Redis, or gave a service
+a latency of 1.7 s, and saw lookups time out for up to 4.7 s after the backend was well. The budget had begun as the outage ended, on the
+evidence of its late answers. Those answers were then charged to it, and set the length of a turn to seconds, so the server was in debt, sent
+nothing, and learned nothing. Fetches from before a budget are now free, and a turn is at most half a second (`3bc7ec6`). We also tried
+letting one quick answer reset the latency. Our test passed without it, since the average falls within some twenty answers once any are sent.
+A trial fetch from every idle server was not built: a thousand of them would keep a small backend overloaded.
