@@ -36,7 +36,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  *
  * <p>A slow poll is repeated on the next server, and the first answer wins. But the slowness may be
  * this process's own, and then repeats would feed it. So "slow" is measured against the last answer
- * that won, repeats back off, and callers share an {@link Inquiry}.
+ * that won, repeats back off, and callers share an {@link Inquiry}. Or every server may be busy, so
+ * a poll is not repeated while its server is sending answers, and no more than two work on it at
+ * once.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
 public final class FeedClient implements AutoCloseable {
@@ -50,6 +52,7 @@ public final class FeedClient implements AutoCloseable {
 
   private static final long WATCH_MILLIS = 100;
   private static final int MAX_DOUBLINGS = 4;
+  private static final int MAX_ASKED_AT_ONCE = 2;
 
   private record Call(Subject subject, Caller caller) {}
 
@@ -126,11 +129,17 @@ public final class FeedClient implements AutoCloseable {
     long nowNanos = Clock.SYSTEM.nanos();
     for (Inquiry inquiry : List.copyOf(open.values())) {
       long backoffNanos = SLOW_NANOS << Math.min(inquiry.polls - 1, MAX_DOUBLINGS);
-      if (nowNanos - inquiry.lastSentNanos <= Math.max(backoffNanos, 2 * roundTripNanos)) {
+      long patienceNanos = Math.max(backoffNanos, 2 * roundTripNanos);
+      if (nowNanos - inquiry.lastSentNanos <= patienceNanos) {
         continue;
       }
       if (!inquiry.isWanted()) {
         open.remove(inquiry.subject);
+        continue;
+      }
+      if (servers.size() > 1
+          && (inquiry.polls - inquiry.refusals >= MAX_ASKED_AT_ONCE
+              || nowNanos - route(inquiry).heardNanos <= patienceNanos)) {
         continue;
       }
       if (!servers.isEmpty()) {
@@ -157,7 +166,7 @@ public final class FeedClient implements AutoCloseable {
     if (open.remove(inquiry.subject, inquiry)) {
       roundTripNanos = Math.min(Clock.SYSTEM.nanos() - sent.nanos(), SLOW_NANOS << MAX_DOUBLINGS);
       routes.put(inquiry.subject.backend(), by);
-      if (!changes.more() && changes.ageNanos() > OLD_EVIDENCE_NANOS) {
+      if (!changes.more() && changes.ageNanos() > OLD_EVIDENCE_NANOS - roundTripNanos) {
         leave(by, inquiry);
       }
       inquiry.answer(changes, sent.nanos());
@@ -187,6 +196,7 @@ public final class FeedClient implements AutoCloseable {
     final Link link;
     final Map<Long, Sent> waiting = new HashMap<>();
     final List<Poll> unsent = new ArrayList<>();
+    long heardNanos = Clock.SYSTEM.nanos();
 
     Server(Link link) {
       this.link = link;
@@ -210,6 +220,7 @@ public final class FeedClient implements AutoCloseable {
     @Override
     public void received(Link link, ByteBuf frame) {
       Server server = server(link);
+      server.heardNanos = Clock.SYSTEM.nanos();
       for (Answer answer : FeedCodec.readAnswers(frame)) {
         Sent sent = server.waiting.remove(answer.id());
         Changes changes = answer.changes();

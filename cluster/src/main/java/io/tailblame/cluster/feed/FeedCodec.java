@@ -20,8 +20,10 @@ final class FeedCodec {
   /** The most keys in an answer, which bounds what reading one can allocate. */
   static final int MAX_KEYS = 1 << 18;
 
-  /** Answers are added to a frame until it has this many bytes, so under {@link #MAX_KEYS} keys. */
-  static final int FULL_FRAME_BYTES = 2 * MAX_KEYS;
+  /**
+   * Answers are added to a frame until it has this many bytes: far under {@link #MAX_KEYS} keys.
+   */
+  static final int FULL_FRAME_BYTES = 32 << 10;
 
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
   private static final int ANSWER_OVERHEAD_BYTES = 64;

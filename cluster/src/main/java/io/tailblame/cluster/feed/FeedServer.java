@@ -1,5 +1,7 @@
 package io.tailblame.cluster.feed;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -11,12 +13,16 @@ import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +31,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every poll is answered, if only with a failure. The answers that are ready at once go back
  * together, and the rest as they come, so a slow feed holds up no other.
+ *
+ * <p>A reader that is far behind gets a frame at a time, in turn with the others. If a fleet of
+ * them were each answered in full, the links would time out first, and all would ask again for
+ * more.
  */
 public final class FeedServer implements AutoCloseable {
   private static final int MAX_WAITING_A_FEED = 8192;
@@ -33,9 +43,12 @@ public final class FeedServer implements AutoCloseable {
   private record Offer(ChangeFeed feed, Semaphore room) {}
 
   private final Map<String, Offer> offers = new ConcurrentHashMap<>();
+  private final Map<Link, Queue<Poll>> backlogs = new HashMap<>();
+  private final ScheduledExecutorService loops;
   private final Listener listener;
 
   public FeedServer(Network network, Address address) {
+    loops = network.loops();
     listener = network.listen(address, FeedCodec.PROTOCOL, "feed", this::received);
   }
 
@@ -52,11 +65,41 @@ public final class FeedServer implements AutoCloseable {
     return listener.address();
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // An answer's future never fails.
   private void received(Link link, ByteBuf frame) {
+    if (enqueue(link, FeedCodec.readPolls(frame))) {
+      takeTurn(link);
+    }
+  }
+
+  /** Returns whether the link needs a turn, having none under way or to come. */
+  private synchronized boolean enqueue(Link link, List<Poll> polls) {
+    Queue<Poll> backlog = backlogs.putIfAbsent(link, new ArrayDeque<>(polls));
+    if (backlog != null && backlog.size() + polls.size() > FeedCodec.MAX_POLLS) {
+      link.close();
+    } else if (backlog != null) {
+      backlog.addAll(polls);
+    }
+    return backlog == null;
+  }
+
+  private synchronized @Nullable Poll next(Link link) {
+    Poll poll = requireNonNull(backlogs.get(link)).poll();
+    if (poll == null) {
+      forget(link);
+    }
+    return poll;
+  }
+
+  private synchronized void forget(Link link) {
+    backlogs.remove(link);
+  }
+
+  /** Answers a link's polls until a frame is full, and leaves the rest for a later turn. */
+  @SuppressWarnings("FutureReturnValueIgnored") // An answer's future never fails.
+  private void takeTurn(Link link) {
     List<Answer> ready = new ArrayList<>();
     long readyBytes = 0;
-    for (Poll poll : FeedCodec.readPolls(frame)) {
+    for (Poll poll = next(link); poll != null; poll = next(link)) {
       CompletableFuture<Answer> answer = ask(poll);
       if (answer.isDone()) {
         ready.add(answer.join());
@@ -65,11 +108,12 @@ public final class FeedServer implements AutoCloseable {
         answer.thenAccept(late -> send(link, List.of(late), late.maxBytes()));
       }
       if (readyBytes >= FeedCodec.FULL_FRAME_BYTES) {
-        if (!send(link, ready, readyBytes)) {
-          return;
+        if (send(link, ready, readyBytes)) {
+          loops.schedule(() -> takeTurn(link), 1, MILLISECONDS);
+        } else {
+          forget(link);
         }
-        ready.clear();
-        readyBytes = 0;
+        return;
       }
     }
     if (!ready.isEmpty()) {

@@ -21,8 +21,10 @@ import io.tailblame.source.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -170,6 +172,77 @@ class FeedTest {
           assertThatThrownBy(remote.changesSince(START)::join).hasMessageContaining("IOException");
           return polls.get() == 2;
         });
+  }
+
+  @Test
+  void noMoreThanTwoBusyRelaysWorkOnAQuestion() {
+    List<CompletableFuture<Changes>> asked = new CopyOnWriteArrayList<>();
+    AtomicInteger mostAtOnce = new AtomicInteger();
+    ChangeFeed busy =
+        since -> {
+          mostAtOnce.accumulateAndGet(
+              1 + (int) asked.stream().filter(poll -> !poll.isDone()).count(), Math::max);
+          CompletableFuture<Changes> poll = new CompletableFuture<>();
+          asked.add(poll);
+          return poll;
+        };
+    List<FeedServer> relays =
+        Stream.generate(() -> new FeedServer(network, Address.loopback(0))).limit(4).toList();
+    AtomicInteger refusals = new AtomicInteger();
+    for (FeedServer relay : relays) {
+      relay.offer("reviews", busy);
+      relay.offer(
+          "refused",
+          since ->
+              CompletableFuture.failedFuture(
+                  new IllegalStateException("#" + refusals.incrementAndGet())));
+    }
+    FeedClient client = new FeedClient(network, relays.stream().map(FeedServer::address).toList());
+    Await.until(
+        "one poll reaches all",
+        () -> {
+          refusals.set(0);
+          client.feed("refused").changesSince(START).exceptionally(e -> null).join();
+          return refusals.get() == relays.size();
+        });
+
+    var unused = client.feed("reviews").changesSince(START);
+    Await.until("a third is asked", () -> asked.size() >= 3);
+
+    assertThat(mostAtOnce).hasValue(2);
+  }
+
+  @Test
+  void aReaderThatIsFarBehindTakesTurnsWithTheOthers() {
+    try (Network oneLoop = new Network(Security.NONE, 1)) {
+      FeedServer relay = new FeedServer(oneLoop, Address.loopback(0));
+      IntStream.range(0, Changes.MAX_KEYS).forEach(i -> log.append(Key.of("a long key " + i)));
+      CompletableFuture<Boolean> otherTurn = new CompletableFuture<>();
+      AtomicInteger answered = new AtomicInteger();
+      relay.offer("ready", log);
+      relay.offer(
+          "behind",
+          since -> {
+            if (answered.incrementAndGet() == 1) {
+              oneLoop.loops().execute(() -> otherTurn.complete(answered.get() == 1));
+            }
+            return log.changesSince(since);
+          });
+      FeedClient client = new FeedClient(network, List.of(relay.address()));
+      ask(client.feed("ready"), START);
+
+      // On the client's own loop, so that they share a frame.
+      List<Position> positions = IntStream.range(0, 20).mapToObj(i -> new Position(7, i)).toList();
+      var polls =
+          CompletableFuture.supplyAsync(
+                  () -> positions.stream().map(client.feed("behind")::changesSince).toList(),
+                  network.upkeepLoop())
+              .join();
+
+      assertThat(otherTurn.join()).isTrue();
+      assertThat(polls.stream().map(CompletableFuture::join))
+          .containsExactlyElementsOf(positions.stream().map(log::read).toList());
+    }
   }
 
   @Test
