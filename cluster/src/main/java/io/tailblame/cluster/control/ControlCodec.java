@@ -29,6 +29,9 @@ public final class ControlCodec {
   private static final List<Allocation.Mode> MODES =
       List.of(Allocation.Mode.LENDING, Allocation.Mode.HARD, Allocation.Mode.SHARED);
 
+  /** No fleet counts this far, and controllers need room above whatever they are told. */
+  private static final long MAX_COUNTER = 1_000_000_000_000_000_000L;
+
   private ControlCodec() {}
 
   public static void writeReport(ByteBuf out, Report report, int format) {
@@ -148,7 +151,11 @@ public final class ControlCodec {
   }
 
   private static PolicyVersion readVersion(ByteBuf in) {
-    return new PolicyVersion(Wire.readNonNegative(in), Wire.readText(in), in.readLong());
+    long counter = Wire.readNonNegative(in);
+    if (counter > MAX_COUNTER) {
+      throw new IllegalArgumentException("a policy's counter is over " + MAX_COUNTER);
+    }
+    return new PolicyVersion(counter, Wire.readText(in), in.readLong());
   }
 
   private static void writeApplied(ByteBuf out, Report.Applied applied) {

@@ -102,6 +102,17 @@ class ControlCodecTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, Long.MAX_VALUE - 1})
+  void refusesAVersionThatLeavesNoRoomAboveIt(long counter) {
+    Policy last = new Policy(new PolicyVersion(counter, "c", -5), POLICY.allocation());
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writePolicy(out, last, FORMAT));
+
+    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), FORMAT))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContaining("counter");
+  }
+
   @Test
   void aDirectiveSurvivesTheWireAndFuzzing() {
     Directive directive =
