@@ -9,6 +9,13 @@ public final class Example {
 
   public static void main(String[] args) throws Exception {
     if (List.of(args).equals(List.of("time"))) {
+      // A failure would otherwise leave the callers' and the servers' threads running.
+      Thread.currentThread()
+          .setUncaughtExceptionHandler(
+              (thread, failure) -> {
+                failure.printStackTrace();
+                System.exit(1);
+              });
       Timing.run();
       System.exit(0);
     }

@@ -129,7 +129,12 @@ final class Timing {
           if (keys.length > 1) {
             request.POST(HttpRequest.BodyPublishers.ofString("\n" + String.join("\n", keys)));
           }
-          return client.send(request.build(), BodyHandlers.ofByteArray()).body().length;
+          try {
+            return client.send(request.build(), BodyHandlers.ofByteArray()).body().length;
+          } catch (IOException e) {
+            // Java 17's pool now and then closes a connection that it has just handed out.
+            return client.send(request.build(), BodyHandlers.ofByteArray()).body().length;
+          }
         };
     OpenSource source = HttpBackend.at(url + "{key}").batchUrl(url).openSource();
     compare("HTTP", value.length, source, () -> new Caller(bare, () -> {}));
