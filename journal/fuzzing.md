@@ -26,28 +26,31 @@ followed left null. After a table's description, that delete now holds the key i
 
 ## The long run
 
-12 seeds (2401 to 2404, 2501 to 2504, 2601 to 2602, 2701 to 2702), on commits from `26a9c12` to `b3848ed`, with a 512 MB heap. Each was
+15 seeds (2401 to 2406, 2501 to 2505, 2601 to 2602, 2701 to 2702), on commits from `26a9c12` to `f7b6130`, with a 512 MB heap. Each was
 [the documented command](../docs/security.md#tests), cut down to the tests that fuzz, and took about 11 minutes on one core of an AMD EPYC.
 
 | input | million cases |
 | --- | --- |
-| The Redis protocol: whole, split and damaged | 36 |
-| Handshakes and frames | 24 |
-| Peer messages | 12 |
-| Reports, in both formats, each then put through a controller's round | 24 |
-| Controllers' messages, in both formats | 24 |
-| Policies, in both formats, each then applied to a store | 24 |
-| A relay's polls and answers | 24 |
-| The saved policy | 12 |
-| Learned state | 14 |
-| HTTP feed and batch replies, `since`, keys in URLs, whole responses | 54 |
-| PostgreSQL's replication messages | 12 |
-| Redis's reply to `MGET` | 12 |
-| The fleet file and scenarios | 5 |
-| Page logs | 6 |
+| The Redis protocol: whole, split and damaged | 45 |
+| Handshakes and frames | 30 |
+| Peer messages | 15 |
+| Reports, in both formats, each then put through a controller's round | 30 |
+| Controllers' messages, in both formats | 30 |
+| Policies, in both formats, each then applied to a store | 30 |
+| A relay's polls and answers | 30 |
+| The saved policy | 15 |
+| Learned state | 18 |
+| HTTP feed and batch replies, `since`, keys in URLs, whole responses | 68 |
+| PostgreSQL's replication messages | 15 |
+| Redis's reply to `MGET` | 15 |
+| The fleet file and scenarios | 6 |
+| Page logs | 8 |
 
-In these 283 million cases no parser crashed, hung, passed its cap on memory or gave a wrong answer. The fuzzer has no
-feedback from coverage, so it finds little that is more than a few edits from its samples.
+In these 354 million cases no parser hung, passed its cap on memory or gave a wrong answer, and one case found a bug. With seed 2505, a
+report gave its policy the largest possible counter. The controller adopted it, and its rounds then failed with an overflow
+whenever they had a policy to issue. A counter over 10^18 is now malformed, and that seed passes.
+
+The fuzzer has no feedback from coverage, so it finds little that is more than a few edits from its samples.
 
 Before the run, the fleet file and scenarios had no fuzzer, and the Redis protocol's always used the same seeds and had no caps.
 The latter then failed on four seeds through its own fault. Its rig kept every embedded event loop, the collector paused, and a
