@@ -39,10 +39,46 @@ pages. I did not isolate the cause by experiment. `crowded` was run only with ou
 - **The baselines are also given our store and refresh.** This mattered most. One shared cache went from 10.8% slow pages
   on `larkspur` to 2.5%, and became the rival to beat. I had expected that to be RobinHood. Against LRU alone, the
   allocator would have been credited with the store's gain.
+- **They get fetch budgets, and one of them gets prefetching**, for the same reason.
 
-When refetching landed, it helped those baselines too, and their true-size runs were suddenly out of date. Only the best
-of them could be run again in time, so the results page marks the rest. That run changed the verdict: one shared cache
-went on down to 1.19%, so `tail-blame`'s 1.03% is 0.86 of it, where the stale figure had said 0.40.
+## Each new trick moved the rival too
+
+Three times a change meant for `tail-blame` turned out to help any policy. Each time the verdict drawn from the old baseline
+figures was far too kind. This is `larkspur` at true size, pool off, as *windows over goal / slow pages*, with our store.
+
+| after | `tail-blame` | one shared cache | `robinhood` | `static` |
+| --- | --- | --- | --- | --- |
+| the store and refresh | | 2.5% slow pages | 14.4% / 6.18% | 11.1% / 6.62% |
+| refetching in idle time (`1f55c66`) | 1.67% / 1.03% | 2.22% / 1.19% | | |
+| fetch budgets and prefetching (`883c062`) | 0.37% / 0.144% | 2.22% / 0.557% | | |
+
+`tail-blame` has three seeds here, and the shared cache one. In the second row the ratio is 0.86, where the stale figure had said 0.40.
+In the third it is 0.26, which would meet the target of a half. But only `tail-blame` asked for prefetching. So we added
+`--prefetch`, which rewrites each policy as a simulated server applies it, and leaves the product alone. A shared cache with it is now the
+baseline to beat, and the [results](../docs/results.md) use it.
+
+Other figures from `1f55c66` and `4fdc8fe`, before fetch budgets, prefetching and live costs:
+
+| run | `tail-blame` | best baseline with our store |
+| --- | --- | --- |
+| `larkspur --servers 5`, one seed | 2.5% / 1.37% | 2.22% / 1.13%, shared; 1.67% / 1.05%, split in hindsight |
+| The 31 hard scenarios of 40 generated from seed 50000, mean | 28.6% / 8.39% | 33.3% / 11.1%, shared; 24.8% / 7.03% with 16 GB |
+| `larkspur-quick` | 0% / 0.0368% | 0% / 0.0643%, shared; 0% / 0.0345%, split in hindsight |
+
+Those 40 scenarios were later used to check the simulator and fetch budgets, so the results now use a fresh set.
+
+## RobinHood's settings
+
+Before refetching, on `larkspur --servers 5` with our store and one seed, it did better the more slowly it moved. The results page
+tries the best of these again.
+
+| tax | every 1 s | every 5 s | every 30 s |
+| --- | --- | --- | --- |
+| 0.05% | | 5.83% / 3.59% | |
+| 0.2% | 12.5% / 5.51% | 4.17% / 2.95% | |
+| 0.5% | | 10% / 4.12% | |
+| 1% | 9.44% / 4.28% | 7.78% / 3.84% (published) | 4.44% / 2.78% |
+| 3% | | 12.8% / 6.04% | |
 
 ## The best fixed split
 
@@ -52,17 +88,12 @@ either overloaded or not, so it is dynamic programming and not a greedy walk. Mi
 rather than derived, because at true size they depend on how far the cache has filled. With 9 measured sizes, the shares of
 the four largest backends all stuck at one of them (0.17), so it now measures 15.
 
-On `larkspur-quick` that split did a little better than `tail-blame` (0.035% slow pages against 0.037%). So what
+On `larkspur-quick`, at `4fdc8fe`, that split did a little better than `tail-blame`. So what
 `tail-blame` earns there is finding the split without hindsight, and not moving faster than a fixed one.
 
 ## Generated scenarios say less than I hoped
 
-The generator overloads backends without asking whether space could save them. In most of its hard scenarios it cannot: a
-16 GB cache leaves 94% of the slow pages in the median. So the median ratio of any allocator is pinned near 1, and the gain
+The generator overloads backends without asking whether space could save them. In most of its hard scenarios it cannot: in the
+first held-out set, a 16 GB cache left 94% of the slow pages in the median. So the median ratio of any allocator is pinned near 1, and the gain
 shows in the mean and in the minority of scenarios where space matters. A generator that kept only curable overloads would give
 a far better headline. Changing it after seeing held-out results would have been fitting the test, so it stands.
-
-## Caffeine is not reproducible
-
-Its admission rule lets in 1 of 128 rejected warm candidates, by `ThreadLocalRandom`, which cannot be seeded without reaching
-into the JDK. It is left as it ships. Three seeds of `larkspur-quick` gave 6.7% to 7.0% slow pages.
