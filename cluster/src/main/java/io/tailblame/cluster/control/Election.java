@@ -20,6 +20,10 @@ import org.jspecify.annotations.Nullable;
 final class Election {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(1500);
   private static final long LISTEN_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** Servers may still hear a leader that hears none of them, so it drops its claim this soon. */
+  private static final long DEAF_NANOS = MILLISECONDS.toNanos(1500);
+
   private static final long NEVER = Long.MAX_VALUE;
 
   private final ControllerId self;
@@ -78,7 +82,7 @@ final class Election {
     } else {
       role = Role.STANDBY;
     }
-    leads = role == Role.LEADING ? heard : 0;
+    leads = role == Role.LEADING && roster.silentNanos(nowNanos) <= DEAF_NANOS ? heard : 0;
   }
 
   /**

@@ -122,8 +122,12 @@ final class Roster {
     return entries.values().stream().filter(entry -> entry.heard(nowNanos)).toList();
   }
 
+  long silentNanos(long nowNanos) {
+    return nowNanos - newestNanos;
+  }
+
   boolean hearsAny(long nowNanos) {
-    return !entries.isEmpty() && nowNanos - newestNanos <= HEARD_NANOS;
+    return !entries.isEmpty() && silentNanos(nowNanos) <= HEARD_NANOS;
   }
 
   /**

@@ -40,6 +40,20 @@ class ElectionTest {
   }
 
   @Test
+  void aLeaderThatIsHeardButHearsNothingIsReplacedWithinFiveSeconds() {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedFleet fleet = settled(seed, 2);
+      String standby = standby(fleet).name;
+      String leader = fleet.leaders().get(0).name;
+      fleet.servers.forEach(server -> fleet.cuts.add(server.name + ">" + leader));
+      fleet.time.runMillis(4500);
+
+      assertThat(fleet.servers)
+          .allMatch(server -> server.policy.version().controller().equals(standby));
+    }
+  }
+
+  @Test
   void aThousandServersReportLessOftenAndAreStillTakenOverInTime() {
     SimulatedFleet fleet = new SimulatedFleet(1, 2, 1000);
     fleet.time.runMillis(10_000);
