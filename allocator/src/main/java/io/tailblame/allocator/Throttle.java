@@ -165,7 +165,9 @@ final class Throttle {
     if (binds || cuts) {
       idleSeconds = 0;
     }
-    if (idleSeconds > IDLE_SECONDS) {
+    // A new budget that is far from needed came from the late answers of an outage that is over.
+    boolean needless = pacedSeconds <= SETTLING_SECONDS && room > RECOVERED && load.heldPart == 0;
+    if (needless || idleSeconds > IDLE_SECONDS) {
       return 0;
     }
     double step = Math.pow(Math.max(DEEPEST_CUT, Math.min(STEEPEST_RISE, room)), GAIN);

@@ -112,6 +112,15 @@ class ThrottleTest {
   }
 
   @Test
+  void aBudgetFromAnOutageEndsWithTheFirstGoodRound() {
+    run(30).networkSeconds = 2;
+    assertThat(run(2).last.allocation().fetchBudgets()).isNotEmpty();
+    networkSeconds = 0;
+
+    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
+  }
+
+  @Test
   void doesNotSteerByLateReports() {
     ageSeconds = 10;
     run(30).serviceSeconds = 0.025;

@@ -252,7 +252,7 @@ final class FlightTable {
   private void noteAnswer(Flight flight, long tookNanos) {
     long nowNanos = clock.nanos();
     reach.answered(nowNanos, tookNanos, fetchesInFlight > 1);
-    pacer.answered(tookNanos, nowNanos);
+    pacer.answered(tookNanos, settings.deadlineNanos(), nowNanos);
     flight.backend.refetcher.answered(tookNanos, nowNanos);
   }
 

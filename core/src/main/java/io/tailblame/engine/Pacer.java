@@ -13,7 +13,8 @@ import java.util.List;
  * <p>A fleet often has more servers than the backend has workers, so a budget may be a fraction.
  * Time spent under it is saved as slack, which lets later fetches go over. A budget counts fetches
  * in flight and not fetches a second, so it loosens by itself when the backend recovers. Fetches
- * sent before it began are not charged to it, since they may be from an outage that is over.
+ * sent before it began are not charged to it, since they may be from an outage that is over. Nor is
+ * anything held back while the latest answer was prompt.
  *
  * <p>As slack runs out, fetches are held back in this order: those that are late already, those of
  * a page that needs several, those of a page that needs one, and those that many pages need.
@@ -39,8 +40,12 @@ final class Pacer {
    */
   private static final double LONGEST_TURN_NANOS = 0.5e9;
 
+  /** An answer in this part of the deadline met no queue worth shortening. */
+  private static final double PROMPT = 0.01;
+
   private final Clock clock;
   private volatile boolean on;
+  private boolean prompt;
   private double budget;
   private long beganNanos;
   private long lapsesNanos;
@@ -78,7 +83,8 @@ final class Pacer {
     }
   }
 
-  void answered(long tookNanos, long nowNanos) {
+  void answered(long tookNanos, long deadlineNanos, long nowNanos) {
+    prompt = tookNanos < PROMPT * deadlineNanos;
     if (on && tookNanos <= nowNanos - beganNanos) {
       double news = latencyNanos == 0 ? 1 : LATENCY_NEWS;
       latencyNanos += news * (Math.max(1, tookNanos) - latencyNanos);
@@ -113,7 +119,7 @@ final class Pacer {
   }
 
   private boolean hasRoom(double part, int inFlight) {
-    return !on || budget + slack - inFlight > part * fullSlack();
+    return !on || prompt || budget + slack - inFlight > part * fullSlack();
   }
 
   private double fullSlack() {

@@ -130,6 +130,15 @@ class PacingTest {
     assertThat(pagesFor(SECOND, 1)).allMatch(PacingTest::isQuick);
   }
 
+  @Test
+  void aBackendThatAnswersAtOnceHasNoQueueToShorten() {
+    server.fetchReplies.delay(2 * MS, 0);
+    pagesFor(20 * MS, 1);
+    limit(0.1f);
+
+    assertThat(pagesFor(2 * SECOND, 8)).allMatch(PacingTest::isQuick);
+  }
+
   private static boolean isQuick(Read read) {
     return read.content.equals("v0") && read.tookNanos < FETCH_NANOS + 5 * MS;
   }
