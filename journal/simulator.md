@@ -124,6 +124,15 @@ be split, and 21.6 million hops of 70 µs are 25 minutes on any number of thread
 | Biased locks, JDK 25 with compact headers, deeper inlining | Within the noise. A young generation of 64 MB was 40% slower. |
 | Store copies in a batch at the end of a step, or show homes each ask a step early | Not built. It would no longer be the pool that ships. |
 
+## Threads did change the result
+
+A pooled run of `larkspur` on 8 threads matched one on 3 for 1,300 simulated seconds, and then drifted in the last digit. An engine
+batches its sampled hits by thread id. Their order matters only when the sample is thinned in the middle of a batch, and the
+test's scenario had too few keys for that. With 500,000 keys and 10,000 lookups a second a server, it shows in ten seconds.
+
+Pinning each server to a thread would give up stealing, and passing the stripe in would touch the hottest path of the product.
+So the simulator's threads all give the same id. Results on one thread are as they were.
+
 ## Seeding Caffeine
 
 Caffeine admits one losing candidate in 128 by `ThreadLocalRandom`, which has no public seed and adds the thread's id at

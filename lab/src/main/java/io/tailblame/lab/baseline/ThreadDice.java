@@ -22,7 +22,10 @@ final class ThreadDice {
   /** Makes this thread's next draw depend on nothing but {@code seed}. */
   static void load(long seed) {
     Thread thread = Thread.currentThread();
-    var unused = ThreadLocalRandom.current(); // A thread's first call sets a seed of its own.
-    SEED.set(thread, seed - 2 * thread.getId()); // A draw adds twice the thread's id.
+    var random = ThreadLocalRandom.current(); // A thread's first call sets a seed of its own.
+    // A draw first adds a step that differs by thread, so one is spent to measure that step.
+    SEED.set(thread, 0L);
+    var unused = random.nextInt();
+    SEED.set(thread, seed - (long) SEED.get(thread));
   }
 }

@@ -22,6 +22,26 @@ final class Crew implements AutoCloseable {
   /** Counts the jobs that are done, and then for each thread those of its own that have begun. */
   private record Turn(int jobs, IntConsumer work, AtomicIntegerArray counters) {}
 
+  /**
+   * A thread that gives another's id as its own. An engine batches its sampled hits by thread id,
+   * so their order, and then its miss curves, would otherwise depend on which thread ran which job.
+   */
+  @SuppressWarnings("deprecation") // Its replacement, threadId(), is not in Java 17.
+  private static final class StandIn extends Thread {
+    private final Thread original;
+
+    StandIn(Thread original, Runnable work, String name) {
+      super(work, name);
+      this.original = original;
+      setDaemon(true);
+    }
+
+    @Override
+    public long getId() {
+      return original.getId();
+    }
+  }
+
   private final Thread[] threads;
   private volatile Turn turn = new Turn(0, job -> {}, new AtomicIntegerArray(0));
   private volatile boolean closed;
@@ -33,8 +53,7 @@ final class Crew implements AutoCloseable {
     Turn none = turn;
     for (int index = 1; index < size; index++) {
       int own = index;
-      threads[own] = new Thread(() -> help(own, none), "simulation-" + own);
-      threads[own].setDaemon(true);
+      threads[own] = new StandIn(threads[0], () -> help(own, none), "simulation-" + own);
       threads[own].start();
     }
   }

@@ -84,6 +84,31 @@ class SimulationTest {
         .isNotEqualTo(summary);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void threadsChangeNothingWhileSamplesOfKeysAreThinned(boolean pooled) {
+    Scenario scenario =
+        Scenarios.parse(
+            """
+            name: many-keys
+            servers: 4
+            cache: 1MB
+            goal: 150ms
+            deadline: 500ms
+            window: 2s
+            warmup: 2s
+            duration: 8s
+            pages_per_second: [[0s, 2000]]
+            products: {count: 1, zipf: 1}
+            backends:
+              - {name: price, lookups: 10, keys: 500000, zipf: 0.9, value: 100B, workers: 200,
+                 service: 2ms}
+              - {name: review, lookups: 10, keys: 500000, zipf: 1, value: 1KB, value_sigma: 0.5,
+                 workers: 200, service: 2ms}
+            """);
+    assertThat(run(scenario, pooled, 3)).isEqualTo(run(scenario, pooled, 1));
+  }
+
   @Test
   void caffeineGivesTheSameResultEveryTime() {
     Scenario scenario = Scenarios.withEvents();
