@@ -50,3 +50,9 @@ copy's loss costs one second of learning.
 Applying it anyway would let a restart go backwards. Deleting the file and going on as a new server is
 allowed by the promise, but hides a failing disk. The server stays on its last policy and logs an error,
 and the controller's status shows it falling behind.
+
+## A leader that is heard but cannot hear
+
+We had tested takeover with dead leaders and with two-way cuts. The outside check cut only the reports. Servers still heard the leader's claim,
+so the standby waited until the links timed out, and its policy arrived after 5.06 to 5.09 s. A leader now drops its claim after 1.5 s with no
+report at all (`c699a20`). Dropping it wrongly costs only a second leader, which is harmless.

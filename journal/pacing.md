@@ -51,3 +51,9 @@ evidence of its late answers. Those answers were then charged to it, and set the
 nothing, and learned nothing. Fetches from before a budget are now free, and a turn is at most half a second (`3bc7ec6`). We also tried
 letting one quick answer reset the latency. Our test passed without it, since the average falls within some twenty answers once any are sent.
 A trial fetch from every idle server was not built: a thousand of them would keep a small backend overloaded.
+
+**That this was the whole of it.** One clean rerun misled us, and other seeds still lost lookups for up to 6 s. Slack is six fetches' worth of
+time, which at a 1 ms Redis is 6 ms, so any burst was held back; and with the check's goal of 20 ms on busy cores, the controller even cut
+the budget. Pacing exists to shorten a queue, so a server now holds nothing back while its latest answer was prompt, and a new budget that is far
+from needed ends at once (`c699a20`). `stale-policy` under `tail-blame` did not change. A floor of one fetch for each server was suggested, and
+would make the budget useless for a large fleet.
