@@ -36,3 +36,22 @@ of the sender's clock, bounded on both sides, and reads are placed at the late b
 
 Every machine generates the whole stream of pages and drops those of other machines' servers. Splitting the stream would be
 cheaper, but the pages would then depend on the layout, and would no longer be those of a run on one machine.
+
+## The runs before that
+
+At `a53654a`, with all pages sent from one machine, forty pooled servers had 64% of their windows over the goal through a power loss and a split, and 1,576 late pages. Unpooled, on
+`larkspur-quick`, they had 43%. Under a rising load the pooled fleet collapsed at about 750,000 lookups a second.
+
+Seventeen servers on seventeen machines, at `176d8dd` and the same load for each, behaved as the forty in [the manual](../docs/scale.md) do: one window over the goal each for the power loss,
+the restart and the split, and 5 late pages in the first seconds. Under a rising load they held the goal to 1.8 times the peak.
+
+One rehearsal cut a server off from the machine that sent its pages, and had 24 late pages for it. A machine that loses power must not send pages either, or the run is void.
+
+## Lone windows over the goal
+
+`larkspur.yaml` in real time had first run on 10 and on 5 pooled servers, with `--shrink 16`. The miss ratios were within 0.3 points of `simulate`'s, but each run had one or two windows
+over the goal that `simulate` did not, and 819 and 190 late pages. No cause was found then.
+
+With forty servers such windows came at 1,370, 2,115, 3,200 and 4,370 s: each about half as late again as the last, which is how the serial collector grows a heap. In each, the process of the
+backend with the most writes used a third of a core more for one second. On `thousand.yaml`, a log of the backends' collections put a full one, of 135 to 290 ms, in each window that
+was over the goal. Simulated backends keep every written row, and now use G1.

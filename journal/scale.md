@@ -9,8 +9,7 @@ stale or wrong value.
 The scenario began at 10 pages a second for each server. Forty servers on two 4-core machines could not
 carry that: p99 was 670 ms, 2.3% of pages failed and 541 were past their deadline. The machines' network
 is a tunnel that costs much CPU for each packet, and a pooled page of 50 mostly cold lookups is many small
-packets. Most runs below had 2 pages a second for each server, and the final curve had half a page, as fewer
-machines could be had for it. So the curve measures what grows with the fleet (links, reports, feeds), and not
+packets. Most runs below had 2 pages a second for each server, and the curve in the manual has one. So the curve measures what grows with the fleet (links, reports, feeds), and not
 what a server can carry.
 
 ## A controller's memory came before its CPU
@@ -82,10 +81,10 @@ versions at once:
 | p99 | 3,500 ms | 1,520 ms |
 | failed pages | 97% | 93% |
 
-**What is left.** Servers that are out of CPU still fail most pages, rather than only the excess. The high fetch
+**What was left.** Servers that were out of CPU still failed most pages, rather than only the excess. The high fetch
 counts were first blamed on askers giving up on late homes, but refetching was on in both of these runs and may
 explain them. All of these runs also came before listeners accepted more than one connection a turn of the event
-loop, which is a likely cause of the handshakes that timed out and of some late pages. That was not run again at scale.
+loop, which is a likely cause of the handshakes that timed out and of some late pages. Servers have since learned to shed the excess.
 
 ## The policy that took 1.2 s took 0.3
 
@@ -108,3 +107,37 @@ of a core each time. So each row of counts keeps its bytes, and the subtraction 
 
 I expected the round to get quicker too, since it had been waiting for memory. It did not: unpacking costs what the misses did.
 The round is nearly all of a policy's time, which is counted from before the reports are merged.
+
+## The first full curve
+
+At `03fc584`, with half a page a second for each server and up to 32 servers on a 4-core machine, 1,000 servers used 0.056 cores each and
+a controller 0.79 cores and 2.2 GB. There were 166 late pages, and 5 of 8 windows were over the goal. The curve had 1 and 2 such windows at 40 and 200 servers.
+
+## A relay's memory had no bound in total
+
+Every run so far had lasted 80 s. A log of collections, taken for another reason, showed a relay's heap growing by 90 bytes a change. Each
+backend's log was bounded, at 16 MB by its own count, but a hundred of them come to 2.2 GB. With two servers and one relay, side by side for 14 minutes:
+
+| | before | `449cc78` |
+| --- | --- | --- |
+| the relay, on a 1 GB heap | out of memory at 680 s | 280 to 370 MB live after full collections |
+
+An equal part for each backend would leave one busy backend among a hundred with a second of history. So all logs share one window of the latest changes.
+
+## Relays that fell behind stayed behind
+
+Two hundred servers had 8 relays on two machines that were short of CPU. Feed evidence grew old, and went on ageing after the load and the writes had stopped.
+A lagging server repeated its polls on every relay, each poll cost more as it lagged, and a relay answered a whole frame of them before it read on. A turn of its loop
+then outlasted the 4 s after which a link is given up, so its answers went to closed links.
+
+| | oldest evidence under load, median and worst | after the load |
+| --- | --- | --- |
+| before | 30, 50 s | still ageing 14 s later, with the relays at full CPU |
+| two relays to a poll, and 64 KB at a time of each *frame* of polls | 29, 48 s | fresh within 10 s |
+| no repeat while a relay is answering, and 32 KB at a time for each *link* (`35e6eb9`) | 6, 11 s | fresh within 5 s |
+
+The first try failed because a server that is answered piecemeal asks again piecemeal, and each small frame got a turn of its own. Latency did not improve in either: the servers'
+machines were out of CPU too, and late pages went from 407 to 973 and 1,181, perhaps because the servers now had changes to apply.
+
+The cleaner test was to freeze both relays of 100 servers for 40 s, on a machine with cores to spare. Before, the fleet caught up only when the writes ended, 74 s later, and a relay
+had grown to 1.3 GB. After, it took 18 s and 390 MB.

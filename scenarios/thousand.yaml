@@ -1,5 +1,5 @@
 # Room to grow: 1,000 servers and 100 backends under 20,000 writes a second. Caches, values and pages
-# a second are small, so that 30 servers fit on a machine. See docs/scale.md.
+# a second are small, so that 60 servers fit on 8 cores. See docs/scale.md.
 name: thousand
 seed: 1
 servers: 1000
@@ -9,7 +9,7 @@ deadline: 500ms
 window: 5s
 warmup: 40s
 duration: 40s
-pages_per_second: [[0s, 500]]
+pages_per_second: [[0s, 500], [30s, 1000]]
 products: {count: 100000, zipf: 1.1}
 backends:
   - {name: b00, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 64B, writes_per_second: 200, workers: 250, service: 2ms}
