@@ -12,7 +12,7 @@ fetch on the same clock as the reads. That service was written from the protocol
 
 A key is written about every 5 s. Faster looks harsher but is weaker: the next change would repair a missed one within the 2 s.
 
-## What it found
+## What it found in 0.1.0
 
 Killing, pausing and cutting gave no wrong or stale value in any run. The bugs below were in what an operator does on a calm
 day, and came from following the manual step by step. Each fix was retried. The runs found one more.
@@ -29,7 +29,52 @@ day, and came from following the manual step by step. Each fix was retried. The 
 
 Nothing varied the configuration *between* processes before, which is why no other test saw the first two.
 
-## Earlier runs
+## What it found in 0.2.0
+
+The check was again extended from the manual alone: PostgreSQL, a backend with a queue, outages with no other fault in force, and
+a surge that grows until pages are shed. The fixed surge had shed none in two runs of two. No run gave a wrong or stale value.
+
+| found | evidence | now |
+| --- | --- | --- |
+| A fetch budget began *after* a short outage, at under one fetch in flight for the whole fleet, and failed lookups at a backend that answered in 1 ms. | First one lookup in 7.4 million, 60 ms past its excuse. With budgets in the record and Redis paused every 10 s, 25. After a first fix (3bc7ec6), 109 in one run: a pause of 2.5 s failed lookups for 6.4 s more. | None in the same seeds (c699a20). |
+| A leader that could be heard but could not hear kept its claim until its links timed out. | Servers had the standby's policy after 5.06 to 5.09 s, in two runs. | Within 5 s in the same seeds (d63e582). |
+| A server's first PostgreSQL lookup loaded the driver. | 120 to 162 ms alone, against 2 to 10 ms for the second; past the deadline on a cold fleet. | It is loaded at the start (717eb3d). |
+
+The first of these hid for a long time because faults overlap: the next fault of the same backend usually excused the tail of the
+last. One run after the first fix was clean, and proved nothing.
+
+These are all the finished runs before c699a20, on virtual machines of 8 AMD EPYC cores. The audit grew meanwhile. Starred
+runs paused Redis for 2.7 s about every 10 s, in place of its usual faults.
+
+| product | runs that kept every line, as seed and pool | runs that did not |
+| --- | --- | --- |
+| 883c062 | 11 on | 11 off: `FEEDS_RETURN` 3 |
+| 3cd7c63 to 449cc78 | 11 off, 13 on, 14 off, 16 on, 17 off, 19 off, 20 on, 24\* on, 25 off, 26 on | 18 on: `CONTAINED` 1. 18\* on: `CONTAINED` 25. 25 on: `CONTAINED` 8 (the driver). Upgrade 15 on: `CONTAINED` 95, `NOT_EARLY` 41. |
+| 717eb3d | 18\* on, 24\* on | 27\* on: `CONTAINED` 2, `TAKEOVER` 4 |
+| 35e6eb9 | 44 on | 18 on: `CONTAINED` 109. 43 on: `CONTAINED` 26. 41 off: `TAKEOVER` 3. 41 on: `CONTAINED` 22, `DEADLINE` 1. Upgrade 42 on: `CONTAINED` 824, `NOT_EARLY` 184, `DEADLINE` 10. |
+
+Some of those have no fix.
+
+- In seed 11, three servers fetched 6 to 9 of 50 hot keys again, where 5 are allowed. A dead feed would give 50, so they were
+  probably evicted or never stored. The record now has `tailblame_expired_total` to tell the two apart, and it has not recurred.
+- In seed 41 with pooling, the 22 lookups timed out together while the cores were full and the audit itself stalled for 138 ms.
+  The late page came whole after 612 ms, during the volleys of large values.
+- In both upgrades, every violation that was printed came at the start of the load, while all processes were still 0.1.0.
+
+## Tried by hand
+
+These were each tried once, as a user would, before release 0.1.0.
+
+| page | promises |
+| --- | --- |
+| [Sidecar](../docs/sidecar.md) | The limits on keys, values, replies, requests, connections and time to `AUTH`, each refused cleanly; malformed frames; writes refused; nothing before `AUTH`. |
+| [Backends](../docs/backends.md) | HTTP statuses, cut-short bodies and the escaping of keys; Redis flushes, swaps, renames, expiry and killed connections; a dead backend does not stop a start. |
+| [Operations](../docs/operations.md) | Edits of the file, also part-way through a roll-out; `pin` and `observe_only`; `SIGTERM` answers what it has received; which paths need the secret; debug logs. |
+| [Cluster](../docs/cluster.md) | A saved policy that is kept, damaged or cannot be written. |
+| [Security](../docs/security.md) | No port off loopback without a secret; TLS on every port. |
+| [`up`](../docs/bench.md) | No process is left after Ctrl-C or `kill -9`. |
+
+## Runs before 0.1.0
 
 Each had 120 s of faults, at d071004's audit and 0696a3d's product, on an otherwise idle virtual machine with 8 cores of an
 AMD EPYC, and Java 17. No run broke any line but the two shown.
@@ -60,9 +105,10 @@ An earlier `examples/three-backends/run check 2`, on a busy shared machine, chec
 None was wrong or stale, the oldest had been replaced 1.48 s before, 2% of lookups failed, and every feed was current within
 a second of the end of each fault.
 
-## The repeat on the final code
+## The repeat for 0.1.0
 
-The check was run unchanged at c7c18d2; [the figures](../docs/audit.md#results) are in the manual. Neither failing run was repeated.
+The check was run unchanged at c7c18d2, with seeds 3 to 5 and pooling on and off, on 32 shared cores. None of 29.8 million reads was
+wrong or stale. Two runs of the six failed, and neither was repeated.
 
 - Seed 5 with pooling, which had given 6,406 `CONTAINED` violations, gave none. The machine had 32 cores rather than 8, so
   the mend is not the only difference.
@@ -72,7 +118,7 @@ The check was run unchanged at c7c18d2; [the figures](../docs/audit.md#results) 
 - Seed 5 without pooling lost one page to a closed connection. `readOwnWrites` holds a connection to each server and picks one
   at random, so one can lie unused from before a kill until after the restart, and the judge excuses only pages that overlap
   the fault. That fits, since the restarted process lived on, but the record does not say when the connection was opened. A
-  page would have to carry that time to settle it.
+  client now dials again once its server has been replaced.
 
 ## The audit's own mistakes
 
