@@ -193,11 +193,11 @@ final class Fleet {
     return Files.readString(server.directory.resolve("fleet.yaml")).contains("refresh: true");
   }
 
-  /** Turns the catalog's {@code refresh} off, or on again, under a running server. */
+  /** Turns the HTTP backends' {@code refresh} off, or on again, under a running server. */
   static void edit(Child server) throws IOException {
     Path file = server.directory.resolve("fleet.yaml");
     String text = Files.readString(file);
-    String edited = text.replaceFirst("refresh: \\w+", "refresh: " + !refreshes(server));
+    String edited = text.replaceAll("refresh: \\w+", "refresh: " + !refreshes(server));
     Files.move(
         Files.writeString(server.directory.resolve("edited"), edited),
         file,

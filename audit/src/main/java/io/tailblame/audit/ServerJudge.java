@@ -152,8 +152,7 @@ final class ServerJudge {
             .max(comparingDouble(Fault::from))
             .filter(f -> f.effect() == Effect.REFRESH_OFF && f.to() < fetch.arrived())
             .isPresent();
-    verdict.check(
-        Promise.NO_REFRESH, !off || fetch.key().backend() != Backend.CATALOG, fetch::toString);
+    verdict.check(Promise.NO_REFRESH, !off, fetch::toString);
   }
 
   private boolean suffered(String server, double from, double to, Set<Effect> effects) {

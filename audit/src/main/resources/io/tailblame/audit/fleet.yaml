@@ -19,6 +19,7 @@ backends:
       headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
   - name: accounts
     type: http
+    refresh: true
     max_fetches: @max_fetches
     feed: direct
     pool: false
