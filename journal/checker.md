@@ -157,6 +157,8 @@ more planted bugs were all caught:
 | A batch that is held back stays counted as in flight | 12 | 4 |
 | A budget never lapses | 0 | 1 |
 
+Since c699a20 nothing is held back from a backend that answers promptly. The simulation's 15 seeds now hold back 160 batches.
+
 ## What was found, and how
 
 | bug | found by |
@@ -180,6 +182,7 @@ why the simulation ends by requiring a cell as good as new, and chaos ends with 
 | Pooling off and on, at e0f34d4 | 186 million | 3,158 | 2,019 pages, in 6 runs of 40 | 2,020 pages | 10,390 | 0 |
 | Pooling off and on, at 9356342 | 188 million | 3,158 | 0; the longest page took 540 ms | nothing is forgiven | | 0 |
 | Seeds 21 to 29, off and on, at 883c062 | 85 million | 1,403 | 0; 537 ms | | | 0 |
+| The first 25 runs at efbf641, stopped for newer code | 118 million | 1,967 | 0; 571 ms | | | 0 |
 
 Between the second and the third came two mends: accepting many connections in one turn of an event loop, and applying changes
 outside the lock that arriving values need. Pooled runs with late pages fell from 7 in 20 to 3 in 20, but the worst run got worse, and
