@@ -88,6 +88,18 @@ Adding three stalls to the usual margin had a fault: stalls of a few millisecond
 timeout early. Since 99213aa the margin is the larger of a tenth of the deadline and four stalls. With a deadline of 500 ms that is
 narrower than before for stalls under 50 ms, and wider above. The table is from before that change.
 
+At c699a20, full runs on 4 cores had late pages, so the narrower margin was suspected. Seeds 1 to 4 ran pooled on two machines,
+each with the old margin and the new side by side, on 4 cores each. One run did not start, since its twin took one of its ports;
+the twin had 11 late pages.
+
+| margin | late pages in seven runs | in all | longest |
+| --- | --- | --- | --- |
+| The larger of a tenth and four stalls | 275, 51, 0, 18, 0, 1, 0 | 345 | 857 ms |
+| A tenth and three stalls | 9, 23, 0, 81, 152, 0, 0 | 265 | 814 ms |
+
+Each machine favoured a different one, so this shows no difference, and neither margin is enough there. The three late spells that
+were examined came with a write storm, or a paused backend, and with a killed server. Their stalls were not measured.
+
 ## Forgiving nothing
 
 The driver's lag had been excused: a page was late only if the driver had looked after the deadline and found nothing. That hid
