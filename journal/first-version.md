@@ -31,3 +31,15 @@ alternately, three times each. It is shortened, so it covers the cold start and 
 
 Latency is the same. The later version takes 4% more processor time. It keeps its deadlines far better when it starts
 cold; [real-processes.md](real-processes.md) says why. Each commit ran its own checker.
+
+## `c699a20` against it
+
+The figures are in [the results](../docs/bench-results.md#against-the-first-version). The runs used the scenario as it is, stopped at 410 s, so
+they cover the cold start, the ramp and the whole peak. Each commit ran its own load, backends and checker.
+
+The first version exited 1 in all three runs and `c699a20` in none. The late pages that we saw listed were from the cold start, the
+only window over the goal. The first version's worst run, seed 1, also lost up to 11% of 5 s to the host; no other run lost over 2%. So its
+p99 of 31 ms says little, and the other two pairs differ by 3.1 and 0.6 ms.
+
+With time to spare, the pooled fleet was already far under the goal in the first version, so this job has little room to show
+later work on allocation. It got no cheaper in processor time.

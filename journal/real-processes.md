@@ -96,3 +96,20 @@ The first run of `lost-servers` shared its machine with other work, and was over
 the goal and 35,770 pages were past their deadline, though none of 123 million reads was wrong or stale. The second, on the same
 machine when idle, had no violation and no window over the goal for healthy servers. The gap between the two is the open problem:
 a pooled cell that runs short of processor time does not degrade gently.
+
+## A machine that is nearly full
+
+Two of the ten pooled runs of forty servers at `883c062`, `f7b6130` and `c699a20` missed the goal, and in both the load fell behind too.
+
+- `larkspur-quick`, seed 1, was over the goal from 335 to 355 s and from 375 to 390 s. The machine waited 413 vCPU-seconds for its host in that
+  run, against 85 and 132 in the other two. An unpooled run that waited 539 was unharmed. We had only these totals, so the cause is a guess. That
+  commit's simulated backends could also stop for a full collection, which `176d8dd` ended.
+- From then on `vmstat 5` ran beside the bench. In `lost-servers`, seed 1, five spans between 75 and 120 s each lost 21 to 30% to the host, and
+  the windows there were over the goal. No promise was broken, where the overloaded run above had 35,770 late pages.
+
+Earlier single runs of `larkspur-quick` with `tail-blame`:
+
+| commit | pool | slow pages | p99 | miss ratio | servers' cores | pages past their deadline |
+| --- | --- | --- | --- | --- | --- | --- |
+| `e818810` | on | 0.059% | 75 ms | 4.4% | 16.0 | 4 |
+| `95adef1` | off | 0.068% | 84 ms | 21.4% | 13.3, cause not looked for | 0 |
