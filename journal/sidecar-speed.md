@@ -81,3 +81,22 @@ kernel's copy too, but nothing says when the client has read those pages, so the
 
 Redis reached 46,000 at 200 B in that second sitting, and Valkey 30,000 at 2 KB in one trial of the last. Against
 those, the current ratios would be 2.1 and 1.6.
+
+## Another sitting
+
+The manual's command at 85e3e3f, on another machine of the same kind, with BBR as its default. The protocol code barely changed between this and the
+manual's run, yet Redis and Valkey were up to twice as fast here. So the larger ratios there come from the machine, and are no gain of ours.
+
+| values | tailblame | Redis 8.8 | Valkey 9.1 | memcached 1.6.18 | twice Redis and Valkey | ahead of memcached |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200B | 98,600 (94,400-102,100) | 38,700 (37,000-42,800) | 36,000 (28,200-38,600) | 71,900 (66,800-72,300) | met: 2.5x | met: 1.4x |
+| 2KB | 46,600 (43,100-51,700) | 22,700 (20,600-24,200) | 22,900 (19,000-25,800) | 44,800 (43,500-44,900) | **borderline**: 2.0x, and 1.7x in the sitting before | level: 1.04x |
+| 20KB | 10,650 (10,560-11,090) | 3,730 (3,610-4,560) | 3,230 (3,030-4,470) | 11,600 (10,980-12,510) | met: 2.9x | **missed**: 0.92x |
+
+p99 in ms at equal load, which is half of what the slowest can carry:
+
+| values | pages a second | tailblame | Redis | Valkey | memcached | no worse |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200B | 18,000 | 0.42 | 1.17 | 0.44 | 0.40 | met against Redis and Valkey; 5% over memcached |
+| 2KB | 11,300 | 0.71 | 1.35 | 0.90 | 0.62 | met against Redis and Valkey; **missed** against memcached |
+| 20KB | 1,620 | 1.96 | 5.5 | 11.5 | 1.90 | met against Redis and Valkey; 3% over memcached |
