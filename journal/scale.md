@@ -141,3 +141,10 @@ machines were out of CPU too, and late pages went from 407 to 973 and 1,181, per
 
 The cleaner test was to freeze both relays of 100 servers for 40 s, on a machine with cores to spare. Before, the fleet caught up only when the writes ended, 74 s later, and a relay
 had grown to 1.3 GB. After, it took 18 s and 390 MB.
+
+An independent reading found what that fix broke. It took any frame from a relay as a sign that a poll was only queued. But a poll can also be stuck, as when a relay
+refers a reader to a backend that it cannot reach. The other backends' answers kept coming, so the poll waited out the relay's 3 s, and the backend's 2 s lease ran out though a second
+relay was well. The old test of a hung relay had one backend, and so missed it. A relay takes a link's polls in order, so now only answers to *earlier* polls hold a repeat back.
+The frozen-relay run was not repeated. The limit of two relays to a poll still bounds the repeats.
+
+A lone relay is exempt from both limits, which looked like the same trap. A test with 100 polls answered slowly showed no repeat: patience is twice the last answer's time, so it grows with the queue.

@@ -37,8 +37,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * <p>A slow poll is repeated on the next server, and the first answer wins. But the slowness may be
  * this process's own, and then repeats would feed it. So "slow" is measured against the last answer
  * that won, repeats back off, and callers share an {@link Inquiry}. Or every server may be busy, so
- * a poll is not repeated while its server is sending answers, and no more than two work on it at
- * once.
+ * a poll is not repeated while its server is answering earlier ones, and no more than two work on
+ * it at once.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
 public final class FeedClient implements AutoCloseable {
@@ -111,8 +111,9 @@ public final class FeedClient implements AutoCloseable {
       return;
     }
     inquiry.polls++;
+    inquiry.lastPollId = ++lastId;
     inquiry.lastSentNanos = Clock.SYSTEM.nanos();
-    server.waiting.put(++lastId, new Sent(inquiry, inquiry.lastSentNanos));
+    server.waiting.put(lastId, new Sent(inquiry, inquiry.lastSentNanos));
     server.unsent.add(new Poll(lastId, inquiry.subject.backend(), inquiry.subject.since()));
   }
 
@@ -139,7 +140,7 @@ public final class FeedClient implements AutoCloseable {
       }
       if (servers.size() > 1
           && (inquiry.polls - inquiry.refusals >= MAX_ASKED_AT_ONCE
-              || nowNanos - route(inquiry).heardNanos <= patienceNanos)) {
+              || route(inquiry).isWorkingTowards(inquiry, nowNanos - patienceNanos))) {
         continue;
       }
       if (!servers.isEmpty()) {
@@ -197,9 +198,15 @@ public final class FeedClient implements AutoCloseable {
     final Map<Long, Sent> waiting = new HashMap<>();
     final List<Poll> unsent = new ArrayList<>();
     long heardNanos = Clock.SYSTEM.nanos();
+    long newestAnsweredId;
 
     Server(Link link) {
       this.link = link;
+    }
+
+    /** A server takes polls in order, so one that it has gone past is stuck and not queued. */
+    boolean isWorkingTowards(Inquiry inquiry, long sinceNanos) {
+      return heardNanos - sinceNanos >= 0 && newestAnsweredId < inquiry.lastPollId;
     }
 
     void flush() {
@@ -223,6 +230,7 @@ public final class FeedClient implements AutoCloseable {
       server.heardNanos = Clock.SYSTEM.nanos();
       for (Answer answer : FeedCodec.readAnswers(frame)) {
         Sent sent = server.waiting.remove(answer.id());
+        server.newestAnsweredId = Math.max(server.newestAnsweredId, answer.id());
         Changes changes = answer.changes();
         if (sent == null) {
           throw new IllegalArgumentException("an answer came that was not asked for");

@@ -31,6 +31,7 @@ final class Inquiry {
   private final List<Caller> callers = new ArrayList<>();
   int polls;
   int refusals;
+  long lastPollId;
   long lastSentNanos;
 
   Inquiry(Subject subject) {

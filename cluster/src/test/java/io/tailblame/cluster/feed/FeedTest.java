@@ -154,6 +154,33 @@ class FeedTest {
   }
 
   @Test
+  void aPollThatHangsIsRepeatedThoughItsRelayAnswersOthers() {
+    FeedServer other = new FeedServer(network, Address.loopback(0));
+    CompletableFuture<Changes> hung = new CompletableFuture<>();
+    CompletableFuture<Boolean> repeatedWhileOpen = new CompletableFuture<>();
+    for (FeedServer relay : List.of(server, other)) {
+      relay.offer("sound", log);
+      relay.offer(
+          "reviews",
+          since -> {
+            if (hung.getNumberOfDependents() == 0 && !hung.isDone()) {
+              return hung;
+            }
+            repeatedWhileOpen.complete(!hung.isDone());
+            return log.changesSince(since);
+          });
+    }
+    FeedClient client = linkedToAll(List.of(server, other));
+
+    var unused = client.feed("reviews").changesSince(START);
+    while (!repeatedWhileOpen.isDone()) {
+      ask(client.feed("sound"), START);
+    }
+
+    assertThat(repeatedWhileOpen.join()).isTrue();
+  }
+
+  @Test
   void aPollThatFailsEverywhereIsTriedOnceOnEachRelay() {
     FeedServer other = new FeedServer(network, Address.loopback(0));
     AtomicInteger polls = new AtomicInteger();
@@ -188,9 +215,18 @@ class FeedTest {
         };
     List<FeedServer> relays =
         Stream.generate(() -> new FeedServer(network, Address.loopback(0))).limit(4).toList();
+    relays.forEach(relay -> relay.offer("reviews", busy));
+    FeedClient client = linkedToAll(relays);
+
+    var unused = client.feed("reviews").changesSince(START);
+    Await.until("a third is asked", () -> asked.size() >= 3);
+
+    assertThat(mostAtOnce).hasValue(2);
+  }
+
+  private FeedClient linkedToAll(List<FeedServer> relays) {
     AtomicInteger refusals = new AtomicInteger();
     for (FeedServer relay : relays) {
-      relay.offer("reviews", busy);
       relay.offer(
           "refused",
           since ->
@@ -205,11 +241,7 @@ class FeedTest {
           client.feed("refused").changesSince(START).exceptionally(e -> null).join();
           return refusals.get() == relays.size();
         });
-
-    var unused = client.feed("reviews").changesSince(START);
-    Await.until("a third is asked", () -> asked.size() >= 3);
-
-    assertThat(mostAtOnce).hasValue(2);
+    return client;
   }
 
   @Test
