@@ -1,9 +1,12 @@
 package io.tailblame.cluster.link;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 
@@ -28,18 +31,51 @@ public final class Tls {
    *
    * @param privateKey an unencrypted PKCS #8 key ("BEGIN PRIVATE KEY")
    * @param trusted the fleet's authority, or {@code certificate} itself if all nodes share it
-   * @throws IllegalArgumentException if a file is missing or holds something else
+   * @throws IllegalArgumentException if a file is missing or holds something else, or if the key is
+   *     not the certificate's
    */
   public static Tls fromPem(Path certificate, Path privateKey, Path trusted) {
     try {
+      SslContext listening =
+          SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile()).build();
+      if (!provesItself(listening)) {
+        throw new IllegalArgumentException(
+            "%s is not the key of the first certificate in %s; give the pair that was made together"
+                .formatted(privateKey, certificate));
+      }
       return new Tls(
-          SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile()).build(),
+          listening,
           SslContextBuilder.forClient()
               .trustManager(trusted.toFile())
               .endpointIdentificationAlgorithm(null)
               .build());
     } catch (SSLException e) {
       throw new IllegalArgumentException("cannot use " + certificate + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Shakes hands in memory with a client that trusts anyone, so that only the key can fail. */
+  private static boolean provesItself(SslContext listening) throws SSLException {
+    SslHandler trusting =
+        SslContextBuilder.forClient()
+            .trustManager(InsecureTrustManagerFactory.INSTANCE)
+            .build()
+            .newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(trusting);
+    EmbeddedChannel server = new EmbeddedChannel(listening.newHandler(ByteBufAllocator.DEFAULT));
+    try {
+      while (!client.outboundMessages().isEmpty()) {
+        server.writeInbound(client.<Object>readOutbound());
+        while (!server.outboundMessages().isEmpty()) {
+          client.writeInbound(server.<Object>readOutbound());
+        }
+      }
+      return trusting.handshakeFuture().isSuccess();
+    } catch (DecoderException refused) {
+      return false;
+    } finally {
+      client.finishAndReleaseAll();
+      server.finishAndReleaseAll();
     }
   }
 

@@ -207,6 +207,13 @@ class SecurityTest {
   }
 
   @Test
+  void refusesAKeyThatIsNotTheCertificates() {
+    assertThatThrownBy(() -> Tls.fromPem(ours.certificate(), theirs.key(), ours.certificate()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("theirs.key is not the key of", "ours.crt");
+  }
+
+  @Test
   void staysOnLoopbackWithoutASecret() throws Exception {
     Address everywhere = new Address("0.0.0.0", 0);
     InetAddress elsewhere = InetAddress.getByAddress(new byte[] {(byte) 192, 0, 2, 1});
