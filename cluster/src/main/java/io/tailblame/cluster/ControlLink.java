@@ -3,6 +3,7 @@ package io.tailblame.cluster;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.control.ControlCodec;
@@ -18,18 +19,22 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.engine.Engine;
 import io.tailblame.policy.Policy;
 import io.tailblame.time.Clock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A server's links to every controller, around a {@link Reporter}. Any thread may call it, but an
- * event loop must not close it.
+ * A server's links to every controller: reports go out through a {@link Reporter}, and policies
+ * come in through a {@link PolicyKeeper}. Any thread may call it, but an event loop must not close
+ * it.
  *
  * <p>Reports are measured and encoded on a thread of their own, under this object's lock. That work
  * grows with the backends, and on an event loop it would hold up lookups. Event loops take only the
@@ -42,7 +47,7 @@ final class ControlLink implements AutoCloseable {
   private final Engine engine;
   private final PolicyKeeper keeper;
   private final Reporter reporter;
-  private final Consumer<Directive> directives;
+  private final Consumer<ServerId> peers;
   private final List<Link> links = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
@@ -52,17 +57,18 @@ final class ControlLink implements AutoCloseable {
   private final Dialer dialer;
   private boolean left;
 
+  /** Applies the saved policy and starts to dial. Each peer that is named goes to {@code peers}. */
   ControlLink(
       Network network,
       List<Address> controllers,
       ServerId self,
       Engine engine,
-      PolicyKeeper keeper,
-      Consumer<Directive> directives) {
+      @Nullable PolicyFile saved,
+      Consumer<ServerId> peers) {
     this.engine = engine;
-    this.keeper = keeper;
     this.reporter = new Reporter(self);
-    this.directives = directives;
+    this.keeper = new PolicyKeeper(saved, this::apply);
+    this.peers = peers;
     this.dialer =
         network.dial(
             network.upkeepLoop(), controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
@@ -71,6 +77,13 @@ final class ControlLink implements AutoCloseable {
 
   List<String> controllers() {
     return links.stream().map(Link::remoteName).sorted().toList();
+  }
+
+  private void apply(Policy policy) {
+    engine.apply(policy);
+    synchronized (reporter) {
+      reporter.applied(policy.version(), Clock.SYSTEM.nanos());
+    }
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
@@ -84,11 +97,7 @@ final class ControlLink implements AutoCloseable {
   private synchronized void report(boolean last) {
     try {
       if (!links.isEmpty() && !left) {
-        Report report = nextReport(last);
-        links.forEach(
-            link ->
-                link.send(
-                    REPORT_BYTES, out -> ControlCodec.writeReport(out, report, link.format())));
+        send(nextReport(last), links);
       }
     } catch (RuntimeException e) {
       LOG.error("A report failed", e);
@@ -96,13 +105,25 @@ final class ControlLink implements AutoCloseable {
     left |= last;
   }
 
+  /** Encodes a report once for each format that the links speak. */
+  static void send(Report report, List<Link> links) {
+    Map<Integer, ByteBuf> byFormat = new HashMap<>();
+    for (Link link : links) {
+      ByteBuf bytes = byFormat.computeIfAbsent(link.format(), format -> encode(report, format));
+      link.send(bytes.readableBytes(), out -> out.writeBytes(bytes.duplicate()));
+    }
+  }
+
+  private static ByteBuf encode(Report report, int format) {
+    ByteBuf bytes = Unpooled.buffer(REPORT_BYTES);
+    ControlCodec.writeReport(bytes, report, format);
+    return bytes;
+  }
+
   private Report nextReport(boolean last) {
     Measurements measurements = engine.measure();
     Policy policy = engine.policy();
     synchronized (reporter) {
-      for (var each = keeper.nextApplied(); each != null; each = keeper.nextApplied()) {
-        reporter.applied(each.version(), each.nanos());
-      }
       return last
           ? reporter.lastReport(policy, measurements, Clock.SYSTEM.nanos())
           : reporter.report(policy, measurements, Clock.SYSTEM.nanos());
@@ -115,6 +136,7 @@ final class ControlLink implements AutoCloseable {
     thread.shutdownNow();
     report(true);
     dialer.close();
+    keeper.close();
   }
 
   private final class Handler implements LinkHandler {
@@ -131,7 +153,10 @@ final class ControlLink implements AutoCloseable {
       synchronized (reporter) {
         reporter.receive(directive, Clock.SYSTEM.nanos());
       }
-      directives.accept(directive);
+      if (directive.policy() != null) {
+        keeper.offer(directive.policy());
+      }
+      directive.cell().forEach(peers);
     }
 
     @Override

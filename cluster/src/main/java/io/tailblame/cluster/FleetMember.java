@@ -1,6 +1,5 @@
 package io.tailblame.cluster;
 
-import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
@@ -19,12 +18,11 @@ import org.jspecify.annotations.Nullable;
  * and pools with its cell. Any thread may call it, but an event loop must not join or close.
  */
 public final class FleetMember implements AutoCloseable {
-  private final PolicyKeeper keeper;
   private final @Nullable Cell cell;
   private final ControlLink control;
 
   private FleetMember(Engine engine, Network network, FleetSettings settings) {
-    keeper = new PolicyKeeper(open(settings.stateDirectory()), engine::apply);
+    PolicyFile saved = open(settings.stateDirectory());
     CellSettings pooling = settings.cell();
     cell = pooling == null ? null : Cell.join(engine, network, settings.name(), pooling);
     ServerId self =
@@ -33,7 +31,7 @@ public final class FleetMember implements AutoCloseable {
             new SecureRandom().nextLong(),
             pooling == null ? "" : pooling.name(),
             cell == null ? null : cell.advertised());
-    control = new ControlLink(network, settings.controllers(), self, engine, keeper, this::obey);
+    control = new ControlLink(network, settings.controllers(), self, engine, saved, this::discover);
   }
 
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
@@ -49,15 +47,10 @@ public final class FleetMember implements AutoCloseable {
     }
   }
 
-  private void obey(Directive directive) {
-    if (directive.policy() != null) {
-      keeper.offer(directive.policy());
-    }
-    for (ServerId peer : directive.cell()) {
-      Address address = peer.peerAddress();
-      if (cell != null && address != null) {
-        cell.discover(peer.name(), address);
-      }
+  private void discover(ServerId peer) {
+    Address address = peer.peerAddress();
+    if (cell != null && address != null) {
+      cell.discover(peer.name(), address);
     }
   }
 
@@ -78,6 +71,5 @@ public final class FleetMember implements AutoCloseable {
     if (cell != null) {
       cell.close();
     }
-    keeper.close();
   }
 }

@@ -1,14 +1,9 @@
 package io.tailblame.cluster;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tailblame.cluster.control.Reporter;
 import io.tailblame.policy.Policy;
-import io.tailblame.policy.PolicyVersion;
-import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.Map;
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -27,9 +22,6 @@ import org.slf4j.LoggerFactory;
 final class PolicyKeeper implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PolicyKeeper.class);
 
-  /** When a policy was in force, on the system clock. */
-  record Applied(PolicyVersion version, long nanos) {}
-
   private final @Nullable PolicyFile file;
   private final Consumer<Policy> apply;
   private final ExecutorService thread =
@@ -37,7 +29,6 @@ final class PolicyKeeper implements AutoCloseable {
   private @Nullable Policy waiting;
   private Policy applied;
   private boolean failing;
-  private final Queue<Applied> untold = new ArrayBlockingQueue<>(Reporter.TIMED_POLICIES);
 
   /**
    * Applies the saved policy, if there is one, before it returns. Its fetch budgets are left out:
@@ -89,15 +80,7 @@ final class PolicyKeeper implements AutoCloseable {
     failing = false;
     applied = next;
     apply.accept(next);
-    while (!untold.offer(new Applied(next.version(), Clock.SYSTEM.nanos()))) {
-      untold.poll();
-    }
     LOG.debug("Applied policy {} from {}", next.version().counter(), next.version().controller());
-  }
-
-  /** Returns the oldest of the last few policies that it has not returned before, if any. */
-  @Nullable Applied nextApplied() {
-    return untold.poll();
   }
 
   /** Waits a little for a save that has begun. */

@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.BackendRule;
+import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Role;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.peer.Cell;
@@ -24,6 +27,7 @@ import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
 import io.tailblame.source.Batch;
 import io.tailblame.store.ArenaStore;
@@ -33,7 +37,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -175,6 +181,29 @@ class FleetTest {
     Await.until("it is forgotten", () -> standby.status().servers().size() == 1);
     standby.close();
     assertThat(new Server(saving, 8 << 20).engine.policy()).isEqualTo(last);
+  }
+
+  @Test
+  void aReportSaysHowLongAgoItsPoliciesWereApplied() {
+    ControllerNode controller = controller("c", 0.25);
+    Queue<Report> reports = new ConcurrentLinkedQueue<>();
+    LinkHandler recorder =
+        (link, frame) -> reports.add(ControlCodec.readReport(frame, link.format()));
+    Address listening = network.listen(ANY_PORT, ControlCodec.PROTOCOL, "tap", recorder).address();
+    Server server =
+        new Server(FleetSettings.of("s", List.of(controller.address(), listening)), 8 << 20);
+    Await.until("it runs the first policy", () -> server.runs(250_000));
+    PolicyVersion first = server.engine.policy().version();
+
+    controller.configure(wanting(0.5));
+
+    Await.until(
+        "a report times both",
+        () ->
+            reports.stream()
+                .filter(report -> report.appliedForNanos() > 0)
+                .flatMap(report -> report.earlier().stream())
+                .anyMatch(earlier -> earlier.version().equals(first) && earlier.agoNanos() > 0));
   }
 
   @Test

@@ -25,7 +25,7 @@ public final class Reporter {
   public static final long REPORT_EVERY_NANOS = MILLISECONDS.toNanos(500);
 
   /** One more than can be issued between two reports. */
-  public static final int TIMED_POLICIES = 5;
+  static final int TIMED_POLICIES = 5;
 
   static final int MAX_CONTROLLERS = 32;
 

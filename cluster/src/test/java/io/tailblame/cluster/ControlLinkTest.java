@@ -1,0 +1,60 @@
+package io.tailblame.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tailblame.attribution.Recorder;
+import io.tailblame.cluster.control.ControlCodec;
+import io.tailblame.cluster.control.Report;
+import io.tailblame.cluster.control.Reporter;
+import io.tailblame.cluster.control.ServerId;
+import io.tailblame.cluster.link.Link;
+import io.tailblame.policy.Policy;
+import io.tailblame.store.ArenaStore;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class ControlLinkTest {
+  private record Recording(int format, ByteBuf sent) implements Link {
+    Recording(int format) {
+      this(format, Unpooled.buffer());
+    }
+
+    @Override
+    public String remoteName() {
+      return "controller";
+    }
+
+    @Override
+    public boolean send(int expectedBytes, Consumer<ByteBuf> writer) {
+      writer.accept(sent);
+      return true;
+    }
+
+    @Override
+    public long backlogBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @Test
+  void eachControllerGetsTheWholeReportInItsOwnFormat() {
+    var measurements = new Recorder(1).measure(ArenaStore.sizesOnly(64 << 20), 0);
+    Report report =
+        new Reporter(new ServerId("s", 1, "", null)).report(Policy.INITIAL, measurements, 0);
+    List<Recording> links = List.of(new Recording(2), new Recording(1), new Recording(2));
+
+    ControlLink.send(report, List.copyOf(links));
+
+    for (Recording link : links) {
+      ByteBuf expected = Unpooled.buffer();
+      ControlCodec.writeReport(expected, report, link.format());
+      assertThat(link.sent()).isEqualTo(expected);
+    }
+  }
+}
