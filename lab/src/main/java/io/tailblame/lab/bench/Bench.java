@@ -104,7 +104,7 @@ final class Bench {
   private Summary measure(ProcessFleet fleet, ReportTap tap, @Nullable Dashboard report)
       throws InterruptedException {
     List<InetSocketAddress> servers = clients(fleet, tap);
-    ExecutorService pacer = Executors.newSingleThreadExecutor();
+    ExecutorService sender = Executors.newSingleThreadExecutor();
     try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
         Load load = load(stage.run(), servers);
         Outages outages =
@@ -112,7 +112,7 @@ final class Bench {
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
       Charts.announce(layout);
       Run run = stage.run();
-      Future<Lateness> pages = pacer.submit(load);
+      Future<Lateness> pages = sender.submit(load);
       stage.writes().start();
       disturbance.begin(fleet, run.checker(), stage.watch(), stage.writes()::setExtraPerSecond);
       Progress progress = new Progress(run, fleet, stage.watch());
@@ -139,7 +139,7 @@ final class Bench {
       addLateness(lateness, verdict);
       return summary;
     } finally {
-      pacer.shutdownNow();
+      sender.shutdownNow();
     }
   }
 

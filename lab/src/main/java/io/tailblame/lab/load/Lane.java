@@ -35,7 +35,7 @@ final class Lane {
 
   private record Attempt(PageRequest page, int tries) {}
 
-  /** The way to one server. The pages that wait are among those that {@link Pacer} limits. */
+  /** The way to one server. The pages that wait are among those that {@link PageSender} limits. */
   private static final class Route {
     final Deque<PageConnection> idle = new ArrayDeque<>();
     final Deque<Attempt> waiting = new ArrayDeque<>();

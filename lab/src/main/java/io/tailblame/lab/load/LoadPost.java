@@ -121,14 +121,14 @@ public final class LoadPost implements AutoCloseable {
   }
 
   private Void send(Schedule schedule) throws InterruptedException {
-    try (Pacer pacer =
-        new Pacer(
+    try (PageSender sender =
+        new PageSender(
             new Judge(schedule, log),
             part.servers(),
             secret,
             part.threads(),
             (channel, server) -> {})) {
-      pacer.send(part.own());
+      sender.send(part.own());
     }
     finished = true;
     return null;

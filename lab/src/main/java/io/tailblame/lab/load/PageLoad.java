@@ -17,7 +17,7 @@ public final class PageLoad implements Load {
   public record Lateness(double scoredShare, long warmupPages) {}
 
   private final Tally tally;
-  private final Pacer pacer;
+  private final PageSender sender;
 
   /** Prepares a load that shows {@code connected} each connection, with its server. */
   public PageLoad(
@@ -27,17 +27,18 @@ public final class PageLoad implements Load {
       int threads,
       ObjIntConsumer<Channel> connected) {
     this.tally = new Tally(run);
-    this.pacer = new Pacer(new Judge(run.schedule(), tally), servers, secret, threads, connected);
+    this.sender =
+        new PageSender(new Judge(run.schedule(), tally), servers, secret, threads, connected);
   }
 
   @Override
   public Lateness call() throws InterruptedException {
-    pacer.send(server -> true);
+    sender.send(server -> true);
     return tally.lateness();
   }
 
   @Override
   public void close() {
-    pacer.close();
+    sender.close();
   }
 }

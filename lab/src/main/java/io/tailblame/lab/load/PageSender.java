@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A page's latency runs from that scheduled time. So if this process falls behind, the scores
  * get worse and never better, and it says that it happened.
  */
-final class Pacer implements AutoCloseable {
+final class PageSender implements AutoCloseable {
   /** Each holds a connection. A page beyond this is not sent, and counts as failed and late. */
   private static final int MAX_IN_FLIGHT = 20_000;
 
@@ -36,7 +36,7 @@ final class Pacer implements AutoCloseable {
   private final Semaphore room = new Semaphore(MAX_IN_FLIGHT);
   private final Judge judge;
 
-  Pacer(
+  PageSender(
       Judge judge,
       List<InetSocketAddress> servers,
       @Nullable String secret,
