@@ -12,12 +12,16 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * An engine's place in a fleet: it reports to the controllers, saves and applies their policies,
  * and pools with its cell. Any thread may call it, but an event loop must not join or close.
  */
 public final class FleetMember implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FleetMember.class);
+
   private final @Nullable Cell cell;
   private final ControlLink control;
 
@@ -25,6 +29,9 @@ public final class FleetMember implements AutoCloseable {
     PolicyFile saved = open(settings.stateDirectory());
     CellSettings pooling = settings.cell();
     cell = pooling == null ? null : Cell.join(engine, network, settings.name(), pooling);
+    if (cell != null) {
+      logPlace(cell.advertised(), settings);
+    }
     ServerId self =
         new ServerId(
             settings.name(),
@@ -44,6 +51,16 @@ public final class FleetMember implements AutoCloseable {
       return directory == null ? null : new PolicyFile(directory);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot use " + directory + " as a state directory: " + e, e);
+    }
+  }
+
+  private static void logPlace(Address advertised, FleetSettings settings) {
+    if (advertised.isLoopback() && !settings.controllers().stream().allMatch(Address::isLoopback)) {
+      LOG.warn(
+          "Peers are told to dial {}, so none on another machine can pool with this server",
+          advertised);
+    } else {
+      LOG.info("Peers are told to dial {}", advertised);
     }
   }
 

@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -21,6 +23,11 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Runs a cache that apps read with any Redis client.")
 final class ServerCommand extends Daemon {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+  private static final String DEFAULT_CELL = "default";
+  private static final String HOW_TO_POOL =
+      "give --peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
+
   /** Each further loop adds wake-ups to every miss, and four carry far more than an app asks. */
   private static final int MAX_DEFAULT_THREADS = 4;
 
@@ -46,13 +53,14 @@ final class ServerCommand extends Daemon {
   @Option(
       names = "--cell",
       paramLabel = "NAME",
-      description = "The cell that it pools with. Default: ${DEFAULT-VALUE}.")
-  private String cell = "default";
+      description = "The cell that it pools with. Default: " + DEFAULT_CELL + ".")
+  private @Nullable String cell;
 
   @Option(
       names = "--peer-listen",
       paramLabel = "ADDRESS",
-      description = "Where the other servers of its cell reach it.")
+      description =
+          "Where the other servers of its cell reach it. A fleet on several machines needs it to pool.")
   private @Nullable Address peerListen;
 
   @Option(
@@ -82,15 +90,39 @@ final class ServerCommand extends Daemon {
   }
 
   FleetSettings membership(Node node) {
-    Map<String, List<Address>> cells = node.fleet().cells();
-    if (peerListen != null && !cells.isEmpty() && !cells.containsKey(cell)) {
+    return new FleetSettings(node.id(), node.fleet().controllers(), state, pooling(node.fleet()));
+  }
+
+  private @Nullable CellSettings pooling(Fleet fleet) {
+    Address peers = peerListen == null && fleet.pool() ? defaultPeerListen(fleet) : peerListen;
+    if (peers == null) {
+      return null;
+    }
+    String name = cell == null ? DEFAULT_CELL : cell;
+    Map<String, List<Address>> cells = fleet.cells();
+    if (!cells.isEmpty() && !cells.containsKey(name)) {
       throw new ConfigException("give --cell one of the file's cells: " + cells.keySet());
     }
-    CellSettings pooling =
-        peerListen == null
-            ? null
-            : new CellSettings(cell, peerListen, advertise, cells.getOrDefault(cell, List.of()));
-    return new FleetSettings(node.id(), node.fleet().controllers(), state, pooling);
+    return new CellSettings(name, peers, advertise, cells.getOrDefault(name, List.of()));
+  }
+
+  /**
+   * Any port will do on one machine. Opening one to other machines is for the operator to choose.
+   */
+  private @Nullable Address defaultPeerListen(Fleet fleet) {
+    boolean hasPeers = !fleet.controllers().isEmpty() || !fleet.cells().isEmpty();
+    boolean oneMachine =
+        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::isLoopback);
+    if (hasPeers && oneMachine && advertise == null) {
+      return Address.loopback(0);
+    }
+    if (cell != null || advertise != null) {
+      throw new ConfigException("--cell and --advertise need a port for peers; " + HOW_TO_POOL);
+    }
+    if (hasPeers) {
+      LOG.warn("This server does not pool, which costs hits: {}", HOW_TO_POOL);
+    }
+    return null;
   }
 
   @Override

@@ -159,6 +159,38 @@ class OperationsTest {
   }
 
   @Test
+  void serversOnOneMachinePoolWithNoFlagsAndStatusCountsThoseThatDoNot() throws Exception {
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "--http 0");
+    String file = backend("a", "") + "controllers: [" + controller.address().port() + "]\n";
+    write(file);
+    start(new ServerCommand(), "");
+    Running server = start(new ServerCommand(), "--http 0");
+    RawClient client = running.own(new RawClient(server.address().port()));
+    AtomicInteger next = new AtomicInteger();
+    eventually(
+        () -> {
+          client.call("GET", "a:k" + next.getAndIncrement());
+          return get(server, "/status", null).body().matches("(?s).*\"peer_asks\":[1-9].*");
+        });
+    assertThat(status(controller)).doesNotContain("not pool");
+
+    write(file + "cells: {east: []}\n");
+    start(new ServerCommand(), "");
+    eventually(() -> status(controller).contains("1 of them does not pool"));
+  }
+
+  @Test
+  void aFlagForPoolingIsRefusedWhereItWouldDoNothing() throws Exception {
+    write(backend("a", "") + "cells: {east: []}\n");
+    for (String flag : new String[] {"--cell=east", "--advertise=7300"}) {
+      assertThat(run("server", file(), "--listen=0", flag))
+          .startsWith("2 tailblame: ")
+          .contains("give --peer-listen");
+    }
+  }
+
+  @Test
   void onlyProbesAreAnsweredWithoutTheSecret() throws Exception {
     write(backend("a", "") + "secret: " + SECRET);
     Running server = start(new ServerCommand(), "--http 0");

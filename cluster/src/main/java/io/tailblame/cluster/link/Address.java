@@ -1,6 +1,7 @@
 package io.tailblame.cluster.link;
 
 import io.netty.util.NetUtil;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 
 /**
@@ -35,6 +36,12 @@ public record Address(String host, int port) {
     }
     return new Address(
         bracketed ? host.substring(1, host.length() - 1) : host, Integer.parseInt(port));
+  }
+
+  /** Returns whether it is written as a loopback address. No name is looked up. */
+  public boolean isLoopback() {
+    InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
+    return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
   }
 
   static Address of(InetSocketAddress resolved) {

@@ -18,8 +18,6 @@ import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.engine.Pool;
 import io.tailblame.time.Clock;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -93,15 +91,9 @@ public final class Cell implements AutoCloseable {
   private static String reachableHost(Network network, CellSettings settings) {
     boolean everywhere =
         network.security().checkBind(settings.listen()).getAddress().isAnyLocalAddress();
-    if (!everywhere || settings.advertise() != null) {
-      return settings.listen().host();
-    }
-    try {
-      return InetAddress.getLocalHost().getHostAddress();
-    } catch (UnknownHostException e) {
-      throw new IllegalArgumentException(
-          "this host's name does not resolve, so give the address that peers should dial", e);
-    }
+    return everywhere && settings.advertise() == null
+        ? OwnAddress.find().getHostAddress()
+        : settings.listen().host();
   }
 
   /** Returns where peers are told to dial this server. */

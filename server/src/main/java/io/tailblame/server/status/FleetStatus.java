@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param coverage the heard servers' part of the fleet's pages
  * @param policyLagSeconds the time in which its latest policies reached 99% of the heard servers
  * @param serversBehind the heard servers that have yet to apply {@code policy}
+ * @param serversUnpooled the heard servers that have no port for peers, though the fleet pools
  */
 public record FleetStatus(
     String id,
@@ -33,6 +34,7 @@ public record FleetStatus(
     int serversKnown,
     int serversHeard,
     long serversBehind,
+    long serversUnpooled,
     double policyLagSeconds,
     List<String> unheard,
     double coverage,
@@ -92,6 +94,10 @@ public record FleetStatus(
         seen.serversHeard(),
         view.servers().stream()
             .filter(s -> s.heard() && policy.counter() - s.applied().counter() > USUAL_LAG)
+            .count(),
+        view.servers().stream()
+            .filter(
+                s -> settings.allocator().pooling() && s.heard() && s.id().peerAddress() == null)
             .count(),
         view.policyLagNanos() / 1e9,
         view.servers().stream().filter(s -> !s.heard()).map(s -> s.id().name()).toList(),
@@ -232,6 +238,11 @@ public record FleetStatus(
                 Text.percent(coverage),
                 Text.duration(policyLagSeconds),
                 serversBehind));
+    if (serversUnpooled > 0 && serversHeard > 1) {
+      text.line(
+          "%d of them %s not pool, for want of --peer-listen"
+              .formatted(serversUnpooled, serversUnpooled == 1 ? "does" : "do"));
+    }
     if (!unheard.isEmpty()) {
       List<String> shown = unheard.subList(0, Math.min(unheard.size(), MAX_NAMES_SHOWN));
       text.line("unheard: " + String.join(", ", shown) + (shown.equals(unheard) ? "" : ", ..."));

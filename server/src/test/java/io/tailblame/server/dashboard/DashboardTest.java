@@ -42,6 +42,7 @@ class DashboardTest {
         39,
         0,
         0,
+        0,
         List.of("s3"),
         0.975,
         0.15,
