@@ -35,3 +35,10 @@ The pool is most of the gain, and `pool: true` is the default, yet an operator c
 
 Listening on `0.0.0.0:7300` by default would have pooled everywhere. It was not taken, because an upgrade would then open a port that serves cached values
 to a network that nobody had chosen. The address of the link to a controller would be a better guess than the first interface, but a server joins without waiting for one.
+
+## Changing the secret
+
+A listener tries both of its secrets on the dialler's proof, and answers with the one that fitted. The wire is unchanged, so an older process links as before.
+Two designs were not built. A dialler that tries each secret in turn logs a failure for every link, and does nothing for Redis clients.
+Taking a new secret from an edit of the file would spare the restarts, which empty the caches. But the secret usually comes from the environment, which an edit cannot
+change, and links and clients that gave the old one would have to be found and closed.

@@ -205,6 +205,19 @@ class OperationsTest {
   }
 
   @Test
+  void clientsMayGiveEitherSecretWhileItIsChanged() throws Exception {
+    String second = "fedcba9876543210";
+    write(backend("a", "") + "secret: " + SECRET + "\nsecond_secret: " + second);
+    Running server = start(new ServerCommand(), "--http 0");
+    RawClient client = running.own(new RawClient(server.address().port()));
+    assertThat(client.call("AUTH", second + "0")).asString().startsWith("-WRONGPASS");
+    for (String secret : new String[] {second, SECRET}) {
+      assertThat(client.call("AUTH", secret)).asString().endsWith("OK");
+      assertThat(get(server, "/status", "Bearer " + secret).statusCode()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void statusWorksOverTls() throws Exception {
     Programs.certify(directory);
     String tls = "\ntls: {certificate: cert.pem, key: key.pem, trust: cert.pem}";

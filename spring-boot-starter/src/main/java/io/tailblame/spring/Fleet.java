@@ -49,6 +49,9 @@ public final class Fleet implements AutoCloseable {
 
   private static Security security(TailblameProperties properties) {
     Security security = Security.withSecretIfAny(properties.secret());
+    if (properties.secondSecret() != null) {
+      security = security.alsoAccepting(properties.secondSecret());
+    }
     TailblameProperties.TlsFiles tls = properties.tls();
     return tls == null
         ? security

@@ -17,6 +17,7 @@ import org.springframework.util.unit.DataSize;
  * @param relays the addresses of the fleet's relays
  * @param stateDirectory where to keep the last policy
  * @param secret the fleet's shared secret, which any address off loopback needs
+ * @param secondSecret one more that is accepted, while the fleet changes its secret
  * @param tls turns on TLS for every link
  * @param cell turns on pooling
  */
@@ -28,6 +29,7 @@ public record TailblameProperties(
     @DefaultValue List<String> relays,
     @Nullable Path stateDirectory,
     @Nullable String secret,
+    @Nullable String secondSecret,
     @Nullable TlsFiles tls,
     @Nullable Cell cell) {
 
@@ -55,7 +57,7 @@ public record TailblameProperties(
       @Nullable String advertise,
       @DefaultValue List<String> seeds) {}
 
-  /** Leaves out the secret. */
+  /** Leaves out the secrets. */
   @Override
   public String toString() {
     return "TailblameProperties[name=" + name + ", capacity=" + capacity + "]";

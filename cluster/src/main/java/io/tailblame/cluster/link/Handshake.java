@@ -3,7 +3,6 @@ package io.tailblame.cluster.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * by a keyed hash of its role, both hellos and the listener's TLS certificate, if any. Only after
  * that does the listener give its own proof, so a stranger who dials learns nothing to guess
  * against. The nonces stop replay, the role stops reflection, and the certificate stops a man in
- * the middle.
+ * the middle. A listener that accepts two secrets answers with the one that the dialler used.
  */
 final class Handshake {
   static final int FORMAT = 1;
@@ -64,16 +63,17 @@ final class Handshake {
       }
       return false;
     }
-    byte[] expected =
-        security.sign(dialling ? LISTENER : DIALLER, remoteHello, ownHello, certificate);
-    if (!MessageDigest.isEqual(ByteBufUtil.getBytes(frame), expected)) {
+    byte[] proof = ByteBufUtil.getBytes(frame);
+    Security shared =
+        security.signerOf(proof, dialling ? LISTENER : DIALLER, remoteHello, ownHello, certificate);
+    if (shared == null) {
       if (!dialling) {
         out.accept(new byte[1]); // A proof that cannot be right, so the dialler can name the cause.
       }
       throw new IllegalArgumentException("the two ends do not have the same secret");
     }
     if (!dialling) {
-      out.accept(security.sign(LISTENER, ownHello, remoteHello, certificate));
+      out.accept(shared.sign(LISTENER, ownHello, remoteHello, certificate));
     }
     return true;
   }

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Security {
   /** No secret and no TLS, so loopback only. */
-  public static final Security NONE = new Security(null, null);
+  public static final Security NONE = new Security(List.of(), null);
 
   /** The shortest secret. Anyone who records a handshake can test guesses at it offline. */
   public static final int MIN_SECRET_CHARS = 16;
@@ -25,16 +27,33 @@ public final class Security {
   /** What is left of {@code $NAME} in a fleet file, or of an unset {@code ${NAME}} in Spring. */
   private static final Pattern UNFILLED = Pattern.compile("\\$[A-Z][A-Z0-9_]*|\\$\\{[\\w.-]+}");
 
-  private final byte @Nullable [] secret;
+  /** The one that it proves itself with, if any, and then any other that it accepts. */
+  private final List<byte[]> secrets;
+
   private final @Nullable Tls tls;
 
-  private Security(byte @Nullable [] secret, @Nullable Tls tls) {
-    this.secret = secret;
+  private Security(List<byte[]> secrets, @Nullable Tls tls) {
+    this.secrets = secrets;
     this.tls = tls;
   }
 
   /** Returns settings with a secret. White space around it, such as a last newline, is ignored. */
   public static Security withSecret(String secret) {
+    return new Security(List.of(checked(secret)), null);
+  }
+
+  /**
+   * Returns settings that also let in whoever gives another secret, so that a fleet can move from
+   * one to the next with no outage. This process still gives only its own.
+   */
+  public Security alsoAccepting(String secret) {
+    if (!hasSecret()) {
+      throw new IllegalArgumentException("there is no secret of its own to add it to; set one");
+    }
+    return new Security(List.of(secrets.get(0), checked(secret)), tls);
+  }
+
+  private static byte[] checked(String secret) {
     String stripped = secret.strip();
     if (UNFILLED.matcher(stripped).matches()) {
       throw new IllegalArgumentException(
@@ -47,7 +66,7 @@ public final class Security {
               + MIN_SECRET_CHARS
               + " characters: make one with `openssl rand -hex 32`");
     }
-    return new Security(stripped.getBytes(UTF_8), null);
+    return stripped.getBytes(UTF_8);
   }
 
   /** Returns {@link #NONE} for null, and otherwise what {@link #withSecret} does. */
@@ -56,7 +75,7 @@ public final class Security {
   }
 
   public Security withTls(Tls tls) {
-    return new Security(secret, tls);
+    return new Security(secrets, tls);
   }
 
   public @Nullable Tls tls() {
@@ -64,12 +83,12 @@ public final class Security {
   }
 
   public boolean hasSecret() {
-    return secret != null;
+    return !secrets.isEmpty();
   }
 
-  /** Returns whether a client's password is the secret, in a time that does not depend on it. */
+  /** Returns whether a client's password is a secret, in a time that does not depend on it. */
   public boolean matches(byte[] password) {
-    return secret != null && MessageDigest.isEqual(password, secret);
+    return secrets.stream().anyMatch(secret -> MessageDigest.isEqual(password, secret));
   }
 
   /**
@@ -90,14 +109,26 @@ public final class Security {
   }
 
   boolean allows(InetSocketAddress resolved) {
-    return secret != null || resolved.getAddress().isLoopbackAddress();
+    return hasSecret() || resolved.getAddress().isLoopbackAddress();
+  }
+
+  /** Returns these settings with just the secret that signed the parts, or null if none did. */
+  @Nullable Security signerOf(byte[] signature, byte[]... parts) {
+    Stream<Security> candidates =
+        hasSecret()
+            ? secrets.stream().map(one -> new Security(List.of(one), tls))
+            : Stream.of(this);
+    return candidates
+        .filter(each -> MessageDigest.isEqual(signature, each.sign(parts)))
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns a keyed hash of the parts. With no secret, the key is one that everybody knows. */
   byte[] sign(byte[]... parts) {
     try {
       Mac mac = Mac.getInstance(HMAC);
-      mac.init(new SecretKeySpec(secret == null ? new byte[1] : secret, HMAC));
+      mac.init(new SecretKeySpec(hasSecret() ? secrets.get(0) : new byte[1], HMAC));
       for (byte[] part : parts) {
         mac.update((part.length + ":").getBytes(UTF_8));
         mac.update(part);

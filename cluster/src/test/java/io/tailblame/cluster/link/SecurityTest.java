@@ -93,6 +93,30 @@ class SecurityTest {
   }
 
   @Test
+  void eachStepOfAChangeOfSecretLinksWithTheNextAndNoFurther() {
+    String next = "the secret that comes next";
+    List<Security> steps =
+        List.of(
+            FLEET,
+            FLEET.alsoAccepting(next),
+            Security.withSecret(next).alsoAccepting(SECRET),
+            Security.withSecret(next));
+    for (int from = 0; from < steps.size(); from++) {
+      for (int to = Math.max(0, from - 1); to <= Math.min(from + 1, steps.size() - 1); to++) {
+        End listening = new End(PROTOCOL, steps.get(to), false);
+        assertThat(new End(PROTOCOL, steps.get(from), true).meet(listening).inbox.opened)
+            .hasSize(1);
+        assertThat(listening.inbox.opened).hasSize(1);
+      }
+      assertRefused(STRANGER, steps.get(from), "same secret");
+      assertRefused(Security.NONE, steps.get(from), "same secret");
+    }
+    assertRefused(steps.get(0), steps.get(3), "same secret");
+    assertThatThrownBy(() -> Security.NONE.alsoAccepting(next)).hasMessageContaining("no secret");
+    assertThatThrownBy(() -> FLEET.alsoAccepting("short")).hasMessageContaining("at least");
+  }
+
+  @Test
   void refusesAnotherProtocol() {
     End dialling = new End(new Protocol("other", 1, 1024), FLEET, true);
 

@@ -67,7 +67,15 @@ public record Fleet(
 
   /** Returns the fields that an edit changed, of those that are read only at the start. */
   List<String> changesNeedingRestart(Fleet edited) {
-    return Stream.of("cache", "secret", "tls", "controllers", "relays", "cells", "max_connections")
+    return Stream.of(
+            "cache",
+            "secret",
+            "second_secret",
+            "tls",
+            "controllers",
+            "relays",
+            "cells",
+            "max_connections")
         .filter(name -> !top.get(name).plain().equals(edited.top.get(name).plain()))
         .toList();
   }
@@ -122,6 +130,10 @@ public record Fleet(
     Security security = Security.NONE;
     if (secret.present()) {
       security = secret.parseSecret(Security::withSecret);
+    }
+    Field second = top.get("second_secret");
+    if (second.present()) {
+      security = second.parseSecret(security::alsoAccepting);
     }
     Field tls = top.get("tls");
     if (!tls.present()) {
