@@ -8,8 +8,9 @@ import io.tailblame.server.status.Json;
 import io.tailblame.server.status.Status;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -48,19 +49,7 @@ final class StatusCommand implements Callable<Integer> {
     if (addresses.isEmpty()) {
       throw new ConfigException(file + " lists no controllers; name a process with --http");
     }
-    Status best = null;
-    List<String> failures = new ArrayList<>();
-    for (Address address : addresses) {
-      try {
-        best = Json.read(new StatusClient(fleet).fetch(address));
-        if (best instanceof FleetStatus status && status.leads()) {
-          break;
-        }
-      } catch (IOException e) {
-        failures.add("tailblame: no status from " + address + ": " + e.getMessage());
-      }
-    }
-    failures.forEach(spec.commandLine().getErr()::println);
+    Status best = findLeader(new StatusClient(fleet), addresses);
     if (best == null) {
       return 1;
     }
@@ -68,5 +57,37 @@ final class StatusCommand implements Callable<Integer> {
     out.print(json ? Json.write(best) : best.describe());
     out.flush();
     return 0;
+  }
+
+  /** Returns the leader's status, or else that of the last process to answer. */
+  private @Nullable Status findLeader(StatusClient client, List<Address> addresses) {
+    Status last = null;
+    for (Address address : addresses) {
+      for (InetAddress machine : machines(address)) {
+        try {
+          last = Json.read(client.fetch(address, machine));
+          if (last instanceof FleetStatus status && status.leads()) {
+            return last;
+          }
+        } catch (IOException e) {
+          complain(new Address(machine.getHostAddress(), address.port()), e);
+        }
+      }
+    }
+    return last;
+  }
+
+  private List<InetAddress> machines(Address address) {
+    try {
+      return List.of(InetAddress.getAllByName(address.host()));
+    } catch (UnknownHostException e) {
+      complain(address, e);
+      return List.of();
+    }
+  }
+
+  private void complain(Address address, IOException failure) {
+    String message = "tailblame: no status from " + address + ": " + failure.getMessage();
+    spec.commandLine().getErr().println(message);
   }
 }

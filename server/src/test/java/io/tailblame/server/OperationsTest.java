@@ -49,6 +49,27 @@ class OperationsTest {
   }
 
   @Test
+  void statusTriesEveryAddressOfAName() throws Exception {
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "--http 0");
+    String nothingListensAtTheFirst = "127.0.0.2 controllers.test\n127.0.0.1 controllers.test\n";
+    Path hosts = Files.writeString(directory.resolve("hosts"), nothingListensAtTheFirst);
+
+    String printed =
+        Programs.run(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djdk.net.hosts.file=" + hosts,
+            "-cp",
+            System.getProperty("java.class.path"),
+            Main.class.getName(),
+            "status",
+            file(),
+            "--http=controllers.test:" + controller.http().port());
+
+    assertThat(printed).contains("no status from 127.0.0.2", "controller node1");
+  }
+
+  @Test
   void backendsAreAddedAndRemovedByEditingTheFileAndABadEditIsIgnored() throws Exception {
     write(backend("a", ""));
     Running server = start(new ServerCommand(), "--http 0");
@@ -224,6 +245,14 @@ class OperationsTest {
     write(backend("a", "") + "secret: " + SECRET + tls);
     Running server = start(new ServerCommand(), "--http 0");
     eventually(() -> status(server).contains("a cache of 16MB"));
+
+    assertThat(run("status", file(), "--http", "localhost:" + server.http().port()))
+        .startsWith("1")
+        .contains("matching localhost");
+    write(backend("a", "") + "secret: " + SECRET);
+    assertThat(status(server)).startsWith("1");
+    write(backend("a", "") + "secret: x" + SECRET + tls);
+    assertThat(status(server)).contains("its secret is not");
   }
 
   @Test
