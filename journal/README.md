@@ -22,7 +22,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | The fleet | [controllers](controllers.md) | How do they manage with no disk and no quorum? |
 | | [links](links.md) | Why one kind of link? |
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
-| | [fleet file](fleet-file.md) | How is it read, and what may an edit change? |
+| | [fleet file](fleet-file.md) | How is it read, what may an edit change, and what do its defaults do? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |

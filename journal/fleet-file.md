@@ -9,7 +9,7 @@ which would be a silent misreading, so aliases are refused. Variables are filled
 cannot add YAML, and messages quote only what was typed.
 
 Of 32 ways of saving a fleet file, 17 gave the same settings, 15 were refused, and none was misread. One refusal
-did not name its cause, a no-break space, and now does.
+did not name its cause, a no-break space, and now does. Nor was any of 29 forms of a scenario or 37 of a page log misread, at `3def95c`.
 
 ## Edits
 
