@@ -8,6 +8,7 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -100,6 +101,21 @@ class SavedPolicyTest {
         .isEqualTo(
             new Policy(
                 new PolicyVersion(12, "c", -5), new Allocation(Allocation.Mode.LENDING, shares)));
+  }
+
+  @Test
+  void loadsAFileThatVersionTwoSaved() throws IOException {
+    String saved =
+        "54424c5002000000000000000c0163fffffffffffffffb00010161e0dc2a"
+            + "f0a2040101c0cf24a0f7363f0000000101613e800000626953a3";
+    Files.write(directory.resolve("policy"), ByteBufUtil.decodeHexDump(saved));
+    Share share = new Share(700_000, 70_000, true, true, new Terms(600_000, 900_000, 0.5f));
+
+    assertThat(new PolicyFile(directory).load())
+        .isEqualTo(
+            new Policy(
+                new PolicyVersion(12, "c", -5),
+                new Allocation(Allocation.Mode.LENDING, Map.of("a", share), Map.of("a", 0.25f))));
   }
 
   @Test
