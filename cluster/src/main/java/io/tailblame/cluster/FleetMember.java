@@ -55,7 +55,7 @@ public final class FleetMember implements AutoCloseable {
   }
 
   private static void logPlace(Address advertised, FleetSettings settings) {
-    if (advertised.isLoopback() && !settings.controllers().stream().allMatch(Address::isLoopback)) {
+    if (advertised.onLoopback() && !settings.controllers().stream().allMatch(Address::onLoopback)) {
       LOG.warn(
           "Peers are told to dial {}, so none on another machine can pool with this server",
           advertised);

@@ -112,7 +112,7 @@ final class ServerCommand extends Daemon {
   private @Nullable Address defaultPeerListen(Fleet fleet) {
     boolean hasPeers = !fleet.controllers().isEmpty() || !fleet.cells().isEmpty();
     boolean oneMachine =
-        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::isLoopback);
+        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
     if (hasPeers && oneMachine && advertise == null) {
       return Address.loopback(0);
     }

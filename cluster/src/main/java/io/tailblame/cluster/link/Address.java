@@ -39,7 +39,7 @@ public record Address(String host, int port) {
   }
 
   /** Returns whether it is written as a loopback address. No name is looked up. */
-  public boolean isLoopback() {
+  public boolean onLoopback() {
     InetAddress literal = NetUtil.createInetAddressFromIpAddressString(host);
     return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
   }
