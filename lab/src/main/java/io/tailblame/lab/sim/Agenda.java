@@ -1,6 +1,8 @@
 package io.tailblame.lab.sim;
 
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -12,14 +14,21 @@ import org.jspecify.annotations.Nullable;
  */
 final class Agenda {
   private final AtomicReference<@Nullable Task> inbox = new AtomicReference<>();
+  private final Queue<Task> dueNow = new ArrayDeque<>();
   private long[] times = new long[64];
   private Task[] tasks = new Task[64];
   private int size;
   private long firstNanos = Long.MAX_VALUE;
   private long nowNanos;
+  private long earlyNanos;
 
   long nanos() {
     return nowNanos;
+  }
+
+  /** Returns the {@link Task#earlyNanos} of the task that is running. */
+  long earlyNanos() {
+    return earlyNanos;
   }
 
   /** Takes a task from another machine. It must not be due before the end of the present run. */
@@ -45,6 +54,10 @@ final class Agenda {
     place(slot, task.atNanos, task);
   }
 
+  boolean mayHaveWorkBefore(long nanos) {
+    return firstNanos < nanos || inbox.get() != null;
+  }
+
   /** Runs every task due before a time, and leaves the clock there. */
   void runBefore(long nanos) {
     for (Task task = inbox.get() == null ? null : inbox.getAndSet(null); task != null; ) {
@@ -55,8 +68,15 @@ final class Agenda {
     }
     while (firstNanos < nanos) {
       nowNanos = firstNanos;
-      Task task = removeFirst();
-      task.host.execute(task);
+      while (firstNanos == nowNanos) {
+        Task task = removeFirst();
+        task.announce();
+        dueNow.add(task);
+      }
+      for (Task task = dueNow.poll(); task != null; task = dueNow.poll()) {
+        earlyNanos = task.earlyNanos;
+        task.host.execute(task);
+      }
     }
     nowNanos = nanos;
   }

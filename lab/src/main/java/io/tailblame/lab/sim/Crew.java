@@ -1,7 +1,9 @@
 package io.tailblame.lab.sim;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +16,22 @@ import org.jspecify.annotations.Nullable;
  * no core. A turn can be shorter than a wake-up, so an idle thread spins briefly before it sleeps.
  */
 final class Crew implements AutoCloseable {
-  /** Ints between two counters, so that no two share a cache line. */
-  private static final int SPACING = 32;
-
   private static final long SPIN_NANOS = 300_000;
 
-  /** Counts the jobs that are done, and then for each thread those of its own that have begun. */
-  private record Turn(int jobs, IntConsumer work, AtomicIntegerArray counters) {}
+  /** Jobs to be done together. Its flags say which of them have begun. */
+  private static final class Turn {
+    final int[] jobs;
+    final IntConsumer work;
+    final AtomicIntegerArray begun;
+    final AtomicInteger unfinished;
+
+    Turn(int[] jobs, IntConsumer work) {
+      this.jobs = jobs;
+      this.work = work;
+      begun = new AtomicIntegerArray(jobs.length);
+      unfinished = new AtomicInteger(jobs.length);
+    }
+  }
 
   /**
    * A thread that gives another's id as its own. An engine batches its sampled hits by thread id,
@@ -43,7 +54,8 @@ final class Crew implements AutoCloseable {
   }
 
   private final Thread[] threads;
-  private volatile Turn turn = new Turn(0, job -> {}, new AtomicIntegerArray(0));
+  private volatile Turn turn = new Turn(new int[0], job -> {});
+  private final AtomicInteger sleepers = new AtomicInteger();
   private volatile boolean closed;
   private volatile @Nullable Throwable failure;
 
@@ -58,80 +70,85 @@ final class Crew implements AutoCloseable {
     }
   }
 
-  /** Does every job from 0 up to {@code jobs} once, and returns when all are done. */
-  void runAll(int jobs, IntConsumer work) {
-    if (threads.length == 1) {
-      for (int job = 0; job < jobs; job++) {
+  /** Does each of these jobs once, and returns when all are done. */
+  void runAll(int[] jobs, IntConsumer work) {
+    if (threads.length == 1 || jobs.length <= 1) {
+      for (int job : jobs) {
         work.accept(job);
       }
       return;
     }
-    Turn next = new Turn(jobs, work, new AtomicIntegerArray((threads.length + 1) * SPACING));
+    Turn next = new Turn(jobs, work);
     turn = next;
-    wakeHelpers();
+    wakeSleepers();
     join(next, 0);
-    for (long since = System.nanoTime(); next.counters.get(0) < jobs; ) {
-      pause(since);
-    }
+    await(() -> next.unfinished.get() == 0);
     if (failure != null) {
       throw new IllegalStateException("the simulation failed", failure);
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void help(int own, Turn none) {
-    Turn done = none;
-    long since = System.nanoTime();
-    while (!closed) {
-      Turn current = turn;
-      if (current.counters == done.counters) {
-        pause(since);
-      } else {
-        join(current, own);
-        done = current;
-        since = System.nanoTime();
-      }
+    for (Turn current = none; !closed; current = turn) {
+      Turn joined = current;
+      join(joined, own);
+      await(() -> turn != joined || closed);
     }
   }
 
   private void join(Turn current, int own) {
     int done = 0;
-    for (int i = 0; i < threads.length; i++) {
-      int owner = (own + i) % threads.length;
-      for (int job = claim(current, owner); job < current.jobs; job = claim(current, owner)) {
-        try {
-          current.work.accept(job);
-        } catch (RuntimeException | Error e) {
-          failure = e;
+    for (int i = 0; i < current.jobs.length; i++) {
+      done += current.jobs[i] % threads.length == own && tryJob(current, i) ? 1 : 0;
+    }
+    for (int i = current.jobs.length - 1; i >= 0; i--) {
+      done += tryJob(current, i) ? 1 : 0;
+    }
+    if (done > 0 && current.unfinished.addAndGet(-done) == 0) {
+      wakeSleepers();
+    }
+  }
+
+  /** Does a job and returns true, unless another thread has begun it. */
+  private boolean tryJob(Turn current, int index) {
+    if (current.begun.get(index) != 0 || current.begun.getAndSet(index, 1) != 0) {
+      return false;
+    }
+    try {
+      current.work.accept(current.jobs[index]);
+    } catch (RuntimeException | Error e) {
+      failure = e;
+    }
+    return true;
+  }
+
+  /** Waits for a condition. Whoever makes it true must then call {@link #wakeSleepers}. */
+  private void await(BooleanSupplier condition) {
+    for (long sinceNanos = System.nanoTime(); !condition.getAsBoolean(); ) {
+      if (System.nanoTime() - sinceNanos < SPIN_NANOS) {
+        Thread.onSpinWait();
+      } else {
+        sleepers.incrementAndGet();
+        if (!condition.getAsBoolean()) {
+          LockSupport.park();
         }
-        done++;
+        sleepers.decrementAndGet();
       }
     }
-    if (done > 0 && current.counters.addAndGet(0, done) == current.jobs && own != 0) {
-      LockSupport.unpark(threads[0]);
-    }
   }
 
-  private int claim(Turn current, int owner) {
-    return owner + threads.length * current.counters.getAndIncrement((owner + 1) * SPACING);
-  }
-
-  private static void pause(long sinceNanos) {
-    if (System.nanoTime() - sinceNanos < SPIN_NANOS) {
-      Thread.onSpinWait();
-    } else {
-      LockSupport.park();
-    }
-  }
-
-  private void wakeHelpers() {
-    for (int index = 1; index < threads.length; index++) {
-      LockSupport.unpark(threads[index]);
+  private void wakeSleepers() {
+    if (sleepers.get() > 0) {
+      for (Thread thread : threads) {
+        LockSupport.unpark(thread);
+      }
     }
   }
 
   @Override
   public void close() {
     closed = true;
-    wakeHelpers();
+    wakeSleepers();
   }
 }

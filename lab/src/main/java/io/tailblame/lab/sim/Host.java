@@ -5,6 +5,8 @@ import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * A machine, or one run of a process on it, which can be paused or killed. Only code that runs on
@@ -16,9 +18,11 @@ final class Host implements Scheduler {
   /** What a machine's processes share. Its own count orders tasks whatever the threads do. */
   private static final class Machine {
     final Agenda agenda = new Agenda();
+    final LongUnaryOperator gathered;
     long nextOrder;
 
-    Machine(int number) {
+    Machine(int number, LongUnaryOperator gathered) {
+      this.gathered = gathered;
       nextOrder = number;
     }
   }
@@ -26,12 +30,13 @@ final class Host implements Scheduler {
   final Agenda agenda;
   private final Machine machine;
   private final Queue<Task> backlog = new ArrayDeque<>();
+  private boolean gathering;
   private boolean paused;
   private boolean dead;
 
-  /** Makes a machine, which must have a number of its own. */
-  Host(int number) {
-    this(new Machine(number));
+  /** Makes a machine, from a number of its own and the rule for when gathered tasks are due. */
+  Host(int number, LongUnaryOperator gathered) {
+    this(new Machine(number, gathered));
   }
 
   private Host(Machine machine) {
@@ -65,8 +70,8 @@ final class Host implements Scheduler {
   }
 
   /** Runs {@code action} at {@code firstNanos}, and then once each period. */
-  void repeat(long firstNanos, long periodNanos, Runnable action) {
-    at(
+  Task repeat(long firstNanos, long periodNanos, Runnable action) {
+    return at(
         firstNanos,
         () -> {
           action.run();
@@ -75,12 +80,22 @@ final class Host implements Scheduler {
   }
 
   /** Runs a task on its own machine, when a message that leaves now or later arrives. */
-  void send(Task task, long leavesNanos) {
+  Task send(Task task, long leavesNanos) {
     task.host.agenda.post(stamp(task, leavesNanos + HOP_NANOS));
+    return task;
   }
 
-  private Task stamp(Task task, long atNanos) {
-    task.atNanos = atNanos;
+  /** Runs {@code work}, and gathers the tasks that it makes, if {@link VirtualTime} gathers any. */
+  <T> T gathering(Supplier<T> work) {
+    gathering = true;
+    T result = work.get();
+    gathering = false;
+    return result;
+  }
+
+  private Task stamp(Task task, long dueNanos) {
+    task.atNanos = gathering ? Math.max(nanos(), machine.gathered.applyAsLong(dueNanos)) : dueNanos;
+    task.earlyNanos = agenda.earlyNanos() + dueNanos - task.atNanos;
     task.order = machine.nextOrder;
     machine.nextOrder += 1 << MACHINE_BITS;
     return task;

@@ -59,7 +59,7 @@ final class OpenPage extends Task implements ValueSink {
     Key[] keys = warm(run);
     long[] tokens = new long[keys.length];
     @Nullable Miss[] misses = new Miss[keys.length];
-    Page page = run.engine().openPage(request.arrivalNanos());
+    Page page = run.engine().openPage(atNanos);
     Round round = page.round();
     for (int i = 0; i < keys.length; i++) {
       int backend = request.backends()[i];
@@ -107,7 +107,7 @@ final class OpenPage extends Task implements ValueSink {
 
   private void end(int failedLookups) {
     server.open.remove(this);
-    server.world.pageEnded(request, host.nanos(), failedLookups);
+    server.world.pageEnded(request, atNanos, host.nanos(), failedLookups);
   }
 
   @Override

@@ -13,7 +13,7 @@ import java.util.function.LongFunction;
  * @param stores makes a server's store from its capacity
  * @param refresh whether servers fetch changed hot keys in the background
  * @param prefetch whether they also fetch changed keys that they do not hold
- * @param stepNanos how old a view of a backend's queue its fetches get
+ * @param stepNanos how old a view of a backend's queue its fetches get. See {@link VirtualTime}.
  */
 public record Setup(
     String policy,

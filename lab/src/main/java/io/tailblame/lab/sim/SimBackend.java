@@ -28,22 +28,21 @@ final class SimBackend {
   private static final long MAX_SERVICE_NANOS = (1L << SERVICE_BITS) - 1;
 
   /** What one server has asked for. Only that server adds to it. */
-  final class Load {
+  static final class Load {
     private long[] jobs = new long[16];
     private int count;
     private long fetches;
     private long offeredNanos;
 
     /** Notes a fetch, with the worker time that it wanted and what it got: all of that, or none. */
-    void add(long arrivalNanos, long wantedNanos, long servedNanos) {
+    void add(long intoNanos, long wantedNanos, long servedNanos) {
       fetches++;
       offeredNanos += wantedNanos;
       for (long left = servedNanos; left > 0; left -= MAX_SERVICE_NANOS) {
         if (count == jobs.length) {
           jobs = Arrays.copyOf(jobs, 2 * count);
         }
-        jobs[count++] =
-            (arrivalNanos - stepStartNanos) << SERVICE_BITS | Math.min(left, MAX_SERVICE_NANOS);
+        jobs[count++] = intoNanos << SERVICE_BITS | Math.min(left, MAX_SERVICE_NANOS);
       }
     }
   }
@@ -77,10 +76,15 @@ final class SimBackend {
     return loads[server];
   }
 
-  /** Returns a copy of the workers that a batch of so many keys meets, at a time in this step. */
-  Workers workersFor(int keys, long arrivalNanos) {
-    long[] waits = waitsNanos[(int) ((arrivalNanos - stepStartNanos) / SAMPLE_NANOS)];
+  /** Returns a copy of the workers that so many keys meet this far into a step, as of arrival. */
+  Workers workersFor(int keys, long arrivalNanos, long intoNanos) {
+    long[] waits = waitsNanos[(int) (intoNanos / SAMPLE_NANOS)];
     return new Workers(Math.min(keys, spec.workers()), arrivalNanos, waits);
+  }
+
+  /** Returns how far a time is into its step. */
+  long intoStepNanos(long nanos) {
+    return Math.floorMod(nanos - stepStartNanos, stepNanos);
   }
 
   long fetches() {

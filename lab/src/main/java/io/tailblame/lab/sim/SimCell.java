@@ -1,12 +1,13 @@
 package io.tailblame.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.PeerMessage;
 import io.tailblame.engine.Pool;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** The servers that pool their memory, and the network between them. */
 final class SimCell {
@@ -21,14 +22,7 @@ final class SimCell {
   }
 
   Pool join(SimServer server, Engine engine) {
-    String self = server.name;
-    Pool pool =
-        engine.joinCell(
-            self,
-            (peer, message) -> {
-              server.tally.peerBytes += wireBytes(message);
-              send(server, members.get(peer), theirs -> theirs.receive(self, message));
-            });
+    Pool pool = engine.joinCell(server.name, (peer, message) -> send(server, peer, message));
     pool.setMembers(members.keySet());
     return pool;
   }
@@ -37,37 +31,49 @@ final class SimCell {
   void disconnect(SimServer killed) {
     for (SimServer other : members.values()) {
       if (other.world.setup.allocator().pooling() && other.index != killed.index) {
-        send(killed, other, theirs -> theirs.unreachable(killed.name));
+        Consumer<SimServer.Run> closed = run -> requireNonNull(run.pool()).unreachable(killed.name);
+        killed.machine.send(
+            Task.of(other.machine, () -> other.receive(closed)), killed.machine.nanos());
       }
     }
   }
 
-  private static void send(SimServer from, @Nullable SimServer to, Consumer<Pool> message) {
+  private void send(SimServer from, String peer, PeerMessage message) {
+    from.tally.peerBytes += wireBytes(message);
+    SimServer to = members.get(peer);
     if (to != null) {
-      from.machine.send(new Delivery(to, message), from.machine.nanos());
+      from.machine.send(new Delivery(from.name, to, message), from.machine.nanos());
     }
   }
 
   private static final class Delivery extends Task implements Consumer<SimServer.Run> {
+    private final String from;
     private final SimServer to;
-    private final Consumer<Pool> message;
+    private final PeerMessage message;
 
-    Delivery(SimServer to, Consumer<Pool> message) {
+    Delivery(String from, SimServer to, PeerMessage message) {
       super(to.machine);
+      this.from = from;
       this.to = to;
       this.message = message;
     }
 
     @Override
+    void announce() {
+      if (message instanceof PeerMessage.Ask ask) {
+        to.asked.addAll(ask.wanted());
+      }
+    }
+
+    @Override
     void run() {
+      to.warmAsked();
       to.receive(this);
     }
 
     @Override
     public void accept(SimServer.Run run) {
-      if (run.pool() != null) {
-        message.accept(run.pool());
-      }
+      requireNonNull(run.pool()).receive(from, message);
     }
   }
 

@@ -106,8 +106,10 @@ final class SimControl {
   void startReports(SimServer server, SimServer.Run run, long seed) {
     SplittableRandom random = Seeds.random(seed, "reports", 0);
     long everyNanos = Reporter.REPORT_EVERY_NANOS;
-    long firstNanos = run.host().nanos() + random.nextLong(everyNanos);
-    run.host().repeat(firstNanos, everyNanos, () -> report(server.index, run, random));
+    Host host = run.host();
+    long firstNanos = host.nanos() + random.nextLong(everyNanos);
+    host.gathering(
+        () -> host.repeat(firstNanos, everyNanos, () -> report(server.index, run, random)));
   }
 
   private void report(int server, SimServer.Run run, SplittableRandom random) {

@@ -1,16 +1,22 @@
 package io.tailblame.lab.sim;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
+import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.engine.PeerMessage.Wanted;
 import io.tailblame.engine.Pool;
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.policy.Policy;
+import io.tailblame.store.Store;
 import io.tailblame.store.Usage;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +41,9 @@ final class SimServer {
   final Versions[] versions;
   final Tally tally;
   final Set<OpenPage> open = new LinkedHashSet<>();
+
+  /** The keys of the asks that arrive at this instant, until they have been warmed. */
+  final List<Wanted> asked = new ArrayList<>();
 
   private final List<SimBackend> backends;
   private final SimCell cell;
@@ -90,6 +99,20 @@ final class SimServer {
     }
   }
 
+  /** Loads what the asks' reads will need, so that their waits for memory overlap. */
+  void warmAsked() {
+    if (run != null && asked.size() > 1) {
+      Backend[] from = new Backend[asked.size()];
+      Key[] keys = new Key[from.length];
+      for (int i = 0; i < from.length; i++) {
+        from[i] = requireNonNull(run.engine().backend(asked.get(i).backend()));
+        keys[i] = asked.get(i).key();
+      }
+      run.engine().warm(from, keys, keys.length);
+    }
+    asked.clear();
+  }
+
   private void followTimeline() {
     if (run == null && !world.timeline.serverDown(index, machine.nanos())) {
       start();
@@ -103,8 +126,9 @@ final class SimServer {
   private void start() {
     Host host = machine.spawn();
     long incarnation = Seeds.derive(world.scenario.seed(), name, starts++);
-    Engine engine =
-        new Engine(world.setup.stores().apply(world.scenario.cacheBytes()), host, incarnation);
+    Store store = world.setup.stores().apply(world.scenario.cacheBytes());
+    // Its ticks keep the phase of the first, and each is as much work as several pages.
+    Engine engine = host.gathering(() -> new Engine(store, host, incarnation));
     apply(engine, saved);
     SplittableRandom service = Seeds.random(incarnation, "service", 0);
     Backend[] added =

@@ -61,12 +61,13 @@ final class SimSource implements Source, ChangeFeed {
     long sentNanos = process.nanos();
     long arrivalNanos = sentNanos + HOP_NANOS;
     int version = backend.writes.versionAt(arrivalNanos);
-    Workers workers = backend.workersFor(keys.size(), arrivalNanos);
+    long intoNanos = backend.intoStepNanos(arrivalNanos + process.agenda.earlyNanos());
+    Workers workers = backend.workersFor(keys.size(), arrivalNanos, intoNanos);
     for (int i = 0; i < keys.size(); i++) {
       int place = i;
       long id = Keyspace.parse(keys.get(place));
       FetchWatch.Fetch watched = watch.arrived(server.index, id, sentNanos, batch.lifetimeNanos());
-      long readyNanos = admit(workers, arrivalNanos);
+      long readyNanos = admit(workers, arrivalNanos, intoNanos);
       if (readyNanos == WorkerQueue.OVERDUE) {
         process.at(
             arrivalNanos + server.world.scenario.deadlineNanos() + HOP_NANOS,
@@ -93,12 +94,11 @@ final class SimSource implements Source, ChangeFeed {
     }
   }
 
-  private long admit(Workers workers, long arrivalNanos) {
+  private long admit(Workers workers, long arrivalNanos, long intoNanos) {
     long offeredNanos = service.offeredNanos();
     long servedNanos = service.servedNanos();
     long readyNanos = service.admit(workers, arrivalNanos);
-    load.add(
-        arrivalNanos, service.offeredNanos() - offeredNanos, service.servedNanos() - servedNanos);
+    load.add(intoNanos, service.offeredNanos() - offeredNanos, service.servedNanos() - servedNanos);
     return readyNanos;
   }
 }

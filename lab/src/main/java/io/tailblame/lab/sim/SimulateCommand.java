@@ -132,7 +132,7 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--step",
       paramLabel = "T",
-      description = "How late fetches see their backend's queue. Default: 10ms or 50ms.")
+      description = "How far servers run at a time. Less is closer. Default: 10ms or 50ms.")
   private @Nullable String step;
 
   @Option(
@@ -227,7 +227,7 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private long stepNanos(Scenario scenario) {
-    boolean gains = !flags.pooled() && scenario.servers() >= SERVERS_FOR_LONG_STEPS;
+    boolean gains = scenario.servers() >= SERVERS_FOR_LONG_STEPS;
     long nanos = RunFlags.nanos("--step", step != null ? step : gains ? "50ms" : "10ms");
     if (nanos < VirtualTime.HOP_NANOS || Controller.TICK_NANOS % nanos != 0) {
       throw new ConfigException("--step: write 0.25ms or more that divides 250ms, such as 1ms");

@@ -40,9 +40,9 @@ public final class Simulation {
       Scenario scenario, Timeline timeline, Workload workload, Setup setup, int threads) {
     this.workload = workload;
     world = new World(scenario, timeline, setup);
-    time = new VirtualTime(setup.stepNanos());
+    time = new VirtualTime(setup.stepNanos(), setup.allocator().pooling());
     this.threads = threads;
-    clients = time.newService();
+    clients = time.newServer();
     control = new SimControl(world, time);
     for (int index = 0; index < scenario.backends().size(); index++) {
       backends.add(new SimBackend(world, time, index, workload));
@@ -72,7 +72,8 @@ public final class Simulation {
 
   /** Runs to the end, once, giving each window to {@code progress} when its pages are due. */
   public Summary run(Consumer<Window> progress) {
-    clients.repeat(0, time.stepNanos, this::postPages);
+    postPages();
+    clients.repeat(HOP_NANOS, time.stepNanos, this::postPages);
     for (int window = 0; window < world.scores.windows(); window++) {
       int ended = window;
       long endNanos = world.scores.windowEndNanos(window);
@@ -83,7 +84,7 @@ public final class Simulation {
               () -> progress.accept(world.scores.window(ended)));
     }
     long endNanos = world.scenario.endNanos() + world.scenario.deadlineNanos() + 1;
-    time.run(endNanos, world.setup.allocator().pooling(), threads);
+    time.run(endNanos, threads);
     servers.forEach(SimServer::abandonPages);
     return world.scores.summary(verdict());
   }
@@ -96,13 +97,17 @@ public final class Simulation {
     return world.healthyScores == null ? null : world.healthyScores.summary(verdict());
   }
 
-  /** The cache is embedded in the client, so a page reaches its server as it arrives. */
+  /**
+   * Draws the next step's pages while the servers run. The cache is embedded in the client, so a
+   * page reaches its server as it arrives.
+   */
   private void postPages() {
-    while (postedNanos < clients.nanos() + time.stepNanos) {
+    while (postedNanos < clients.nanos() + 2 * time.stepNanos) {
       PageRequest page = workload.next();
       postedNanos = page == null ? Long.MAX_VALUE : page.arrivalNanos();
       if (page != null) {
-        clients.send(new OpenPage(servers.get(page.server()), page), postedNanos - HOP_NANOS);
+        OpenPage open = new OpenPage(servers.get(page.server()), page);
+        clients.gathering(() -> clients.send(open, postedNanos - HOP_NANOS));
       }
     }
   }

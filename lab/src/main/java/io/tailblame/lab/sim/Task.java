@@ -7,6 +7,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Task implements Scheduler.Timer {
   final Host host;
   long atNanos;
+
+  /** How much later it would be due if nothing that led to it had been gathered. */
+  long earlyNanos;
+
   long order;
   @Nullable Task next;
   boolean cancelled;
@@ -35,6 +39,9 @@ abstract class Task implements Scheduler.Timer {
       }
     };
   }
+
+  /** Is called before any task runs that is due at the same instant. It must change no result. */
+  void announce() {}
 
   abstract void run();
 

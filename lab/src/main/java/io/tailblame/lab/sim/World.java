@@ -36,9 +36,8 @@ final class World {
             0);
   }
 
-  void pageEnded(PageRequest page, long nowNanos, int failedLookups) {
+  void pageEnded(PageRequest page, long arrivalNanos, long nowNanos, int failedLookups) {
     int server = page.server();
-    long arrivalNanos = page.arrivalNanos();
     checker.pageEnded(server, arrivalNanos, nowNanos);
     scores.page(server, arrivalNanos, nowNanos - arrivalNanos, page.lookups(), failedLookups);
     if (healthyScores != null && !checker.faults().wasHit(server, arrivalNanos, nowNanos)) {

@@ -36,6 +36,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -53,13 +54,14 @@ class SimulationTest {
           "at: 14s, report_loss: 0.5, report_delay: 1s, servers: 2");
 
   private final List<Window> windows = new ArrayList<>();
+  private long stepNanos = SECOND / 20;
 
-  private static Setup setup(Scenario scenario, boolean pooled, LongFunction<Store> stores) {
+  private Setup setup(Scenario scenario, boolean pooled, LongFunction<Store> stores) {
     AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
-    return new Setup("tail-blame", settings, 1, stores, true, Prefetch.POLICY, SECOND / 20);
+    return new Setup("tail-blame", settings, 1, stores, true, Prefetch.POLICY, stepNanos);
   }
 
-  private static Simulation simulation(
+  private Simulation simulation(
       Scenario scenario, boolean pooled, int threads, LongFunction<Store> stores) {
     Timeline timeline = new Timeline(scenario);
     Setup setup = setup(scenario, pooled, stores);
@@ -72,8 +74,9 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void everyEventKeepsThePromisesAndThreadsChangeNothing(boolean pooled) {
+  @CsvSource({"false, 50", "true, 50", "true, 10"})
+  void everyEventKeepsThePromisesAndThreadsChangeNothing(boolean pooled, int stepMillis) {
+    stepNanos = stepMillis * SECOND / 1000;
     Summary summary = run(EVERY_EVENT, pooled, 1);
     assertThat(summary.verdict().evidence()).isEmpty();
     assertThat(summary.verdict().checkedReads()).isGreaterThan(10_000);
@@ -138,6 +141,34 @@ class SimulationTest {
             """);
     // In M/D/1 at utilisation u, a wait is longer than one service with chance 1 - (1 - u) e^u.
     assertThat(run(scenario, false, 1).slowPages()).isCloseTo(1 - Math.exp(0.5) / 2, within(0.015));
+  }
+
+  @Test
+  void gatheredPagesDoNotQueueBehindEachOther() {
+    Scenario scenario =
+        Scenarios.parse(
+            """
+            name: busy-worker
+            seed: 1
+            servers: 4
+            cache: 1MB
+            goal: 5ms
+            deadline: 500ms
+            window: 5s
+            warmup: 5s
+            duration: 120s
+            pages_per_second: [[0s, 250]]
+            products: {count: 1, zipf: 1}
+            backends:
+              - {name: only, on_pages: 1, lookups: 1, keys: 100000000, zipf: 0, value: 1KB,
+                 writes_per_second: 0, workers: 1, service: 2ms, service_sigma: 0}
+            """);
+    Summary gathered = run(scenario, true, 1);
+    stepNanos = VirtualTime.SHORT_STEP_NANOS;
+    Summary apart = run(scenario, true, 1);
+    assertThat(apart.slowPages()).isGreaterThan(0.1);
+    assertThat(gathered.slowPages()).isCloseTo(apart.slowPages(), within(0.015));
+    assertThat(gathered.p50Ms()).isCloseTo(apart.p50Ms(), within(0.2));
   }
 
   @Test
