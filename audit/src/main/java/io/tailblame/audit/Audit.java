@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Answer;
+import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
@@ -56,6 +57,9 @@ public final class Audit implements Callable<Integer> {
       names = "--readers",
       description = "Connections to each server, up to " + MAX_READERS + ".")
   int readers = MAX_READERS;
+
+  @Option(names = "--pause-redis", description = "In place of its other faults, about every 10 s.")
+  boolean pauseRedis;
 
   @Option(
       names = "--upgrade-from",
@@ -108,7 +112,7 @@ public final class Audit implements Callable<Integer> {
     var load = new Load(fleet, history);
     load.start(seeds.split(), readers);
     if (upgradeFrom == null) {
-      Faults.run(fleet, history, seeds.split(), seconds);
+      Faults.run(fleet, history, seeds.split(), seconds, pauseRedis);
     } else {
       Upgrade.run(fleet, release, history, seeds.split(), seconds);
     }
@@ -119,6 +123,12 @@ public final class Audit implements Callable<Integer> {
     Threads.sleep(CALM_MS);
     load.stop();
     load.readBack();
+    fleet.leaks.checkPooled();
+    Interruptions.run(fleet, load, history, seeds.split());
+    Herds.run(fleet, history, seeds.split());
+    load.startReading(seeds.split(), readers);
+    Fences.run(fleet, history);
+    load.stop();
     for (Child child : fleet.product()) {
       child.end("TERM");
       for (Path file : tree(child.directory)) {
@@ -136,12 +146,21 @@ public final class Audit implements Callable<Integer> {
 
     PageJudge.judge(history, verdict);
     ServerJudge.judge(history, verdict);
-    fleet.leaks.checkPooled();
+    HerdJudge.judge(history, verdict);
     summarise(history);
     System.out.printf(
         "this process stalled for %.0f ms at most, from %.0f%n",
         load.longestStallMs, load.longestStallFrom);
     verdict.print(System.out);
+    if (upgradeFrom != null) {
+      var old = new Verdict();
+      PageJudge.judgeOldRelease(history, old);
+      for (Promise promise : verdict.broken()) {
+        System.out.printf(
+            "%s: %,d of those were in pages sent to the old release%n",
+            promise, old.violations(promise));
+      }
+    }
     if (!verdict.broken().isEmpty()) {
       keep(history, root);
       return 1;
@@ -160,7 +179,7 @@ public final class Audit implements Callable<Integer> {
             .count();
     System.out.printf(
         "%,d faults, %,d writes, %,d pages, %,d failed lookups, %,d policies, %,d pages shed by one server%n",
-        history.faults.size(),
+        history.faults.stream().filter(fault -> fault.effect() != Effect.OLD_RELEASE).count(),
         history.writes.size(),
         history.pages.size(),
         failed,

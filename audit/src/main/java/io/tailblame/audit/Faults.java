@@ -1,7 +1,5 @@
 package io.tailblame.audit;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
@@ -14,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /**
  * The seeded faults. They run in lanes, each a thread that owns some targets and hits one at a
@@ -39,7 +36,8 @@ final class Faults {
   }
 
   /** Returns once the time is up and the last fault has been undone. */
-  static void run(Fleet fleet, History history, SplittableRandom seeds, int seconds)
+  static void run(
+      Fleet fleet, History history, SplittableRandom seeds, int seconds, boolean pauseRedis)
       throws InterruptedException {
     double end = History.now() + seconds * 1000.0;
     List<Lane> lanes =
@@ -50,7 +48,7 @@ final class Faults {
             lane -> lane.relay(fleet.relays.get(0)),
             lane -> lane.relay(fleet.relays.get(1)),
             Faults::http,
-            Faults::redis,
+            pauseRedis ? Faults::pauseRedis : Faults::redis,
             Faults::postgres,
             Faults::storm);
     List<Task> tasks = new ArrayList<>();
@@ -90,7 +88,7 @@ final class Faults {
       case 7 -> striker.cut(name, "relays", server.relays(), Effect.NONE, millis);
       case 8 -> {
         Effect effect = Fleet.refreshes(child) ? Effect.REFRESH_OFF : Effect.REFRESH_ON;
-        striker.hold(name, "file edited", effect, 1500, () -> Fleet.edit(child), () -> {});
+        striker.hold(name, "file edited", effect, 1500, () -> Fleet.toggleRefresh(child), () -> {});
       }
       default -> striker.cut(name, "controllers", server.controllers(), Effect.UNHEARD, millis);
     }
@@ -188,21 +186,16 @@ final class Faults {
       case 1 -> striker.pause(fleet.redis, Effect.BACKEND_DOWN, striker.length());
       default -> {
         String type = striker.pick(List.of("normal", "pubsub"));
-        Task kill =
-            () -> {
-              try (Client client = fleet.redisClient()) {
-                byte[][] words =
-                    Stream.of("KILL", "TYPE", type)
-                        .map(word -> word.getBytes(UTF_8))
-                        .toArray(byte[][]::new);
-                if (client.call("CLIENT", words).isEmpty()) {
-                  throw new IOException("Redis refused CLIENT KILL");
-                }
-              }
-            };
+        Task kill = () -> fleet.redis("CLIENT KILL TYPE " + type);
         striker.during(fleet.redis.name, type + " connections killed", Effect.BACKEND_DOWN, kill);
       }
     }
+  }
+
+  /** Just past a fetch's lifetime, and seldom enough that each pause's excuse runs out. */
+  private void pauseRedis() throws Exception {
+    striker.rest(6, 9);
+    striker.pause(fleet.redis, Effect.BACKEND_DOWN, 2700);
   }
 
   private void postgres() throws Exception {

@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
@@ -22,9 +23,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import redis.clients.jedis.util.SafeEncoder;
 
 /**
  * Four servers, two controllers, two relays and the backends, started as an operator would start
@@ -53,12 +56,12 @@ final class Fleet {
   final Child redis;
   final Postgres postgres;
   final Leaks leaks;
+  final boolean pool;
 
   private final String secret = UUID.randomUUID().toString();
   private final String backendPassword = UUID.randomUUID().toString();
   private final Map<Backend, HttpService> services = new EnumMap<>(Backend.class);
   private final Path root;
-  private final boolean pool;
   private final Release release;
   private final Verdict verdict;
   private final int redisPort;
@@ -158,6 +161,34 @@ final class Fleet {
     return new Client(server.child().name, server.port(), secret, server.child()::starts);
   }
 
+  /** Has both databases keep a record of the queries that they get from now on. */
+  void logQueries() throws IOException {
+    redis("CONFIG SET slowlog-max-len 100000 slowlog-log-slower-than 0");
+    postgres.must("ALTER SYSTEM SET log_statement = 'all'");
+    postgres.must("SELECT pg_reload_conf()");
+  }
+
+  /** How many times its database has been asked for that key's value since {@link #logQueries}. */
+  long queries(Key key) throws IOException {
+    String queries =
+        key.backend().isRedis()
+            ? SafeEncoder.encodeObject(redis("SLOWLOG GET -1")).toString()
+            : Files.readString(postgres.child.directory.resolve("log"));
+    // The lookbehind passes over Redis's other commands, such as PTTL.
+    String pattern = key.backend().isRedis() ? "(?<!PTTL, )" + key : Integer.toString(key.rank());
+    return Pattern.compile(pattern).matcher(queries).results().count();
+  }
+
+  /** Runs a command, whose words hold no spaces, on a connection of its own. */
+  Object redis(String command) throws IOException {
+    String[] words = command.split(" ", -1);
+    try (Client client = redisClient()) {
+      return client
+          .call(words[0], SafeEncoder.encodeMany(Arrays.copyOfRange(words, 1, words.length)))
+          .orElseThrow(() -> new IOException("Redis refused " + command));
+    }
+  }
+
   Client redisClient() {
     return new Client("redis", redisPort, backendPassword, redis::starts);
   }
@@ -194,12 +225,15 @@ final class Fleet {
   }
 
   /** Turns the HTTP backends' {@code refresh} off, or on again, under a running server. */
-  static void edit(Child server) throws IOException {
-    Path file = server.directory.resolve("fleet.yaml");
-    String text = Files.readString(file);
-    String edited = text.replaceAll("refresh: \\w+", "refresh: " + !refreshes(server));
+  static void toggleRefresh(Child server) throws IOException {
+    boolean refresh = !refreshes(server);
+    edit(server, text -> text.replaceAll("refresh: \\w+", "refresh: " + refresh));
+  }
+
+  static void edit(Child child, UnaryOperator<String> change) throws IOException {
+    Path file = child.directory.resolve("fleet.yaml");
     Files.move(
-        Files.writeString(server.directory.resolve("edited"), edited),
+        Files.writeString(child.directory.resolve("edited"), change.apply(Files.readString(file))),
         file,
         StandardCopyOption.ATOMIC_MOVE);
   }

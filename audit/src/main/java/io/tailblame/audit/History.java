@@ -4,6 +4,7 @@ import java.util.AbstractList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
@@ -19,6 +20,10 @@ final class History {
   final Collection<Info> infos = new ConcurrentLinkedQueue<>();
   final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
   final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
+  final Collection<Reread> revivals = new ConcurrentLinkedQueue<>();
+  final Collection<Herd> herds = new ConcurrentLinkedQueue<>();
+  final Collection<Pileup> pileups = new ConcurrentLinkedQueue<>();
+  final Collection<Fence> fences = new ConcurrentLinkedQueue<>();
   final Collection<Footprint> footprints = new ConcurrentLinkedQueue<>();
   final Collection<Budget> budgets = new ConcurrentLinkedQueue<>();
 
@@ -98,7 +103,17 @@ final class History {
   }
 
   /** A key that an HTTP backend was asked for by one process, until it answered or gave up. */
-  record Fetch(String process, Key key, double arrived, double ended) {}
+  record Fetch(String process, Key key, double arrived, double ended) {
+    String server() {
+      return process.substring(0, process.indexOf('.'));
+    }
+  }
+
+  /** Those servers were all asked at once for those keys, which none of them held. */
+  record Herd(List<String> members, List<Key> keys, double from, double to) {}
+
+  /** How many queries for a key a database found waiting, when one server had been asked for it. */
+  record Pileup(Key key, boolean pooled, long queries) {}
 
   record Info(
       String server,
@@ -110,12 +125,39 @@ final class History {
     long counter() {
       return Long.parseLong("0" + policy.replaceFirst("\\D.*", ""));
     }
+
+    boolean isFrom(String controller) {
+      return policy.contains("/" + controller + "/");
+    }
+
+    double targetPercent(Backend backend) {
+      return 100.0 * Objects.requireNonNull(uses.get(backend.label)).targetBytes() / capacityBytes;
+    }
   }
 
   record Use(long targetBytes, long heldBytes, long hits, long fetches) {}
 
+  record Bounds(Backend floored, int floorPercent, Backend capped, int ceilingPercent) {
+    private static final double ROUNDING_PERCENT = 0.01;
+
+    boolean hold(Info info) {
+      return info.targetPercent(floored) >= floorPercent - ROUNDING_PERCENT
+          && info.targetPercent(capped) <= ceilingPercent + ROUNDING_PERCENT;
+    }
+  }
+
+  /** A span by which those bounds had been reached, or should have been. */
+  record Fence(Bounds bounds, double from, double to) {}
+
   /** How many cached keys a server had to fetch when they were read again after over 2 s. */
-  record Reread(String server, Backend backend, int keys, long hits, long fetched, long expired) {}
+  record Reread(
+      String server,
+      Backend backend,
+      String after,
+      int keys,
+      long hits,
+      long fetched,
+      long expired) {}
 
   /** Fetches a second, as a controller showed them. */
   record Budget(String controller, double arrived, Map<Backend, Double> budgets) {}
@@ -141,6 +183,8 @@ final class History {
     REFRESH_OFF,
     /** From its start, it may again. */
     REFRESH_ON,
+    /** The target server runs the release that is being upgraded from. It excuses nothing. */
+    OLD_RELEASE,
     NONE
   }
 

@@ -55,6 +55,14 @@ final class Load {
       SplittableRandom other = seeds.split();
       tasks.add(() -> readOwnWrites(backend, writer, other));
     }
+    tasks.forEach(task -> threads.add(Threads.start(task::run)));
+    startReading(seeds, readersPerServer);
+  }
+
+  /** Starts all but the writes. It may follow {@link #stop}. */
+  void startReading(SplittableRandom seeds, int readersPerServer) {
+    running = true;
+    List<Runnable> tasks = new ArrayList<>();
     for (Server server : fleet.servers) {
       tasks.add(() -> watch(fleet.client(server)));
       for (int i = 0; i < readersPerServer; i++) {
@@ -196,34 +204,45 @@ final class Load {
     }
     List<Backend> fed =
         Backend.STEADY.stream().filter(backend -> backend != Backend.RATES).toList();
-    // In turn, since pipelined misses share one fetch, and an entry read once is soon evicted.
-    for (int times = 0; times < 5; times++) {
-      fed.forEach(backend -> readEverywhere(clients, backend, 1));
-    }
+    warm(fed);
     Threads.sleep(2500);
-    for (Backend backend : fed) {
-      fleet.servers.forEach(server -> reread(server, backend));
-    }
+    history.rereads.addAll(reread(fed, "the faults"));
     for (Key key : Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys)) {
       clients.forEach(
           client -> history.pages.addAll(client.read(Read.FINAL, List.of(List.of(key)))));
     }
   }
 
-  private void reread(Server server, Backend backend) {
+  /** Has every server cache the hottest keys of those backends. */
+  void warm(List<Backend> backends) {
+    List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
+    // In turn, since pipelined misses share one fetch, and an entry read once is soon evicted.
+    for (int times = 0; times < 5; times++) {
+      backends.forEach(backend -> readEverywhere(clients, backend, 1));
+    }
+  }
+
+  /** Reads those keys again, and says what each server had to fetch. */
+  List<Reread> reread(List<Backend> backends, String what) {
+    return backends.stream()
+        .flatMap(backend -> fleet.servers.stream().map(server -> reread(server, backend, what)))
+        .toList();
+  }
+
+  private Reread reread(Server server, Backend backend, String what) {
     try (Client client = fleet.client(server)) {
       Use before = use(client, backend);
       long expiredBefore = fleet.expired(server, backend);
       readEverywhere(List.of(client), backend, 1);
       Use after = use(client, backend);
-      history.rereads.add(
-          new Reread(
-              server.child().name,
-              backend,
-              PAGE_KEYS,
-              after.hits() - before.hits(),
-              after.fetches() - before.fetches(),
-              fleet.expired(server, backend) - expiredBefore));
+      return new Reread(
+          server.child().name,
+          backend,
+          what,
+          PAGE_KEYS,
+          after.hits() - before.hits(),
+          after.fetches() - before.fetches(),
+          fleet.expired(server, backend) - expiredBefore);
     }
   }
 

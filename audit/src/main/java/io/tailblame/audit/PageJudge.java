@@ -61,6 +61,14 @@ final class PageJudge {
     history.pages.forEach(new PageJudge(history, verdict)::judge);
   }
 
+  /** Judges only the pages that were sent to a server of the release being upgraded from. */
+  static void judgeOldRelease(History history, Verdict verdict) {
+    var judge = new PageJudge(history, verdict);
+    history.pages.stream()
+        .filter(p -> judge.hit(p.server(), Set.of(Effect.OLD_RELEASE), p.sent(), p.sent()))
+        .forEach(judge::judge);
+  }
+
   private void judge(Page page) {
     boolean lost = page.answers().get(0).version() == Answer.LOST;
     double tookMs = page.arrived() - page.sent();

@@ -1,10 +1,12 @@
 package io.tailblame.audit;
 
 import static java.util.Comparator.comparingDouble;
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
+import io.tailblame.audit.History.Fence;
 import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
@@ -13,6 +15,7 @@ import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** Judges what each server said in INFO, and what it asked of the HTTP backends. */
@@ -38,15 +41,18 @@ final class ServerJudge {
   static void judge(History history, Verdict verdict) {
     var judge = new ServerJudge(history, verdict);
     history.infos.forEach(judge::capacity);
-    history.rereads.forEach(judge::feed);
+    history.rereads.forEach(reread -> judge.feed(Promise.FEEDS_RETURN, reread));
+    history.revivals.forEach(reread -> judge.feed(Promise.ENTRIES_KEPT, reread));
+    history.fences.forEach(judge::fence);
     history.footprints.forEach(judge::memory);
     history.fetches.stream().filter(fetch -> fetch.key().isUnread()).forEach(judge::fetchedAhead);
     judge.policySpread();
+    List<Fault> leadersLost =
+        history.faults.stream().filter(fault -> fault.effect() == Effect.LEADER_DOWN).toList();
+    leadersLost.forEach(judge::standsBy);
     for (List<Info> infos : history.infos.stream().collect(groupingBy(Info::server)).values()) {
       judge.policyOrder(infos);
-      history.faults.stream()
-          .filter(fault -> fault.effect() == Effect.LEADER_DOWN)
-          .forEach(fault -> judge.takeover(fault, infos));
+      leadersLost.forEach(fault -> judge.takeover(fault, infos));
     }
     history.fetches.stream()
         .sorted(comparingDouble(Fetch::arrived))
@@ -62,14 +68,20 @@ final class ServerJudge {
         Promise.CAPACITY, Math.max(targets, held) <= info.capacityBytes(), info::toString);
   }
 
+  private void fence(Fence fence) {
+    for (Info info : infosBetween(fence.from(), fence.to())) {
+      verdict.check(Promise.BOUNDS, fence.bounds().hold(info), () -> fence + " at " + info);
+    }
+  }
+
   private void memory(Footprint footprint) {
     long beyond = footprint.peakBytes() - footprint.capacityBytes();
     verdict.check(Promise.MEMORY, beyond <= BEYOND_CACHE_BYTES, footprint::toString);
   }
 
   /** Only a feed can have kept those entries alive. A tenth may have been evicted. */
-  private void feed(Reread reread) {
-    verdict.check(Promise.FEEDS_RETURN, reread.fetched() <= reread.keys() / 10, reread::toString);
+  private void feed(Promise promise, Reread reread) {
+    verdict.check(promise, reread.fetched() <= reread.keys() / 10, reread::toString);
   }
 
   /** Two policies with one counter may come in either order, but only once. */
@@ -103,8 +115,7 @@ final class ServerJudge {
       }
       boolean controllerHit =
           history.faults.stream()
-              .anyMatch(
-                  f -> f.target().startsWith("controller") && f.overlaps(since, info.arrived()));
+              .anyMatch(f -> hitsAController(f) && f.overlaps(since, info.arrived()));
       if (!controllerHit && !suffered(info.server(), since, info.arrived(), OUT_OF_REACH)) {
         long due = highest;
         verdict.check(Promise.POLICY_SPREAD, info.counter() >= due, () -> due + " not at " + info);
@@ -119,7 +130,7 @@ final class ServerJudge {
       double taken =
           infos.stream()
               .filter(info -> info.arrived() >= fault.from() && info.counter() > 0)
-              .filter(info -> !info.policy().contains("/" + fault.target() + "/"))
+              .filter(info -> !info.isFrom(fault.target()))
               .mapToDouble(Info::arrived)
               .findFirst()
               .orElse(Double.POSITIVE_INFINITY);
@@ -128,6 +139,35 @@ final class ServerJudge {
           taken <= due,
           () -> "%s took %.0f ms after %s".formatted(server, taken - fault.from(), fault));
     }
+  }
+
+  /**
+   * Until a controller is next hit, the old leader issues nothing above what its successor had
+   * reached. Its older policies may still turn up, from a disk or a healed link.
+   */
+  private void standsBy(Fault fault) {
+    double until =
+        history.faults.stream()
+            .filter(f -> hitsAController(f) && f.from() >= fault.to())
+            .mapToDouble(Fault::from)
+            .min()
+            .orElse(Double.POSITIVE_INFINITY);
+    infosBetween(fault.from(), fault.to()).stream()
+        .max(comparingLong(Info::counter))
+        .filter(newest -> !newest.isFrom(fault.target()))
+        .ifPresent(
+            successor -> {
+              Optional<Info> usurped =
+                  infosBetween(fault.to(), until).stream()
+                      .filter(i -> i.isFrom(fault.target()) && i.counter() > successor.counter())
+                      .findFirst();
+              verdict.check(
+                  Promise.STANDS_BY, usurped.isEmpty(), () -> usurped + " after " + fault);
+            });
+  }
+
+  private List<Info> infosBetween(double from, double to) {
+    return history.infos.stream().filter(i -> i.arrived() >= from && i.arrived() <= to).toList();
   }
 
   /** Takes one process's fetches from one backend, in order of arrival. */
@@ -147,12 +187,15 @@ final class ServerJudge {
     boolean off =
         history.faults.stream()
             .filter(f -> f.effect() == Effect.REFRESH_OFF || f.effect() == Effect.REFRESH_ON)
-            .filter(
-                f -> fetch.process().startsWith(f.target() + ".") && f.from() <= fetch.arrived())
+            .filter(f -> fetch.server().equals(f.target()) && f.from() <= fetch.arrived())
             .max(comparingDouble(Fault::from))
             .filter(f -> f.effect() == Effect.REFRESH_OFF && f.to() < fetch.arrived())
             .isPresent();
     verdict.check(Promise.NO_REFRESH, !off, fetch::toString);
+  }
+
+  private static boolean hitsAController(Fault fault) {
+    return fault.effect() == Effect.LEADER_DOWN || fault.target().startsWith("controller");
   }
 
   private boolean suffered(String server, double from, double to, Set<Effect> effects) {

@@ -4,6 +4,7 @@ import io.tailblame.audit.Fleet.Controller;
 import io.tailblame.audit.Fleet.Relay;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.Threads.Task;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +25,7 @@ final class Upgrade {
     var striker = new Striker(history, random);
     List<Task> steps = new ArrayList<>();
     for (Server server : fleet.servers) {
-      steps.add(() -> server(server, striker));
+      steps.add(() -> server(server, history, striker));
     }
     for (Relay relay : fleet.relays) {
       steps.add(() -> replace(relay.child(), Effect.NONE, 0, striker));
@@ -45,22 +46,30 @@ final class Upgrade {
     }
     Child regretted = striker.pick(fleet.servers).child();
     regretted.use(old);
-    // The old release cannot read the saved policy, so it starts as a new server.
+    double wentBack = History.now();
+    // The old release may be unable to read the saved policy, and start as a new server.
     striker.end(regretted, "TERM", Effect.DISK_LOST, 0);
     Threads.sleep(restMs);
+    ranOldSince(wentBack, regretted, history);
     replace(regretted, Effect.SERVER_DOWN, 0, striker);
   }
 
-  private static void server(Server server, Striker striker) throws Exception {
+  private static void server(Server server, History history, Striker striker) throws Exception {
     var cut = new Link.Cut(true, true);
     Task upgrade =
         () -> {
           server.controllers().forEach(link -> link.cuts.add(cut));
+          ranOldSince(0, server.child(), history);
           replace(server.child(), Effect.SERVER_DOWN, 0, striker);
         };
     Task heal = () -> server.controllers().forEach(link -> link.cuts.remove(cut));
     String name = server.child().name;
     striker.hold(name, "cut from controllers", Effect.UNHEARD, UNHEARD_MS, upgrade, heal);
+  }
+
+  private static void ranOldSince(double from, Child server, History history) {
+    history.faults.add(
+        new Fault(server.name, "on the old release", Effect.OLD_RELEASE, from, History.now()));
   }
 
   private static void replace(Child child, Effect effect, double millis, Striker striker)

@@ -39,6 +39,10 @@ final class Verdict {
     return tallies.keySet().stream().filter(promise -> tally(promise).violations > 0).toList();
   }
 
+  synchronized long violations(Promise promise) {
+    return tally(promise).violations;
+  }
+
   synchronized void print(PrintStream out) {
     for (Promise promise : Promise.values()) {
       Tally tally = tally(promise);

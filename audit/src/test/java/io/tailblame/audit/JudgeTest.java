@@ -273,10 +273,85 @@ class JudgeTest {
 
   @Test
   void aFeedThatNeverCameBack() {
-    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 45, 5, 0));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 45, 5, 0));
     assertBroken();
-    history.rereads.add(new History.Reread("s", Backend.STOCK, 50, 44, 6, 0));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 44, 6, 0));
     assertBroken(Promise.FEEDS_RETURN);
+  }
+
+  @Test
+  void anInterruptionThatEmptiesACache() {
+    history.revivals.add(new History.Reread("s", Backend.CATALOG, "", 50, 45, 5, 0));
+    assertBroken();
+    history.revivals.add(new History.Reread("s", Backend.CATALOG, "", 50, 44, 6, 0));
+    assertBroken(Promise.ENTRIES_KEPT);
+  }
+
+  @Test
+  void aLeaderThatComesBackAndLeadsAgain() {
+    fault("controller-0", Effect.LEADER_DOWN, 0, 6000);
+    policy(3000, "6/controller-1/1");
+    fault("controller-1", Effect.NONE, 10_000, 13_000);
+    policy(12_000, "7/controller-0/2");
+    assertBroken();
+    fault("controller-0", Effect.LEADER_DOWN, 20_000, 26_000);
+    policy(23_000, "8/controller-1/1");
+    policy(27_000, "9/controller-0/3");
+    assertBroken(Promise.STANDS_BY);
+  }
+
+  @Test
+  void aTargetBelowItsFloor() {
+    fenced(10, 30);
+    assertBroken();
+    fenced(9, 30);
+    assertBroken(Promise.BOUNDS);
+  }
+
+  @Test
+  void aTargetAboveItsCeiling() {
+    fenced(10, 31);
+    assertBroken(Promise.BOUNDS);
+  }
+
+  @Test
+  void aDatabaseFindsAKeyAskedForTwice() {
+    history.pileups.add(new History.Pileup(KEY, false, 1));
+    history.pileups.add(new History.Pileup(KEY, true, 2));
+    assertBroken();
+    history.pileups.add(new History.Pileup(KEY, false, 2));
+    assertBroken(Promise.ONE_QUERY);
+  }
+
+  @Test
+  void aCellThatFetchesAKeyOnEachServer() {
+    herd(0, "a", "a", "b");
+    history.fetches.add(new Fetch("b.1", KEY, 5, 6));
+    assertBroken();
+    history.fetches.add(new Fetch("b.1", DELETED, 5, 6));
+    assertBroken(Promise.CELL_FETCH);
+  }
+
+  @Test
+  void keysThatMoveThoughTheirHomeIsThere() {
+    herd(0, "a", "a", "b");
+    herd(100, "b", "b");
+    herd(200, "a", "a", "b");
+    assertBroken();
+    herd(300, "b", "a", "b");
+    assertBroken(Promise.HOMES_STAY);
+  }
+
+  @Test
+  void theOldReleaseIsToldApartButNotExcused() {
+    fault("s", Effect.OLD_RELEASE, 0, 900);
+    read(Read.PLAIN, 900, 901, KEY, Answer.ERROR);
+    read(Read.PLAIN, 901, 902, KEY, Answer.ERROR);
+    var old = new Verdict();
+    PageJudge.judgeOldRelease(history, old);
+    assertBroken(Promise.CONTAINED);
+    assertThat(verdict.violations(Promise.CONTAINED)).isEqualTo(2);
+    assertThat(old.violations(Promise.CONTAINED)).isEqualTo(1);
   }
 
   @Test
@@ -334,6 +409,21 @@ class JudgeTest {
         new Info("s", 0, "1/a/1", 100, 0, Map.of("a", new Use(50, 50, 0, 0), "b", use)));
   }
 
+  /** Under a floor of 10 for the first, and a ceiling of 30 for the second. */
+  private void fenced(long ratesBytes, long catalogBytes) {
+    history.fences.add(
+        new History.Fence(new History.Bounds(Backend.RATES, 10, Backend.CATALOG, 30), 0, 1));
+    Map<String, Use> uses =
+        Map.of("rates", new Use(ratesBytes, 0, 0, 0), "catalog", new Use(catalogBytes, 0, 0, 0));
+    history.infos.add(new Info("s", 0, "1/a/1", 100, 0, uses));
+  }
+
+  private void herd(double from, String fetcher, String... members) {
+    List<Key> keys = Key.range(Backend.CATALOG, 1, 10);
+    history.herds.add(new History.Herd(List.of(members), keys, from, from + 10));
+    keys.forEach(key -> history.fetches.add(new Fetch(fetcher + ".1", key, from, from + 1)));
+  }
+
   private void policy(double arrived, String version) {
     history.infos.add(new Info("s", arrived, version, 100, 0, Map.of()));
   }
@@ -341,6 +431,7 @@ class JudgeTest {
   private void assertBroken(Promise... promises) {
     PageJudge.judge(history, verdict);
     ServerJudge.judge(history, verdict);
+    HerdJudge.judge(history, verdict);
     assertThat(verdict.broken()).containsExactly(promises);
   }
 }

@@ -1,0 +1,64 @@
+package io.tailblame.audit;
+
+import static io.tailblame.audit.Backend.ACCOUNTS;
+import static io.tailblame.audit.Backend.CATALOG;
+import static io.tailblame.audit.Backend.ORDERS;
+
+import io.tailblame.audit.Fleet.Relay;
+import io.tailblame.audit.History.Effect;
+import io.tailblame.audit.Threads.Task;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/**
+ * Takes feeds away for longer than a lease, in the ways that must cost no entry. There is no other
+ * load, which would fetch the entries again unseen.
+ */
+final class Interruptions {
+  private static final int AWAY_MS = 3000;
+
+  private final History history;
+  private final Load load;
+
+  private Interruptions(History history, Load load) {
+    this.history = history;
+    this.load = load;
+  }
+
+  static void run(Fleet fleet, Load load, History history, SplittableRandom random)
+      throws Exception {
+    var interruptions = new Interruptions(history, load);
+    var striker = new Striker(history, random);
+    List<Child> relays = fleet.relays.stream().map(Relay::child).toList();
+
+    List<Backend> silenced = List.of(CATALOG, ACCOUNTS);
+    Threads.Step<Backend> silence =
+        backend -> {
+          HttpService service = fleet.service(backend);
+          Task mend = () -> service.feedSilent = false;
+          Task begin = () -> service.feedSilent = true;
+          striker.hold(backend.host(), "feed silent", Effect.NONE, AWAY_MS, begin, mend);
+        };
+    interruptions.across("a silent feed", silenced, Threads.forEach(silenced, silence));
+
+    Task inTurn =
+        () -> {
+          for (Child relay : relays) {
+            striker.end(relay, "KILL", Effect.NONE, AWAY_MS);
+            Threads.sleep(PageJudge.RECOVERY_MS);
+          }
+        };
+    interruptions.across("each relay's restart", List.of(CATALOG, ORDERS), inTurn);
+
+    // Only an HTTP feed can answer for a position that no relay has.
+    Task together = Threads.forEach(relays, r -> striker.end(r, "KILL", Effect.NONE, AWAY_MS));
+    interruptions.across("the loss of both relays", List.of(CATALOG), together);
+  }
+
+  private void across(String what, List<Backend> backends, Task interruption) throws Exception {
+    load.warm(backends);
+    interruption.run();
+    Threads.sleep(PageJudge.RECOVERY_MS);
+    history.revivals.addAll(load.reread(backends, what));
+  }
+}
