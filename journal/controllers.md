@@ -56,3 +56,9 @@ and the controller's status shows it falling behind.
 We had tested takeover with dead leaders and with two-way cuts. The outside check cut only the reports. Servers still heard the leader's claim,
 so the standby waited until the links timed out, and its policy arrived after 5.06 to 5.09 s. A leader now drops its claim after 1.5 s with no
 report at all (`c699a20`). Dropping it wrongly costs only a second leader, which is harmless.
+
+## A leader that can hear but is not heard
+
+The outside check then cut the other way. The standby took over in time, but the old leader saw only a rival of lower rank, so it went on saying that it led,
+and took the lead back when the cut healed. Rank settles a contest between two that servers can hear, and this was none. A leader now also yields to any rival
+when under half of the servers echo its own recent ticks. With no rival it goes on leading, since standing down would help nobody.

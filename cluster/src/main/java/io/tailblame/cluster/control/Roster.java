@@ -135,10 +135,7 @@ final class Roster {
    * leading.
    */
   @Nullable Echo rival(ControllerId self) {
-    List<Entry> voters =
-        entries.values().stream()
-            .filter(entry -> newestNanos - entry.receivedNanos() <= VOTING_NANOS)
-            .toList();
+    List<Entry> voters = voters();
     Map<ControllerId, Integer> votes = new HashMap<>();
     Echo best = null;
     for (Entry voter : voters) {
@@ -154,6 +151,23 @@ final class Roster {
       }
     }
     return best;
+  }
+
+  /** Returns whether at least half of the servers hear a controller. */
+  boolean mostHear(ControllerId controller) {
+    List<Entry> voters = voters();
+    long hearing =
+        voters.stream()
+            .flatMap(voter -> voter.echoes().stream())
+            .filter(echo -> echo.controller().equals(controller) && echo.heldNanos() <= CLAIM_NANOS)
+            .count();
+    return 2 * hearing >= voters.size();
+  }
+
+  private List<Entry> voters() {
+    return entries.values().stream()
+        .filter(entry -> newestNanos - entry.receivedNanos() <= VOTING_NANOS)
+        .toList();
   }
 
   /** Returns the servers that pool and have been heard lately, by cell. */

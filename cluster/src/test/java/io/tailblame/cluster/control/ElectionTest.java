@@ -54,6 +54,23 @@ class ElectionTest {
   }
 
   @Test
+  void aLeaderThatHearsButIsNotHeardStandsByAndStaysSoWhenItIsHeardAgain() {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedFleet fleet = settled(seed, 2);
+      ControllerProcess standby = standby(fleet);
+      String leader = fleet.leaders().get(0).name;
+      fleet.servers.forEach(server -> fleet.cuts.add(leader + ">" + server.name));
+      fleet.time.runMillis(6000);
+      assertThat(fleet.leaders()).containsExactly(standby);
+
+      fleet.cuts.clear();
+      fleet.time.runMillis(10_000);
+      fleet.assertSettled();
+      assertThat(fleet.leaders()).containsExactly(standby);
+    }
+  }
+
+  @Test
   void aThousandServersReportLessOftenAndAreStillTakenOverInTime() {
     SimulatedFleet fleet = new SimulatedFleet(1, 2, 1000);
     fleet.time.runMillis(10_000);
