@@ -46,6 +46,7 @@ final class Claim {
 
   private static final double SHORTEST_HOP_NANOS = 100_000;
 
+  private static final int P = Integer.getInteger("P", 0);
   final BackendRule rule;
 
   final boolean pooled;
@@ -159,8 +160,10 @@ final class Claim {
     double saved = Math.min(ratio, reach * model.homes.unseen());
     double worth = harm.at(ratio) - harm.at(ratio - saved);
     double loyalty = prefetched ? PREFETCH_LOYALTY : 1;
-    return model.homes.curableAt(model.homeBytes) < loyalty * saved
-        && loyalty * worth > PREFETCH_LOAD_HARM + price * held;
+    boolean r = model.homes.curableAt(model.homeBytes) < loyalty * saved
+        && (P == 2 || loyalty * worth > (P == 0 ? PREFETCH_LOAD_HARM : 0) + price * held);
+    if (((int) model.slowdowns.watchedSeconds()) % 200 == 0) System.err.printf("PF t=%.0f lk=%.0f held=%.4f ratio=%.3f curable=%.4f saved=%.4f worth=%.2g space=%.2g cost=%.2g %s%n", model.slowdowns.watchedSeconds(), model.lookupsPerSecond.get(), held, ratio, model.homes.curableAt(model.homeBytes), saved, worth, price*held, missCost(), r);
+    return r;
   }
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */

@@ -61,6 +61,8 @@ final class Refetcher {
   private final Set<Key> unheld = new LinkedHashSet<>();
   private volatile boolean prefetching;
   private int unheldAllowed;
+  private double lastMean;
+  private static final int R = Integer.getInteger("R", 0);
 
   /** False only if nothing waits. Every miss asks, and can then leave the lock alone. */
   private volatile boolean mayBeWaiting;
@@ -149,7 +151,8 @@ final class Refetcher {
     long hits = recorder.total(Counter.HITS) + recorder.total(Counter.HOME_HITS);
     double drawnHits = (hits - spentHits) * SPENT_EACH_TICK;
     spentHits += drawnHits;
-    double perLookup = slow ? PER_LOOKUP_WHEN_SLOW : PER_LOOKUP_WHEN_WELL;
+    boolean none = R == 1 || (R == 2 && lastMean < 50_000);
+    double perLookup = slow ? (none ? 0 : PER_LOOKUP_WHEN_SLOW) : PER_LOOKUP_WHEN_WELL;
     ration =
         Math.min(ration, MAX_CARRIED_FETCHES)
             + Math.min(drawn * perLookup, drawnHits * MOST_PER_HIT);
@@ -166,6 +169,7 @@ final class Refetcher {
     judgedMicros += micros;
     judgedFailures += failures;
     double mean = micros / (double) fetches;
+    lastMean = mean;
     slow = failures > 0 || mean > SLOW * usualMicros;
     if (failures == 0) {
       learnUsual(mean);
