@@ -40,6 +40,9 @@ final class BackendModel implements Memory {
   /** The bytes a second that arrive on the mean server. */
   final Average fillPerSecond = new Average();
 
+  /** The change each second in what it holds there. */
+  final Average growthPerSecond = new Average();
+
   /** What the mean server holds. */
   double homeBytes;
 
@@ -73,6 +76,8 @@ final class BackendModel implements Memory {
     lookupsPerSecond.add(rate, heardSeconds, recent);
     usualLookupsPerSecond.add(rate, heardSeconds, Average.kept(heardSeconds, USUAL_SECONDS));
     fillPerSecond.add(fleet.fillPerSecond(backend), heardSeconds, recent);
+    growthPerSecond.add(
+        (backend.heldBytes() - homeBytes - copyBytes) / seconds, heardSeconds, recent);
     homeBytes = Math.max(0, backend.heldBytes() - backend.copyBytes());
     copyBytes = backend.copyBytes();
 

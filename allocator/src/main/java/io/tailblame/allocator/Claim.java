@@ -24,7 +24,10 @@ final class Claim {
   /** A share runs ahead of what is held by what would arrive in this time. */
   private static final double LEAD_SECONDS = 4;
 
-  /** Space is of no use once all the rest of the cache would cut fetches by less than this part. */
+  /** Space is idle if, at the present growth, it would not be filled in this time. */
+  private static final double UNHURRIED_SECONDS = 60;
+
+  /** More space, or prefetching, is of no use if it would cut fetches by less than this part. */
   private static final double NEGLIGIBLE_CUT = 0.01;
 
   /** It may hold this many times the space that is of use, since the curve is from a sample. */
@@ -38,15 +41,11 @@ final class Claim {
   /** Prefetching is taken to save at most this part of the first sightings. */
   private static final double PREFETCH_SAVES = 0.25;
 
-  /** The harm that its load on the backend is counted as. */
-  private static final double PREFETCH_LOAD_HARM = 1e-3;
-
   /** It pays slowly and hides its own need, so once begun it is judged this much more kindly. */
   private static final double PREFETCH_LOYALTY = 4;
 
   private static final double SHORTEST_HOP_NANOS = 100_000;
 
-  private static final int P = Integer.getInteger("P", 0);
   final BackendRule rule;
 
   final boolean pooled;
@@ -119,10 +118,12 @@ final class Claim {
    * Returns the least that its backend can bear it to hold by the next step, with these copies.
    *
    * @param seconds the time from its reports to the next step, less for what was not heard
+   * @param yielding whether an idle floor is waiting. Its guarantee then falls even if nothing is
+   *     taken, or a floor that is never filled would never be granted.
    */
-  double bearable(double seconds, double copies) {
+  double bearable(double seconds, double copies, boolean yielding) {
     // Space that was only lent past a ceiling is not protected, unless the ceiling is new.
-    double lawful = Math.max(rule.ceiling(), guaranteed);
+    double lawful = yielding ? guaranteed : Math.max(rule.ceiling(), guaranteed);
     double homes = shrunk(Math.min(held, Math.max(0, lawful - copies)), seconds);
     return Math.max(granted(), Math.min(lawful, Math.max(least, homes) + copies));
   }
@@ -130,6 +131,14 @@ final class Claim {
   /** Returns as much of its floor as it has been given so far. */
   double granted() {
     return Math.min(rule.floor(), guaranteed);
+  }
+
+  /** Returns whether it lacks part of its floor, and is in no hurry to fill the part it has. */
+  boolean awaitsIdleFloor() {
+    double soonBytes =
+        model.homeBytes + model.copyBytes + UNHURRIED_SECONDS * model.growthPerSecond.get();
+    return Split.millionths(guaranteed) < Split.millionths(rule.floor())
+        && soonBytes < guaranteed * capacityBytes;
   }
 
   /**
@@ -150,8 +159,8 @@ final class Claim {
 
   /**
    * Returns whether servers should spend its idle time on keys that they have yet to see. It must
-   * have all the space that would help. And the harm saved must pay for the load, and for as much
-   * space again at the going price.
+   * have all the space that would help, and the harm saved must pay for as much again at the going
+   * price. It need not have done harm yet: a feed names few keys in the length of one spell.
    */
   boolean isWorthPrefetching(double price) {
     double ratio = Math.max(0, fetchRatio(1));
@@ -160,10 +169,9 @@ final class Claim {
     double saved = Math.min(ratio, reach * model.homes.unseen());
     double worth = harm.at(ratio) - harm.at(ratio - saved);
     double loyalty = prefetched ? PREFETCH_LOYALTY : 1;
-    boolean r = model.homes.curableAt(model.homeBytes) < loyalty * saved
-        && (P == 2 || loyalty * worth > (P == 0 ? PREFETCH_LOAD_HARM : 0) + price * held);
-    if (((int) model.slowdowns.watchedSeconds()) % 200 == 0) System.err.printf("PF t=%.0f lk=%.0f held=%.4f ratio=%.3f curable=%.4f saved=%.4f worth=%.2g space=%.2g cost=%.2g %s%n", model.slowdowns.watchedSeconds(), model.lookupsPerSecond.get(), held, ratio, model.homes.curableAt(model.homeBytes), saved, worth, price*held, missCost(), r);
-    return r;
+    return loyalty * saved
+            > Math.max(NEGLIGIBLE_CUT * ratio, model.homes.curableAt(model.homeBytes))
+        && loyalty * worth > price * held;
   }
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */

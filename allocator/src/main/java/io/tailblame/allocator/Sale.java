@@ -47,7 +47,8 @@ final class Sale {
     copies = each(i -> Math.min(lots.get(count + i).most(), following.applyAsDouble(i)));
 
     double seconds = pace * (observation.seconds() + observation.ageSeconds());
-    double[] bearable = each(i -> claims.get(i).bearable(seconds, copies[i]));
+    boolean floorWaits = claims.stream().anyMatch(Claim::awaitsIdleFloor);
+    double[] bearable = each(i -> claims.get(i).bearable(seconds, copies[i], floorWaits));
     least = each(i -> Math.max(bearable[i], claims.get(i).rule.floor()));
     // If floors ask for more than donors can bear in one step, the floors wait.
     cutToWhole(least, i -> bearable[i]);

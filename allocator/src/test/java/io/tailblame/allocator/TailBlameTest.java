@@ -10,6 +10,7 @@ import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -68,16 +69,20 @@ class TailBlameTest {
   }
 
   @Test
-  void prefetchesOnlyWhereFirstSightingsDoHarmAndSpaceCannotHelp() {
-    fleet.backend("stock").dataBytes = 0.01 * ToyFleet.CAPACITY_BYTES;
-    assertThat(fleet.run(1200).allocation.shares().values()).noneMatch(Share::prefetched);
-    fleet.backend("stock").slowdown = 12;
-    fleet.backend("reviews").slowdown = 12;
-    fleet.run(60);
+  void prefetchesBeforeAnySpellButOnlyWhereLookupsHitAndSpaceCannotHelp() {
+    fleet.backend("stock").dataBytes = 0.001 * ToyFleet.CAPACITY_BYTES;
+    fleet.backend("stock").incurable = 0.1;
+    fleet.backend("ads").dataBytes = 0.001 * ToyFleet.CAPACITY_BYTES;
+    fleet.backend("ads").incurable = 0.9;
+    assertThat(prefetched(fleet.run(1200))).containsExactly("stock");
 
-    assertThat(fleet.allocation.shares().keySet())
-        .filteredOn(name -> fleet.allocation.shares().get(name).prefetched())
-        .containsExactly("stock");
+    fleet.backends.values().forEach(backend -> backend.slowdown = 12);
+    assertThat(prefetched(fleet.run(60))).containsExactly("stock");
+  }
+
+  private static Stream<String> prefetched(ToyFleet fleet) {
+    return fleet.backends.keySet().stream()
+        .filter(name -> fleet.allocation.shares().get(name).prefetched());
   }
 
   @Test
@@ -112,6 +117,36 @@ class TailBlameTest {
       fetches = fleet.backend("media").fetchesPerSecond;
     }
     assertThat(fleet.part("media")).isCloseTo(0.02, within(1e-5));
+  }
+
+  @Test
+  void grantsANewFloorInFullToABackendThatNeverFillsIt() {
+    fleet.backend("ads").incurable = 1;
+    fleet.run(120);
+    var floor = BackendRule.FREE.withLimits(0.3, 1);
+    Allocator told = fleet(SETTINGS.withRule("ads", floor)).allocator;
+    told.restore(fleet.allocator.learned());
+
+    // Nothing is filled, so what each backend holds stays as it is.
+    Allocation allocation = fleet.allocation;
+    for (int second = 0; second < 60; second++) {
+      allocation = told.step(fleet.observe(), allocation).allocation();
+    }
+    assertThat(allocation.shares().get("ads").terms().leastMillionths()).isEqualTo(300_000);
+  }
+
+  @Test
+  void grantsANewFloorThatIsBeingFilledNoFasterThanDonorsCanBear() {
+    double fetches = fleet.run(60).backend("media").fetchesPerSecond;
+    byte[] learned = fleet.allocator.learned();
+    fleet.allocator = fleet(SETTINGS.withRule("ads", BackendRule.FREE.pinnedAt(0.9))).allocator;
+    fleet.allocator.restore(learned);
+
+    for (int second = 0; second < 120; second++) {
+      assertThat(fleet.run(1).backend("media").fetchesPerSecond).isLessThan(1.06 * fetches);
+      fetches = fleet.backend("media").fetchesPerSecond;
+    }
+    assertThat(fleet.part("ads")).isCloseTo(0.9, within(1e-5));
   }
 
   @Test

@@ -159,7 +159,7 @@ public final class Backend {
     }
     Dispatch dispatch = new Dispatch();
     flights.sweep(dispatch);
-    refetcher.tick();
+    refetcher.tick(settings.deadlineNanos());
     flights.refetchIfIdle(this, dispatch);
     dispatch.run();
   }

@@ -21,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  * <p>Some of these fetches are never used, so there are two brakes. The {@link FlightTable} takes a
  * key only when it has nothing in flight. And they are rationed by the lookups that the recorder
  * has measured: generously while the backend answers at its usual speed, and sparingly while it
- * does not. Any thread may call any method. This lock is taken last.
+ * does not. A refetch can hide a wait but never saves the backend work, so there are none while it
+ * is slow and its answers still cost a page little: the danger then is its queue. Any thread may
+ * call any method. This lock is taken last.
  */
 final class Refetcher {
   private static final int MAX_WAITING = 1024;
   private static final double PER_LOOKUP_WHEN_WELL = 0.5;
   private static final double PER_LOOKUP_WHEN_SLOW = 0.02;
+
+  /** A mean latency under this part of the deadline costs a page little. */
+  private static final double BRIEF = 0.1;
 
   /** They spend only part of what hits have saved, so the cache never adds to a backend's load. */
   private static final double MOST_PER_HIT = 0.75;
@@ -61,8 +66,6 @@ final class Refetcher {
   private final Set<Key> unheld = new LinkedHashSet<>();
   private volatile boolean prefetching;
   private int unheldAllowed;
-  private double lastMean;
-  private static final int R = Integer.getInteger("R", 0);
 
   /** False only if nothing waits. Every miss asks, and can then leave the lock alone. */
   private volatile boolean mayBeWaiting;
@@ -70,6 +73,7 @@ final class Refetcher {
   private double spentLookups;
   private double spentHits;
   private double ration;
+  private double rationPerLookup = PER_LOOKUP_WHEN_WELL;
   private long judgedFetches;
   private long judgedMicros;
   private long judgedFailures;
@@ -142,23 +146,21 @@ final class Refetcher {
   /**
    * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
    */
-  synchronized void tick() {
+  synchronized void tick(long deadlineNanos) {
     mayBeWaiting = anyWaits();
-    judgeSpeed();
+    judgeSpeed(deadlineNanos);
     long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
     double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;
     spentLookups += drawn;
     long hits = recorder.total(Counter.HITS) + recorder.total(Counter.HOME_HITS);
     double drawnHits = (hits - spentHits) * SPENT_EACH_TICK;
     spentHits += drawnHits;
-    boolean none = R == 1 || (R == 2 && lastMean < 50_000);
-    double perLookup = slow ? (none ? 0 : PER_LOOKUP_WHEN_SLOW) : PER_LOOKUP_WHEN_WELL;
     ration =
         Math.min(ration, MAX_CARRIED_FETCHES)
-            + Math.min(drawn * perLookup, drawnHits * MOST_PER_HIT);
+            + Math.min(drawn * rationPerLookup, drawnHits * MOST_PER_HIT);
   }
 
-  private void judgeSpeed() {
+  private void judgeSpeed(long deadlineNanos) {
     long fetches = recorder.total(Counter.FETCHES_ENDED) - judgedFetches;
     if (fetches < ENOUGH_FETCHES) {
       return;
@@ -169,8 +171,9 @@ final class Refetcher {
     judgedMicros += micros;
     judgedFailures += failures;
     double mean = micros / (double) fetches;
-    lastMean = mean;
     slow = failures > 0 || mean > SLOW * usualMicros;
+    boolean brief = 1000 * mean < BRIEF * deadlineNanos;
+    rationPerLookup = !slow ? PER_LOOKUP_WHEN_WELL : brief ? 0 : PER_LOOKUP_WHEN_SLOW;
     if (failures == 0) {
       learnUsual(mean);
     }

@@ -82,15 +82,13 @@ class RefetchTest {
   }
 
   @Test
-  void aSlowBackendIsSpared() {
-    Server server = warm(true);
-    server.fetchReplies.delay(5 * MS, 0);
-    server.send(origin, Stream.of(KEYS).map(key -> "other" + key).toArray(String[]::new));
-    time.pass(300 * MS);
-    writeAll();
-    time.pass(5 * SECOND);
+  void aSlowBackendGetsNoneWhileItsAnswersCostAPageLittle() {
+    assertThat(refetchesOnceSlowedTo(5 * MS)).isZero();
+  }
 
-    assertThat(server.fetches).isBetween(200, 230);
+  @Test
+  void aBackendSlowEnoughToHoldUpPagesGetsAFew() {
+    assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(5L, 30L);
   }
 
   @Test
@@ -138,6 +136,17 @@ class RefetchTest {
     }
     server.engine.measure();
     return server;
+  }
+
+  /** Returns how many of a hundred changed entries are fetched again, once it is known slow. */
+  private long refetchesOnceSlowedTo(long delayNanos) {
+    Server server = warm(true);
+    server.fetchReplies.delay(delayNanos, 0);
+    server.send(origin, Stream.of(KEYS).map(key -> "other" + key).toArray(String[]::new));
+    time.pass(300 * MS);
+    writeAll();
+    time.pass(5 * SECOND);
+    return server.fetches - 2L * KEYS.length;
   }
 
   private List<Read> readAll(Server server) {
