@@ -95,7 +95,7 @@ public final class PostgresBackend {
     return this;
   }
 
-  /** Returns a source, which at once tries a connection in the background to load the driver. */
+  /** Returns a source, which at once tries its first connection in the background. */
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
     String sql = requiredQuery();

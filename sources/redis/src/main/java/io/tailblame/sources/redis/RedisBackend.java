@@ -76,7 +76,7 @@ public final class RedisBackend {
     return this;
   }
 
-  /** Returns a source that connects when it is first used. */
+  /** Returns a source, which at once tries its first connection in the background. */
   public OpenSource openSource() {
     return openSource(new Allowance());
   }
@@ -84,11 +84,14 @@ public final class RedisBackend {
   OpenSource openSource(Allowance allowance) {
     JedisClientConfig config = config();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
-    return new FetchThreads(
-        "tailblame-redis",
-        dataset(),
-        connections,
-        () -> new RedisLink(address(), config, keyPrefix, allowance));
+    var source =
+        new FetchThreads(
+            "tailblame-redis",
+            dataset(),
+            connections,
+            () -> new RedisLink(address(), config, keyPrefix, allowance));
+    source.warmUp();
+    return source;
   }
 
   /** Returns every setting that decides the values or their feed, which no credential does. */

@@ -1,7 +1,6 @@
 package io.tailblame.sources.support;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.source.Batch;
 import io.tailblame.time.Clock;
@@ -27,6 +26,7 @@ public final class FetchThreads implements OpenSource {
   private static final int MAX_WAITING_BATCHES = 4096;
   private static final int ENOUGH_KEYS = 128;
   private static final long TRUSTED_IDLE_NANOS = MILLISECONDS.toNanos(500);
+  private static final long UNTRIED = Long.MIN_VALUE;
 
   /** One connection, used by one thread at a time. */
   public interface Link extends AutoCloseable {
@@ -69,25 +69,29 @@ public final class FetchThreads implements OpenSource {
         new ThreadPoolExecutor(
             maxLinks,
             maxLinks,
-            1,
-            MINUTES,
+            0,
+            MILLISECONDS,
             new LinkedBlockingQueue<>(maxLinks),
             Tasks.daemons(threadName),
             // Work is refused only after close, which has failed its batch.
             new ThreadPoolExecutor.DiscardPolicy());
-    threads.allowCoreThreadTimeOut(true);
   }
 
   /**
-   * Opens and closes one connection in the background, so that the first fetch does not wait for
-   * the client's code to load. Call it before any fetch.
+   * Starts the threads, and opens one connection in the background, so that the first fetches wait
+   * for neither. Whoever starts a thread is held until it has had a core, and that would be an
+   * event loop. Call it before any fetch.
    */
   public synchronized void warmUp() {
+    threads.prestartAllCoreThreads();
     working++;
     threads.execute(
         () -> {
           try {
-            connector.call().close();
+            Link link = connector.call();
+            if (!keep(new Idle(link, UNTRIED))) {
+              link.close();
+            }
           } catch (Exception ignored) {
             // The first fetch will meet the same failure, and report it.
           } finally {
@@ -126,8 +130,8 @@ public final class FetchThreads implements OpenSource {
 
   private void work() {
     try {
-      for (Job job = nextJob(); job != null; job = nextJob()) {
-        run(job);
+      while (goesOn()) {
+        serve();
       }
     } catch (RuntimeException | Error e) {
       synchronized (this) {
@@ -137,15 +141,47 @@ public final class FetchThreads implements OpenSource {
     }
   }
 
-  /** Takes what is waiting, or ends this thread's turn if nothing is. */
-  private @Nullable Job nextJob() {
+  /** Ends this thread's turn if nothing is waiting. */
+  private synchronized boolean goesOn() {
+    if (waiting.isEmpty()) {
+      working--;
+    }
+    return !waiting.isEmpty();
+  }
+
+  /** Gets a connection before it takes a job, which an open one may serve in the meantime. */
+  private void serve() {
+    Link link;
+    try {
+      link = borrow();
+    } catch (Exception e) {
+      nextJob().failAll(Refusal.reasonFor(e));
+      return;
+    }
+    Job job = nextJob();
+    boolean reusable = false;
+    try {
+      if (!job.items().isEmpty()) {
+        link.fetch(job);
+      }
+      reusable = true;
+    } catch (Refusal e) {
+      job.failAll(Refusal.reasonFor(e));
+    } catch (Exception e) {
+      job.lose(Refusal.reasonFor(e));
+    } finally {
+      if (!reusable || !keep(new Idle(link, Clock.SYSTEM.nanos()))) {
+        lastBreakNanos = Clock.SYSTEM.nanos();
+        link.close();
+      }
+    }
+  }
+
+  /** Takes what is waiting, which may be nothing. */
+  private Job nextJob() {
     Job job = new Job();
     Job late = new Job();
     synchronized (this) {
-      if (waiting.isEmpty()) {
-        working--;
-        return null;
-      }
       long now = Clock.SYSTEM.nanos();
       while (!waiting.isEmpty() && job.items().size() < ENOUGH_KEYS) {
         Waiting next = waiting.remove();
@@ -156,33 +192,6 @@ public final class FetchThreads implements OpenSource {
     }
     late.failAll("the fetch waited too long for a connection");
     return job;
-  }
-
-  private void run(Job job) {
-    if (job.items().isEmpty()) {
-      return;
-    }
-    Link link;
-    try {
-      link = borrow();
-    } catch (Exception e) {
-      job.failAll(Refusal.reasonFor(e));
-      return;
-    }
-    boolean reusable = false;
-    try {
-      link.fetch(job);
-      reusable = true;
-    } catch (Refusal e) {
-      job.failAll(Refusal.reasonFor(e));
-    } catch (Exception e) {
-      job.lose(Refusal.reasonFor(e));
-    } finally {
-      if (!reusable || !keep(link)) {
-        lastBreakNanos = Clock.SYSTEM.nanos();
-        link.close();
-      }
-    }
   }
 
   /** A fetch sent on a dead connection counts as lost, so one in doubt is tested first. */
@@ -201,9 +210,9 @@ public final class FetchThreads implements OpenSource {
     return idle.poll();
   }
 
-  private synchronized boolean keep(Link link) {
+  private synchronized boolean keep(Idle spare) {
     if (!closed) {
-      idle.push(new Idle(link, Clock.SYSTEM.nanos()));
+      idle.push(spare);
     }
     return !closed;
   }

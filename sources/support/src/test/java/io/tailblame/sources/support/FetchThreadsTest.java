@@ -19,11 +19,16 @@ import org.junit.jupiter.api.Test;
 class FetchThreadsTest {
   private final List<List<String>> requests = new CopyOnWriteArrayList<>();
   private final CountDownLatch release = new CountDownLatch(1);
+  private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
   private final FetchThreads source = new FetchThreads("test", "", 1, EchoLink::new);
 
   /** Echoes each key, but for those that tell it to misbehave. */
   private final class EchoLink implements FetchThreads.Link {
+    EchoLink() {
+      opened.incrementAndGet();
+    }
+
     @Override
     public void fetch(Job job) throws Exception {
       requests.add(job.items().stream().map(item -> item.key().toString()).toList());
@@ -77,11 +82,36 @@ class FetchThreadsTest {
   }
 
   @Test
-  void aWarmUpConnectsUnaskedAndSendsNothing() {
+  void aWarmUpConnectsUnaskedForTheFirstFetchAndSendsNothing() {
     source.warmUp();
-    eventually().until(() -> closed.get() == 1);
+    eventually().until(() -> opened.get() == 1);
     assertThat(Outcomes.of("a").from(source)).containsExactly("a");
     assertThat(requests).containsExactly(List.of("a"));
+    assertThat(opened).hasValue(1);
+  }
+
+  @Test
+  void aBatchDoesNotWaitForANewConnectionOnceAnOpenOneIsFree() {
+    CountDownLatch connected = new CountDownLatch(1);
+    AtomicInteger tries = new AtomicInteger();
+    Callable<FetchThreads.Link> connector =
+        () -> {
+          if (tries.incrementAndGet() > 1) {
+            connected.await();
+          }
+          return new EchoLink();
+        };
+    try (FetchThreads two = new FetchThreads("test", "", 2, connector)) {
+      two.fetch(Outcomes.of("hold"));
+      eventually().until(() -> requests.size() == 1);
+      Outcomes second = Outcomes.of("a");
+      two.fetch(second);
+      eventually().until(() -> tries.get() == 2);
+      release.countDown();
+      assertThat(second.await()).containsExactly("a");
+    } finally {
+      connected.countDown();
+    }
   }
 
   @Test
