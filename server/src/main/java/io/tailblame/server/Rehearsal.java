@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.joining;
 
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.feed.FeedServer;
@@ -15,6 +16,7 @@ import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.resp.RespServer;
+import io.tailblame.server.status.ServerStatus;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
@@ -26,6 +28,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -43,8 +46,8 @@ final class Rehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
   private static final String BACKEND = "rehearsal";
   private static final Address ANY_PORT = Address.loopback(0);
-  private static final int CONNECTIONS = 250;
-  private static final int PAGES_A_CONNECTION = 3;
+  private static final int CONNECTIONS = Integer.getInteger("x.conns", 250);
+  private static final int INFO_ONE_IN = 10;
   private static final int KEYS_A_PAGE = 8;
   private static final int KEYS = 4000;
   private static final int UNANSWERED_ONE_IN = 400;
@@ -84,10 +87,17 @@ final class Rehearsal {
       cell.discover(
           "home",
           Cell.join(home, network, "home", CellSettings.of(BACKEND, ANY_PORT)).advertised());
-      Address port = new RespServer(clients, ANY_PORT, asker, CONNECTIONS, unused -> "").address();
+      Address port =
+          new RespServer(
+                  clients,
+                  ANY_PORT,
+                  asker,
+                  CONNECTIONS,
+                  each -> ServerStatus.of(BACKEND, asker, each, 0).info())
+              .address();
       for (int i = 0; i < CONNECTIONS; i++) {
         changes.append(Key.of(Integer.toString(rank())));
-        sendPages(port);
+        sendPages(port, i);
       }
       asker.measure().toBytes();
     }
@@ -111,21 +121,35 @@ final class Rehearsal {
     }
   }
 
-  private void sendPages(Address port) throws IOException {
-    StringBuilder pages = new StringBuilder();
-    for (int page = 0; page < PAGES_A_CONNECTION; page++) {
-      pages.append("*").append(KEYS_A_PAGE + 1).append("\r\n$4\r\nMGET\r\n");
-      for (int i = 0; i < KEYS_A_PAGE; i++) {
-        String key = BACKEND + ":" + rank();
-        pages.append('$').append(key.length()).append("\r\n").append(key).append("\r\n");
-      }
-    }
+  private void sendPages(Address port, int connection) throws IOException {
+    String commands =
+        frame("HELLO " + (2 + connection % 2))
+            + frame("MGET" + keys(KEYS_A_PAGE))
+            + frame("TB.BEGIN")
+            + frame("MGET" + keys(KEYS_A_PAGE))
+            + frame("GET" + keys(1))
+            + frame("TB.END")
+            + frame("TB.DROP" + keys(1))
+            + frame("TB.FRESH" + keys(1))
+            + frame("MGET" + keys(KEYS_A_PAGE))
+            + frame(connection % INFO_ONE_IN == 0 ? "INFO" : "PING");
     try (Socket socket = new Socket(port.host(), port.port())) {
       socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write(pages.toString().getBytes(US_ASCII));
+      socket.getOutputStream().write(commands.getBytes(US_ASCII));
       socket.shutdownOutput();
       socket.getInputStream().readAllBytes();
     }
+  }
+
+  private static String frame(String command) {
+    List<String> words = List.of(command.split(" "));
+    return words.stream()
+        .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
+        .collect(joining("", "*" + words.size() + "\r\n", ""));
+  }
+
+  private String keys(int count) {
+    return Stream.generate(() -> " " + BACKEND + ":" + rank()).limit(count).collect(joining());
   }
 
   /** Returns a rank that is more often low than high, so that some keys are hot. */

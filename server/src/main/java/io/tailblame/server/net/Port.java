@@ -1,9 +1,11 @@
 package io.tailblame.server.net;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.unix.RawUnixChannelOption;
@@ -30,6 +32,9 @@ public final class Port {
   private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
       new RawUnixChannelOption("TCP_CONGESTION", /* level= */ 6, /* optname= */ 13, RENO.length);
 
+  /** The kernel counts in ticks, and its longest is 10 ms. */
+  private static final long TICK_MILLIS = 10;
+
   private final ChannelGroup accepted = new DefaultChannelGroup(ImmediateEventExecutor.INSTANCE);
   private final Network.Bound bound;
 
@@ -53,6 +58,16 @@ public final class Port {
       ByteBuffer reno = ByteBuffer.allocateDirect(RENO.length).put(RENO).flip();
       bound.channel().config().setOption(TCP_CONGESTION, reno);
     }
+  }
+
+  /**
+   * Returns how long ago, at the least, the kernel last received data for a connection, whether or
+   * not it had been accepted by then. That is 0 where the transport cannot tell.
+   */
+  public static long sinceDataNanos(Channel channel) {
+    return channel instanceof EpollSocketChannel socket && socket.isOpen()
+        ? MILLISECONDS.toNanos(Math.max(0, socket.tcpInfo().lastDataRecv() - TICK_MILLIS))
+        : 0;
   }
 
   /** Returns the address that was asked for, with the port that was taken. */

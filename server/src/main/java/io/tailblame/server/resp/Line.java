@@ -19,10 +19,14 @@ import java.util.concurrent.Executor;
  * sheds nothing, since those who sat through it get a slice first.
  */
 final class Line {
-  static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
-  static final long BURST_NANOS = MILLISECONDS.toNanos(150);
+  static final long SLICE_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.slice", 2));
+  static final long BURST_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.burst", 150));
   static final long STANDING_NANOS = MILLISECONDS.toNanos(30);
-  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(250);
+  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.hopeless", 250));
+
+  static final int FEW = Integer.getInteger("x.few", 16);
+  static final int A = Integer.getInteger("x.a", 0);
+  static final boolean B = Boolean.getBoolean("x.b");
 
   /** What a page may be given. */
   enum Service {
@@ -95,11 +99,21 @@ final class Line {
   private void turn() {
     long nowNanos = clock.nanos();
     beginSlice(Service.FULL, nowNanos);
+    boolean few = places.size() <= FEW;
+    if (few && B) {
+      sliceEndNanos =
+          Math.max(
+              sliceEndNanos,
+              nowNanos + Math.min(nowNanos - places.element().joinedNanos(), BURST_NANOS) / 4);
+    }
     do {
       serveFirst();
     } while (!places.isEmpty() && sliceLasts());
 
     long limitNanos = nowNanos < overloadedUntilNanos ? STANDING_NANOS : BURST_NANOS;
+    if (few && A > 0) {
+      limitNanos = MILLISECONDS.toNanos(A);
+    }
     if (firstJoinedBefore(nowNanos - limitNanos)) {
       overloadedUntilNanos = nowNanos + BURST_NANOS;
       beginSlice(Service.HITS, clock.nanos());

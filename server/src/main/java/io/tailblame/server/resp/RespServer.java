@@ -1,18 +1,23 @@
 package io.tailblame.server.resp;
 
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOption;
+import io.netty.util.concurrent.Future;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.net.Port;
 import java.time.Duration;
 import java.util.function.Function;
+import java.util.stream.StreamSupport;
 
 /** The port that apps read pages from. Any thread but an event loop may call it. */
 public final class RespServer implements AutoCloseable {
   /** Longer than the longest deadline, so that every page in flight is answered. */
   private static final Duration DRAIN = Duration.ofSeconds(2);
+
+  private static final int LARGEST_READ_BYTES = 64 << 10;
 
   private final Sidecar sidecar;
   private final Port port;
@@ -36,7 +41,22 @@ public final class RespServer implements AutoCloseable {
 
   RespServer(Network network, Address address, Sidecar sidecar) {
     this.sidecar = sidecar;
+    StreamSupport.stream(network.loops().spliterator(), false)
+        .map(loop -> loop.submit(RespServer::takeBuffers))
+        .toList()
+        .forEach(Future::syncUninterruptibly);
     this.port = new Port(network, address, (channel, count) -> serve(sidecar, channel));
+  }
+
+  /**
+   * A loop zeroes megabytes when it first needs a buffer of each size, which would hold up the
+   * first pages. It keeps them afterwards.
+   */
+  private static void takeBuffers() {
+    WarmChunk.ofThisThread();
+    for (int bytes = 32; bytes <= LARGEST_READ_BYTES; bytes += bytes / 32) {
+      ByteBufAllocator.DEFAULT.directBuffer(bytes).release();
+    }
   }
 
   static void serve(Sidecar sidecar, Channel channel) {

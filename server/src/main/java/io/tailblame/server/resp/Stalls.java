@@ -16,7 +16,7 @@ import io.tailblame.time.Scheduler;
 final class Stalls {
   static final long PROBE_NANOS = MILLISECONDS.toNanos(20);
   static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
-  private static final int A_PAGE = 4;
+  private static final int A_PAGE = Integer.getInteger("x.factor", 4);
   private static final long IDLE = Long.MAX_VALUE;
 
   private record Stall(long lengthNanos, long endedNanos) {
@@ -43,6 +43,11 @@ final class Stalls {
       scheduler.schedule(PROBE_NANOS, this::measure);
     }
     return A_PAGE * secondLongestNanos(nowNanos);
+  }
+
+  /** Returns whether the loop is known to be turning quickly, so that nothing lies unread. */
+  boolean prompt(long nowNanos) {
+    return dueNanos != IDLE && nowNanos < dueNanos && longest.fadedNanos(nowNanos) < PROBE_NANOS;
   }
 
   /** Counts the stall that is going on, if the timer is overdue. */

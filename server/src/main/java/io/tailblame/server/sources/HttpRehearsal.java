@@ -1,5 +1,13 @@
 package io.tailblame.server.sources;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -7,7 +15,7 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.Round;
-import io.tailblame.server.net.HttpPort;
+import io.tailblame.server.net.Port;
 import io.tailblame.sources.http.HttpBackend;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.store.ArenaStore;
@@ -16,26 +24,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Fetches from a throwaway port on loopback, often enough for the HTTP client to be loaded and
- * compiled before it has a real page's deadline to meet.
+ * Fetches from a throwaway service on loopback, often enough for the HTTP client to be loaded and
+ * compiled before it has a real page's deadline to meet: singly and in batches, on new connections
+ * and on kept ones.
  */
 final class HttpRehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
-  private static final int PAGES = 75;
-  private static final int KEYS_A_PAGE = 4;
+  private static final int PAGES = Integer.getInteger("x.http", 600);
+  private static final int CLOSED_ONE_IN = 3;
+  private static final String BATCH = "tailblame-batch/1\n200 1 0\nv\n404 0 1\n\n200 1 2\nv\n";
+  private static final int KEYS_A_BATCH = 3;
 
   private HttpRehearsal() {}
 
-  static void runOnce() {
+  /** Fetches on the loops of {@code network}, as the real sources will. */
+  static void runOnce(Network network) {
     if (DONE.getAndSet(true)) {
       return;
     }
+    try (Network service = new Network(Security.NONE, 1)) {
+      Port port =
+          new Port(
+              service,
+              Address.loopback(0),
+              (channel, count) ->
+                  channel.pipeline().addLast(new HttpRequestDecoder(), new Service()));
+      String url = "http://" + port.address() + "/";
+      HttpBackend backend = HttpBackend.at(url + "{key}").batchUrl(url).feedUrl(url);
+      try (OpenSource source = backend.openSource(network.loops(), network.channelType())) {
+        fetchFrom(source);
+      }
+    }
+  }
+
+  private static void fetchFrom(OpenSource source) {
     try (SystemScheduler scheduler = new SystemScheduler();
-        Network network = new Network(Security.NONE, 1);
-        HttpPort port = new HttpPort(network, Address.loopback(0), () -> true);
-        OpenSource source =
-            HttpBackend.at("http://" + port.address() + "/health?{key}")
-                .openSource(network.loops(), network.channelType());
         Engine engine = new Engine(new ArenaStore(ArenaStore.MIN_CAPACITY_BYTES), scheduler, 0)) {
       var backend =
           engine.addBackend(
@@ -43,12 +66,34 @@ final class HttpRehearsal {
                   .withDeadlineNanos(BackendSettings.MAX_DEADLINE_NANOS));
       for (int page = 0; page < PAGES; page++) {
         Round round = engine.openPage().round();
-        for (int i = 0; i < KEYS_A_PAGE; i++) {
-          round.lookupFresh(backend, Key.of("k" + i));
+        for (int i = 0; i < (page % 2 == 0 ? 1 : KEYS_A_BATCH); i++) {
+          var m = round.lookupFresh(backend, Key.of(Integer.toString(i)));
+          m.whenEnded(
+              () -> {
+                if (m.failure() != null) System.err.println("REH " + m.failure());
+              });
         }
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         round.send(() -> answered.complete(true));
         answered.join();
+      }
+    }
+  }
+
+  /** Answers one connection, as docs/http-protocol.md says. */
+  private static final class Service extends SimpleChannelInboundHandler<Object> {
+    private int answers;
+
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored") // A fetch that is not answered times out.
+    protected void channelRead0(ChannelHandlerContext context, Object message) {
+      if (message instanceof HttpRequest request) {
+        String body = request.method().equals(HttpMethod.POST) ? BATCH : "v";
+        String answer =
+            "HTTP/1.1 200 OK\r\nTailblame-Position: 1:1\r\nTailblame-Key: 0\r\nConnection: "
+                + (++answers == CLOSED_ONE_IN ? "close" : "keep-alive")
+                + ("\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
+        context.writeAndFlush(Unpooled.copiedBuffer(answer, US_ASCII));
       }
     }
   }

@@ -29,7 +29,7 @@ public final class HttpType implements SourceType {
         route,
         backend.dataset(),
         network -> {
-          HttpRehearsal.runOnce();
+          HttpRehearsal.runOnce(network);
           return backend.openSource(network.loops(), network.channelType());
         },
         network -> backend.openFeed(network.upkeepLoop(), network.channelType()));
