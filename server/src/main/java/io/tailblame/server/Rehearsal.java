@@ -37,16 +37,17 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A fresh JVM interprets its code, at a small fraction of its later speed. Handed a full share
  * of traffic in that state, a server falls seconds behind and misses deadlines. So the paths of a
- * page are run here until they have been compiled: hit, miss, peer, eviction, change and timeout.
- * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
- * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
+ * page are run here until they have been compiled: hit, miss, peer, eviction, change and timeout,
+ * under each command that names keys. The links between the engines use the fleet's secret and TLS,
+ * whose first use is slowest of all. Nothing here touches a real backend, peer or cache, and its
+ * ports are on loopback.
  */
 final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final AtomicBoolean DONE = new AtomicBoolean();
   private static final String BACKEND = "rehearsal";
   private static final Address ANY_PORT = Address.loopback(0);
-  private static final int CONNECTIONS = Integer.getInteger("x.conns", 250);
+  private static final int CONNECTIONS = 250;
   private static final int INFO_ONE_IN = 10;
   private static final int KEYS_A_PAGE = 8;
   private static final int KEYS = 4000;

@@ -34,9 +34,6 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
   /** Closing with input unread resets the connection, and the client may lose our last words. */
   private static final long LINGER_MILLIS = 200;
 
-  private static final long MAX_UNREAD_NANOS =
-      MILLISECONDS.toNanos(Integer.getInteger("x.unread", 0));
-
   private final Sidecar sidecar;
   private final Channel channel;
   private final Line line;
@@ -112,21 +109,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
       if (!ending) {
         request.add(bytes);
         starved = false;
-        readyNanos = Math.max(readyNanos, arrivalNanos());
+        readyNanos = Math.max(readyNanos, sidecar.arrivalNanos(channel));
       }
     } finally {
       bytes.release();
     }
     pump();
-  }
-
-  /** Asks the kernel, which is a system call, only if the loop may have been slow to read. */
-  private long arrivalNanos() {
-    long nowNanos = sidecar.now();
-    return sidecar.stalls().prompt(nowNanos)
-        ? nowNanos
-        : nowNanos
-            - Math.min(io.tailblame.server.net.Port.sinceDataNanos(channel), MAX_UNREAD_NANOS);
   }
 
   @Override

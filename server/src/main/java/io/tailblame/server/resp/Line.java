@@ -17,16 +17,16 @@ import java.util.concurrent.Executor;
  * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
  * sheds nothing, since those who sat through it get a slice first.
+ *
+ * <p>A line that is old but short is no overload. Its loop is being kept from its core, and
+ * shedding so few would free next to nothing. They get longer slices, and all the time there is.
  */
 final class Line {
-  static final long SLICE_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.slice", 2));
-  static final long BURST_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.burst", 150));
+  static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
+  static final long BURST_NANOS = MILLISECONDS.toNanos(150);
   static final long STANDING_NANOS = MILLISECONDS.toNanos(30);
-  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(Integer.getInteger("x.hopeless", 250));
-
-  static final int FEW = Integer.getInteger("x.few", 16);
-  static final int A = Integer.getInteger("x.a", 0);
-  static final boolean B = Boolean.getBoolean("x.b");
+  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(250);
+  static final int FEW = 16;
 
   /** What a page may be given. */
   enum Service {
@@ -99,21 +99,16 @@ final class Line {
   private void turn() {
     long nowNanos = clock.nanos();
     beginSlice(Service.FULL, nowNanos);
-    boolean few = places.size() <= FEW;
-    if (few && B) {
-      sliceEndNanos =
-          Math.max(
-              sliceEndNanos,
-              nowNanos + Math.min(nowNanos - places.element().joinedNanos(), BURST_NANOS) / 4);
+    boolean overloaded = nowNanos < overloadedUntilNanos;
+    boolean few = !overloaded && places.size() <= FEW;
+    if (few) {
+      sliceEndNanos = stretchedEndNanos(places.element(), nowNanos);
     }
     do {
       serveFirst();
     } while (!places.isEmpty() && sliceLasts());
 
-    long limitNanos = nowNanos < overloadedUntilNanos ? STANDING_NANOS : BURST_NANOS;
-    if (few && A > 0) {
-      limitNanos = MILLISECONDS.toNanos(A);
-    }
+    long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
     if (firstJoinedBefore(nowNanos - limitNanos)) {
       overloadedUntilNanos = nowNanos + BURST_NANOS;
       beginSlice(Service.HITS, clock.nanos());
@@ -145,9 +140,12 @@ final class Line {
   private void serveFirst() {
     Place first = places.remove();
     joinedNanos = first.joinedNanos();
-    long nowNanos = clock.nanos();
-    memberEndNanos =
-        Math.max(sliceEndNanos, nowNanos + Math.min(nowNanos - joinedNanos, BURST_NANOS) / 4);
+    memberEndNanos = stretchedEndNanos(first, clock.nanos());
     first.member().takeTurn();
+  }
+
+  private long stretchedEndNanos(Place waiting, long nowNanos) {
+    return Math.max(
+        sliceEndNanos, nowNanos + Math.min(nowNanos - waiting.joinedNanos(), BURST_NANOS) / 4);
   }
 }

@@ -36,7 +36,12 @@ public final class RespServer implements AutoCloseable {
     this(
         network,
         address,
-        new Sidecar(engine, network.security(), Limits.standard(maxConnections), info));
+        new Sidecar(
+            engine,
+            network.security(),
+            Limits.standard(maxConnections),
+            info,
+            Port::sinceDataNanos));
   }
 
   RespServer(Network network, Address address, Sidecar sidecar) {

@@ -2,12 +2,14 @@ package io.tailblame.server.resp;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /** What all the connections of one server share. Any thread may call it. */
 final class Sidecar {
@@ -16,16 +18,24 @@ final class Sidecar {
   private final Limits limits;
   private final Clients clients;
   private final Function<Clients, String> info;
+  private final ToLongFunction<Channel> sinceDataNanos;
   private final Map<EventLoop, Line> lines = new ConcurrentHashMap<>();
   private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
 
-  Sidecar(Engine engine, Security security, Limits limits, Function<Clients, String> info) {
+  /** Takes what tells how long ago a connection's last data reached this machine. */
+  Sidecar(
+      Engine engine,
+      Security security,
+      Limits limits,
+      Function<Clients, String> info,
+      ToLongFunction<Channel> sinceDataNanos) {
     this.engine = engine;
     this.security = security;
     this.limits = limits;
     this.clients = new Clients(limits);
     this.info = info;
+    this.sinceDataNanos = sinceDataNanos;
     this.stalls = ThreadLocal.withInitial(() -> new Stalls(engine.scheduler()));
     this.backends = new BackendTable(engine.backends());
   }
@@ -48,6 +58,18 @@ final class Sidecar {
   /** Returns those of the calling event loop. */
   Stalls stalls() {
     return stalls.get();
+  }
+
+  /**
+   * Returns when the data that the calling loop has just read arrived. It costs a system call,
+   * unless that loop is known to be reading promptly. Only so much counts: what lay through a long
+   * pause is late whatever is done, and had better be served.
+   */
+  long arrivalNanos(Channel channel) {
+    long nowNanos = now();
+    return stalls().prompt(nowNanos)
+        ? nowNanos
+        : nowNanos - Math.min(sinceDataNanos.applyAsLong(channel), Line.HOPELESS_NANOS);
   }
 
   Security security() {

@@ -5,18 +5,17 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.time.Scheduler;
 
 /**
- * Forecasts how much of a page's deadline one event loop will lose unseen. For that loop only.
+ * Forecasts how late one event loop will run a deadline's timer. For that loop only.
  *
- * <p>The {@link Line} knows how long a page waited once it was read. But a loop that is short of
- * processor time, or held by the collector, also stalls before it accepts a client, before it
- * reads, and before it runs the deadline's timer. So while pages arrive a short timer is kept
- * going, to see how late it runs. One pause foretells nothing, so it is the second longest of the
- * recent stalls that stands for each of the three, and for one to spare.
+ * <p>A loop that is short of processor time, or held by the collector, stalls. What a page lost to
+ * that before it started can be measured, but not what it will lose at its end. So while pages
+ * arrive a short timer is kept going, to see how late it runs. One pause foretells nothing, so it
+ * is the second longest of the recent stalls that stands for the next, and for one to spare.
  */
 final class Stalls {
   static final long PROBE_NANOS = MILLISECONDS.toNanos(20);
   static final long MEMORY_NANOS = MILLISECONDS.toNanos(2000);
-  private static final int A_PAGE = Integer.getInteger("x.factor", 4);
+  private static final int ALLOWED = 2;
   private static final long IDLE = Long.MAX_VALUE;
 
   private record Stall(long lengthNanos, long endedNanos) {
@@ -42,7 +41,7 @@ final class Stalls {
       dueNanos = nowNanos + PROBE_NANOS;
       scheduler.schedule(PROBE_NANOS, this::measure);
     }
-    return A_PAGE * secondLongestNanos(nowNanos);
+    return ALLOWED * secondLongestNanos(nowNanos);
   }
 
   /** Returns whether the loop is known to be turning quickly, so that nothing lies unread. */

@@ -30,8 +30,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
  */
 final class HttpRehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
-  private static final int PAGES = Integer.getInteger("x.http", 600);
-  private static final int CLOSED_ONE_IN = 3;
+  private static final int PAGES = 600;
+  private static final int ANSWERS_A_CONNECTION = 3;
   private static final String BATCH = "tailblame-batch/1\n200 1 0\nv\n404 0 1\n\n200 1 2\nv\n";
   private static final int KEYS_A_BATCH = 3;
 
@@ -67,11 +67,7 @@ final class HttpRehearsal {
       for (int page = 0; page < PAGES; page++) {
         Round round = engine.openPage().round();
         for (int i = 0; i < (page % 2 == 0 ? 1 : KEYS_A_BATCH); i++) {
-          var m = round.lookupFresh(backend, Key.of(Integer.toString(i)));
-          m.whenEnded(
-              () -> {
-                if (m.failure() != null) System.err.println("REH " + m.failure());
-              });
+          round.lookupFresh(backend, Key.of(Integer.toString(i)));
         }
         CompletableFuture<Boolean> answered = new CompletableFuture<>();
         round.send(() -> answered.complete(true));
@@ -91,7 +87,7 @@ final class HttpRehearsal {
         String body = request.method().equals(HttpMethod.POST) ? BATCH : "v";
         String answer =
             "HTTP/1.1 200 OK\r\nTailblame-Position: 1:1\r\nTailblame-Key: 0\r\nConnection: "
-                + (++answers == CLOSED_ONE_IN ? "close" : "keep-alive")
+                + (++answers == ANSWERS_A_CONNECTION ? "close" : "keep-alive")
                 + ("\r\nContent-Length: " + body.length() + "\r\n\r\n" + body);
         context.writeAndFlush(Unpooled.copiedBuffer(answer, US_ASCII));
       }

@@ -12,6 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a client gets from a server that is short of time. */
 class DeadlineTest {
@@ -30,7 +32,7 @@ class DeadlineTest {
           BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
       rig.server.backendsChanged();
       List<RawClient> clients = new ArrayList<>();
-      for (int i = 0; i < 5; i++) {
+      for (int i = 0; i < 6; i++) {
         clients.add(rig.connect());
         clients.get(i).call("GET", "reviews:1");
       }
@@ -44,8 +46,8 @@ class DeadlineTest {
       gate.arriveAndAwaitAdvance();
       await().until(() -> rig.server.clients().shedPages() == 2);
 
-      // Three pages began 0, 100 and 200 ms late. All end 450 ms after they arrived.
-      rig.time.advance(Duration.ofMillis(150));
+      // Four pages began 0, 100, 200 and 300 ms late. All end 450 ms after they arrived.
+      rig.time.advance(Duration.ofMillis(50));
       List<Object> replies = new ArrayList<>();
       for (RawClient client : clients) {
         replies.add(client.read());
@@ -53,7 +55,23 @@ class DeadlineTest {
       Object late =
           List.of("one", "-TIMEOUT backend costly: no answer within the deadline of 500 ms");
       Object shed = List.of("one", "-OVERLOADED this server is too far behind to fetch it in time");
-      assertThat(replies).containsExactlyInAnyOrder(late, late, late, shed, shed);
+      assertThat(replies).containsExactlyInAnyOrder(late, late, late, late, shed, shed);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 349, late", "100, 350, -TIMEOUT", "5000, 199, late", "5000, 200, -TIMEOUT"})
+  void aDeadlineCountsFromWhenTheRequestReachedTheMachineButALongPauseLeavesTimeToFetch(
+      long unreadMillis, long fetchMillis, String reply) throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.unread = Duration.ofMillis(unreadMillis);
+      rig.slow.hold();
+      RawClient client = rig.connect();
+      client.send(frame("GET", "slow:1"));
+      rig.awaitSlowFetches(1);
+      rig.time.advance(Duration.ofMillis(fetchMillis));
+      rig.slow.release();
+      assertThat(client.read()).asString().startsWith(reply);
     }
   }
 

@@ -50,6 +50,19 @@ class LineTest {
   }
 
   @Test
+  void aFewPagesOnAStarvedLoopAreAllServedInFull() {
+    for (int i = 0; i < Line.FEW; i++) {
+      arrive(nowNanos);
+    }
+    while (!tasks.isEmpty()) {
+      nowNanos += MILLISECONDS.toNanos(80);
+      tasks.remove().run();
+    }
+    assertThat(count(Service.FULL)).isEqualTo(Line.FEW);
+    assertThat(served).allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(100));
+  }
+
+  @Test
   void atThreeTimesCapacityTheExcessSoonGetsItsHitsAndTheRestAreServedAsBefore() {
     offer(3000, 5);
     assertThat(count(Service.FULL)).isGreaterThan(4400);

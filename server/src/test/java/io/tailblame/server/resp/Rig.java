@@ -32,6 +32,9 @@ final class Rig implements AutoCloseable {
   final Sidecar sidecar;
   final RespServer server;
 
+  /** How long the kernel says that each request lay unread. */
+  volatile Duration unread = Duration.ZERO;
+
   private final Network network;
   private final List<RawClient> clients = new ArrayList<>();
 
@@ -47,7 +50,13 @@ final class Rig implements AutoCloseable {
     engine.addBackend(BackendSettings.of("slow", slow).withMaxFetches(10_000));
     time.advance(Duration.ofSeconds(1));
     network = new Network(security, 1);
-    sidecar = new Sidecar(engine, security, limits, unused -> "role:master\r\nloading:0\r\n");
+    sidecar =
+        new Sidecar(
+            engine,
+            security,
+            limits,
+            unused -> "role:master\r\nloading:0\r\n",
+            unused -> unread.toNanos());
     server = new RespServer(network, Address.loopback(0), sidecar);
   }
 

@@ -16,10 +16,10 @@ class StallsTest {
     "0, 0, 0, 449, late",
     "0, 0, 0, 450, -TIMEOUT backend slow: no answer within the deadline",
     "0, 5000, 0, 449, late",
-    "100, 40, 0, 339, late",
-    "100, 40, 0, 340, -TIMEOUT backend slow: no answer in 340 ms",
-    "12, 12, 0, 449, late",
-    "100, 40, 2000, 449, late",
+    "100, 80, 0, 339, late",
+    "100, 80, 0, 340, -TIMEOUT backend slow: no answer in 340 ms",
+    "25, 25, 0, 449, late",
+    "100, 80, 2000, 449, late",
     "900, 900, 0, 249, late",
     "900, 900, 0, 250, -TIMEOUT backend slow: no answer in 250 ms"
   })
