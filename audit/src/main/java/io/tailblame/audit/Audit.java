@@ -127,6 +127,8 @@ public final class Audit implements Callable<Integer> {
     Interruptions.run(fleet, load, history, seeds.split());
     Herds.run(fleet, history, seeds.split());
     load.startReading(seeds.split(), readers);
+    Jam.halfMended(fleet, history, seeds.split());
+    load.ease();
     Fences.run(fleet, history);
     load.stop();
     for (Child child : fleet.product()) {

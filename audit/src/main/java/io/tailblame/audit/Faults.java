@@ -21,7 +21,7 @@ final class Faults {
   private static final int STORM_KEYS_PER_SECOND = 100_000;
 
   /** A service this slow can still answer all that the readers ask, within max_fetches. */
-  private static final int BEARABLE_MS = 30;
+  static final int BEARABLE_MS = 30;
 
   private interface Lane {
     void strike(Faults faults) throws Exception;

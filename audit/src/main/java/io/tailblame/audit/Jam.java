@@ -45,6 +45,22 @@ final class Jam {
   }
 
   /**
+   * A backend stalls, and comes back a little slower than the goal, with no queue. That fails no
+   * lookup by itself, so it must fail none through a budget that the stall left behind.
+   */
+  static void halfMended(Fleet fleet, History history, SplittableRandom random) throws Exception {
+    var striker = new Striker(history, random);
+    HttpService service = fleet.service(BACKEND);
+    Task stall = () -> service.delayMs = 1700;
+    Task limp = () -> service.delayMs = Faults.BEARABLE_MS;
+    Task mend = () -> service.delayMs = 1;
+    watch();
+    striker.hold(BACKEND.host(), "takes 1700 ms", Effect.BACKEND_DOWN, 6000, stall, limp);
+    String what = "takes " + Faults.BEARABLE_MS + " ms";
+    striker.hold(BACKEND.host(), what, Effect.NONE, 0, Jam::watch, mend);
+  }
+
+  /**
    * Three backends stall with no queue, which a budget cannot help. The relays stay away for
    * longer, so that the mended backends meet many misses.
    */

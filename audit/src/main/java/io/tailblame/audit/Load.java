@@ -37,7 +37,7 @@ final class Load {
   private final History history;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean running = true;
-  private volatile double longestRestMs = 20;
+  private volatile double longestRestMs;
 
   Load(Fleet fleet, History history) {
     this.fleet = fleet;
@@ -62,6 +62,7 @@ final class Load {
   /** Starts all but the writes. It may follow {@link #stop}. */
   void startReading(SplittableRandom seeds, int readersPerServer) {
     running = true;
+    longestRestMs = 20;
     List<Runnable> tasks = new ArrayList<>();
     for (Server server : fleet.servers) {
       tasks.add(() -> watch(fleet.client(server)));
