@@ -13,8 +13,9 @@ import io.tailblame.attribution.Counter;
  * <p>Holding fetches back from a backend that is merely slow would only fail them, and latencies
  * alone cannot tell a flat delay from a queue. So a budget starts only when many misses are failing
  * already, which a queue that keeps growing soon brings about. It never goes below what the backend
- * has had in flight with no queue. And if a cut leaves the latency as it was, that latency is taken
- * as the backend's own, and the cut is undone.
+ * has had in flight with no queue. And if a cut leaves the latency as it was, or answers are late
+ * with nothing left to cut, that latency is taken as the backend's own, and the budget grows until
+ * it rises.
  */
 final class Throttle {
   /** It starts when this part of the misses fail twice in a row, and most answers are late. */
@@ -123,6 +124,9 @@ final class Throttle {
     }
     boolean yetToBite =
         load.isFailing() && each * (1 + load.failedPerAnswer) * TELLING_CUT > budget;
+    if (late && room >= NEAR && load.heldPart > 0 && innateNanos == 0) {
+      innateNanos = load.meanNanos / TELLING_FALL;
+    }
     if (room >= (late ? 1 : NEAR)
         || yetToBite
         || load.meanNanos < TELLING_FALL * uncut.meanNanos

@@ -112,6 +112,18 @@ class ThrottleTest {
   }
 
   @Test
+  void aBudgetWithNothingLeftToCutGivesWayToADelay() {
+    run(30).networkSeconds = 0.6;
+    run(2).networkSeconds = 0.2;
+    Allocation paced = last.allocation();
+    last = Decision.keep(new Allocation(paced.mode(), paced.shares(), Map.of("a", 0.3f)));
+    run(1).networkSeconds = 0.01;
+    run(1).networkSeconds = 0.2;
+
+    assertThat(run(40).run(10).heldPart).isZero();
+  }
+
+  @Test
   void aBudgetFromAnOutageEndsWithTheFirstGoodRound() {
     run(30).networkSeconds = 2;
     assertThat(run(2).last.allocation().fetchBudgets()).isNotEmpty();

@@ -14,7 +14,7 @@ import java.util.List;
  * Time spent under it is saved as slack, which lets later fetches go over. A budget counts fetches
  * in flight and not fetches a second, so it loosens by itself when the backend recovers. Fetches
  * sent before it began are not charged to it, since they may be from an outage that is over. Nor is
- * anything held back while the latest answer was prompt.
+ * anything held back while answers are prompt.
  *
  * <p>As slack runs out, fetches are held back in this order: those that are late already, those of
  * a page that needs several, those of a page that needs one, and those that many pages need.
@@ -42,6 +42,9 @@ final class Pacer {
 
   /** An answer in this part of the deadline met no queue worth shortening. */
   private static final double PROMPT = 0.01;
+
+  /** Nor is a mean wait of this part worth failing a lookup for, whatever the goal. */
+  static final double BRIEF = 0.1;
 
   private final Clock clock;
   private volatile boolean on;
@@ -84,11 +87,12 @@ final class Pacer {
   }
 
   void answered(long tookNanos, long deadlineNanos, long nowNanos) {
-    prompt = tookNanos < PROMPT * deadlineNanos;
     if (on && tookNanos <= nowNanos - beganNanos) {
       double news = latencyNanos == 0 ? 1 : LATENCY_NEWS;
       latencyNanos += news * (Math.max(1, tookNanos) - latencyNanos);
     }
+    boolean brief = (on && latencyNanos > 0 ? latencyNanos : tookNanos) < BRIEF * deadlineNanos;
+    prompt = brief || tookNanos < PROMPT * deadlineNanos;
   }
 
   /** Accounts for the time since the last call, all through which this many were in flight. */

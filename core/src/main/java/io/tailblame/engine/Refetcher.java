@@ -30,9 +30,6 @@ final class Refetcher {
   private static final double PER_LOOKUP_WHEN_WELL = 0.5;
   private static final double PER_LOOKUP_WHEN_SLOW = 0.02;
 
-  /** A mean latency under this part of the deadline costs a page little. */
-  private static final double BRIEF = 0.1;
-
   /** They spend only part of what hits have saved, so the cache never adds to a backend's load. */
   private static final double MOST_PER_HIT = 0.75;
 
@@ -172,7 +169,7 @@ final class Refetcher {
     judgedFailures += failures;
     double mean = micros / (double) fetches;
     slow = failures > 0 || mean > SLOW * usualMicros;
-    boolean brief = 1000 * mean < BRIEF * deadlineNanos;
+    boolean brief = 1000 * mean < Pacer.BRIEF * deadlineNanos;
     rationPerLookup = !slow ? PER_LOOKUP_WHEN_WELL : brief ? 0 : PER_LOOKUP_WHEN_SLOW;
     if (failures == 0) {
       learnUsual(mean);

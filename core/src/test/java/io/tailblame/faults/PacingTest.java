@@ -139,6 +139,17 @@ class PacingTest {
     assertThat(pagesFor(2 * SECOND, 8)).allMatch(PacingTest::isQuick);
   }
 
+  @Test
+  void noLookupFailsToShortenAWaitOfUnderATenthOfTheDeadline() {
+    server.fetchReplies.delay(30 * MS, 0);
+    pagesFor(60 * MS, 1);
+    limit(0.1f);
+    List<Read> reads = pagesFor(3 * SECOND, 8);
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+  }
+
   private static boolean isQuick(Read read) {
     return read.content.equals("v0") && read.tookNanos < FETCH_NANOS + 5 * MS;
   }
