@@ -126,6 +126,24 @@ It is now 0.2, and shrinks while spells keep coming from new backends.
 fit. With 2% of the weight on the smaller size, long/4 was 0.002% and three generated scenarios were 20% worse. With half it was
 0.004% and one. We kept half.
 
+**That the discount could be had for nothing.** With costs it is still the cause of the breaches in the blind scenarios, and of a collapse on
+`crowded` with 16 servers: there `shipping` slows for the first time after giving up three quarters of an equal share, and an equal split, which is
+far worse over the whole run (40 / 27), rides that one spell out. At `25a606e`, with one line of `Harm` changed:
+
+| | blind, all heard, 3 seeds | crowded/16 | long/8 | 40 generated |
+| --- | --- | --- | --- | --- |
+| **the discount stops at 1.5** | 3.9 / 0.64 | 15.3 / 2.65 | 0 / 0.0053 | 20.7 / 4.40 |
+| at 1.2 | 0.28 / 0.094 | 13.9 / 1.77 | 0 / 0.015 | not run |
+| it shrinks while spells keep coming from new backends | 0 / 0.094 | 13.9 / 2.10 | 0 / 0.015 | 20.8 / 4.42 |
+
+Either change cures the one scenario and puts the other behind RobinHood, and the generated ones cannot tell them apart, so we left it. What differs is
+that the spells of `long-spells` come on over three minutes, and those of the blind ones faster than the cache can refill. Scaling the discount by
+that ratio is the next thing to try.
+
+**That a floor is granted as donors give way.** Donors give way only when something is filled, so a new floor for a backend with little to hold stayed at
+half its size for good. Granting it at once broke the limit on a donor's loss, and so did lowering donors' guarantees whenever a floor waits: the slack
+builds up, and the store then takes it all from one of them. They now fall only while the backend that waits is not growing into what it has.
+
 ## What did not matter
 
 Each of these moved the generated mean by under 0.5 points of windows: the assumed provisioning (3, 5 or 8 times), the prior's steepness,

@@ -57,3 +57,17 @@ time, which at a 1 ms Redis is 6 ms, so any burst was held back; and with the ch
 the budget. Pacing exists to shorten a queue, so a server now holds nothing back while its latest answer was prompt, and a new budget that is far
 from needed ends at once (`c699a20`). `stale-policy` under `tail-blame` did not change. A floor of one fetch for each server was suggested, and
 would make the budget useless for a large fleet.
+
+**That a vain cut would always show itself.** The outside check stalled a service, and then gave it a flat 30 ms, against a goal of 20 ms and a
+deadline of 500. The budget from the stall sat at its floor, so there was no cut to be found vain, and lookups failed for as long as the delay
+lasted. In `ThrottleTest` it held back 97% of fetches for good. A budget with late answers and nothing left to cut now grows until the latency
+rises (`25a606e`). That takes some tens of seconds, so servers also hold nothing back while answers are under a tenth of the deadline.
+That rule has to use the mean. `stale-policy`, seed 1, as *slow pages / failed pages*:
+
+| a server holds nothing back while | `static` | `tail-blame` |
+| --- | --- | --- |
+| its latest answer took under 1% of the deadline (0.2.0) | 6.3 / 3.0 | 2.9 / 1.7 |
+| its latest took under 10% | 23.9 / 7.6 | 3.5 / 1.7 |
+| **the first, or its mean is under 10%** | 6.4 / 2.9 | 2.9 / 1.7 |
+
+One lucky answer from a paced queue lets the whole backlog go.

@@ -77,3 +77,43 @@ more kindly. A key over the size limit, which no lookup could ask for, was prefe
 Forty servers that are each idle at a backend can still queue there together. A server now rests its refetches after any answer three times
 slower than usual. The first form also rested for a backend known to be slow, all of whose answers are, and so lost the small ration that
 kept its hottest keys fresh (`c93df37`).
+
+## When to start, and when to stop
+
+0.2.0 seemed to lose to one shared cache that prefetches everything: 2.3 times the slow pages on Larkspur with 5 servers. That figure was from
+a commit just before the release, and the release itself gave 0.089% against 0.135%. Neither meant much, since one spell decided every run.
+So we stopped comparing totals and read the traces, spell by spell. Two spells sit within a few percent of a ceiling:
+
+| spell | what decides it |
+| --- | --- |
+| `pricing`, at 4,615 s | Its keys all fit, so only first sightings and changes miss. A miss ratio of 6.0% just fits, and 6.3% does not. |
+| `media`, at 4,415 s | Space. One shared cache gives it 7% and it queues. `tail-blame` holds 8 to 10% for it. We had blamed this one on `stock`. |
+
+The traces showed two faults in the first.
+
+- **Prefetching began at the first spell**, 12 minutes in, because until then the harm saved was under a fixed charge for the load. But a feed
+  names keys slowly, and those minutes are never made up. It is the argument for headroom over again.
+- **Refetches went on in the spell**, at the small ration: 4.5% more load on a backend that was 2% over its ceiling. A refetch can hide a wait,
+  but it never saves the backend any work.
+
+The variants are in `9cd3343`. Larkspur with 5 servers and `--duration 20m`, as mean *windows over goal / slow pages*:
+
+| prefetch when | refetches in a spell | seeds | |
+| --- | --- | --- | --- |
+| the harm saved pays for load and space (0.2.0) | only if answers are long | 7 | 1.19 / 0.215 |
+| **it pays for the space** | **only if answers are long** | 7 | 0.12 / 0.040 |
+| it pays for the space | none | 4 | 0.10 / 0.032 |
+| the backend has all the space it can use | none | 4 | 0.10 / 0.033, for 2% more fetches |
+| always, in one shared cache | none | 4 | 0.94 / 0.165 |
+
+The start is what mattered: the first row is no better than 0.2.0. We did not run the new start with the old ration, so the ration's own
+part is argued from the trace and not measured.
+
+"None in a spell" is simpler, and looked as good until we wrote a scenario against it: a backend with many writes, hundreds of idle workers, and
+answers of 150 ms in its spells. There it took windows over the goal from 0 to 25%. A refetch is worth its load just when the miss that it
+hides would hurt a page. Servers do not know the goal, so "long" is a tenth of the deadline.
+
+In place of the charge for load, a backend is prefetched only if that should cut its fetches by 1%, which keeps out those that seldom hit.
+
+On 40 generated scenarios none of this moved anything (a geometric mean of 1.00 against 0.2.0). It was found and chosen with Larkspur in view, and the
+gain there is large only because `pricing` is on an edge.
