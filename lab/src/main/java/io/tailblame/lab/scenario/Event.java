@@ -52,7 +52,7 @@ public record Event(
       return compareTo(DOWN) <= 0;
     }
 
-    boolean hitsServers() {
+    public boolean hitsServers() {
       return this == RESTART_SERVERS || this == PAUSE_SERVERS;
     }
   }

@@ -227,7 +227,11 @@ public final class SimulateCommand implements Callable<Integer> {
   }
 
   private long stepNanos(Scenario scenario) {
-    boolean gains = scenario.servers() >= SERVERS_FOR_LONG_STEPS;
+    // A fault would fall between gathered pages, and so catch almost none of them under way.
+    boolean hidesFaults =
+        flags.pooled()
+            && scenario.events().stream().anyMatch(event -> event.effect().hitsServers());
+    boolean gains = scenario.servers() >= SERVERS_FOR_LONG_STEPS && !hidesFaults;
     long nanos = RunFlags.nanos("--step", step != null ? step : gains ? "50ms" : "10ms");
     if (nanos < VirtualTime.HOP_NANOS || Controller.TICK_NANOS % nanos != 0) {
       throw new ConfigException("--step: write 0.25ms or more that divides 250ms, such as 1ms");

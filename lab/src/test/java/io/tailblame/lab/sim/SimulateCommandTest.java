@@ -21,11 +21,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SimulateCommandTest {
   private final StringWriter errors = new StringWriter();
+  private String yaml = Scenarios.SMALL;
   @TempDir Path folder;
 
   /** In the flags, an at sign stands for the test's folder. */
   private int run(String command, String flags) throws IOException {
-    Path file = Files.writeString(folder.resolve("small.yaml"), Scenarios.SMALL);
+    Path file = Files.writeString(folder.resolve("small.yaml"), yaml);
     String[] arguments =
         Stream.concat(Stream.of(command, file.toString()), Stream.of(flags.split(" ", -1)))
             .map(argument -> argument.replace("@", folder + "/"))
@@ -61,6 +62,17 @@ class SimulateCommandTest {
     double plain = priceHits("--policy " + policy);
     assertThat(priceHits("--policy " + policy + " --prefetch off")).isEqualTo(plain);
     assertThat(priceHits("--policy " + policy + " --prefetch on")).isGreaterThan(plain);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"'', 50ms", "'events: [{at: 1s, for: 1s, restart_servers: 1}]', 10ms"})
+  void aLargePoolGathersItsPagesUnlessServersFail(String events, String step) throws IOException {
+    yaml += events;
+    String flags = "--servers 16 --warmup 0s --duration 2s --json ";
+    assertThat(run("simulate", flags + "@default.json")).isZero();
+    assertThat(run("simulate", flags + "@given.json --step " + step)).isZero();
+    assertThat(folder.resolve("default.json"))
+        .hasSameTextualContentAs(folder.resolve("given.json"));
   }
 
   @Test

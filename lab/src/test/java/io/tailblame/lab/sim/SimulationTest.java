@@ -216,6 +216,7 @@ class SimulationTest {
 
   @Test
   void aPausedServerHoldsUpOnlyItsOwnPages() {
+    stepNanos = VirtualTime.SHORT_STEP_NANOS;
     Scenario scenario = Scenarios.withEvents("at: 6s, for: 4s, pause_servers: 1");
     Simulation simulation = simulation(scenario, true, 1, ArenaStore::sizesOnly);
     assertThat(simulation.run(windows::add).worstServerP99Ms()).isGreaterThan(3000);
