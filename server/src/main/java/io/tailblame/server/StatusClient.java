@@ -1,34 +1,48 @@
 package io.tailblame.server;
 
+import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.handler.ssl.JdkSslContext;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.DefaultFullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
+import io.netty.util.concurrent.Promise;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.Fleet;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.Proxy;
-import java.net.Socket;
 import java.nio.file.Path;
 import java.util.Base64;
-import javax.net.ssl.SSLParameters;
-import javax.net.ssl.SSLSocket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fetches a process's status with the fleet's secret and TLS settings.
  *
- * <p>It writes the request itself, since the JDK's clients dial only the first address of a name,
- * and a name may stand for every controller.
+ * <p>It uses Netty, since the JDK's clients dial only the first address of a name, and a name may
+ * stand for every controller.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Every outcome ends in the promise, or its timeout.
 public final class StatusClient {
-  private static final int TIMEOUT_MILLIS = 3000;
+  private static final int TIMEOUT_SECONDS = 5;
   private static final int MAX_BYTES = 16 << 20;
-  private static final String OK = "HTTP/1.1 200";
-  private static final String UNAUTHORIZED = "HTTP/1.1 401";
 
   private final Fleet fleet;
 
@@ -42,53 +56,109 @@ public final class StatusClient {
 
   /** Asks one of the machines that the address stands for. */
   String fetch(Address address, InetAddress machine) throws IOException {
-    try (Socket plain = new Socket(Proxy.NO_PROXY)) {
-      plain.connect(new InetSocketAddress(machine, address.port()), TIMEOUT_MILLIS);
-      plain.setSoTimeout(TIMEOUT_MILLIS);
-      Path trust = fleet.trust();
-      Socket socket = trust == null ? plain : secure(plain, address, trust);
-      socket.getOutputStream().write(request().getBytes(UTF_8));
-      return body(socket.getInputStream());
+    SslContext tls = tls();
+    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    try {
+      Promise<String> status = loop.next().newPromise();
+      ChannelFuture connecting =
+          new Bootstrap()
+              .group(loop)
+              .channel(NioSocketChannel.class)
+              .handler(pipeline(address, tls, new Exchange(request(address), status)))
+              .connect(machine, address.port());
+      connecting.addListener(
+          done -> {
+            if (!done.isSuccess()) {
+              status.tryFailure(done.cause());
+            }
+          });
+      if (!status.awaitUninterruptibly(TIMEOUT_SECONDS, SECONDS)) {
+        throw new IOException("it did not answer in " + TIMEOUT_SECONDS + " s");
+      }
+      if (!status.isSuccess()) {
+        throw new IOException(status.cause().getMessage(), status.cause());
+      }
+      return status.getNow();
+    } finally {
+      loop.shutdownGracefully(0, 0, SECONDS);
     }
   }
 
-  private static Socket secure(Socket plain, Address address, Path trust) throws IOException {
-    SslContextBuilder tls =
-        SslContextBuilder.forClient().sslProvider(SslProvider.JDK).trustManager(trust.toFile());
-    SSLSocket socket =
-        (SSLSocket)
-            ((JdkSslContext) tls.build())
-                .context()
-                .getSocketFactory()
-                .createSocket(plain, address.host(), address.port(), /* autoClose= */ true);
-    SSLParameters parameters = socket.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    socket.setSSLParameters(parameters);
-    return socket;
+  private @Nullable SslContext tls() throws IOException {
+    Path trust = fleet.trust();
+    return trust == null
+        ? null
+        : SslContextBuilder.forClient()
+            .trustManager(trust.toFile())
+            .endpointIdentificationAlgorithm("HTTPS")
+            .build();
   }
 
-  private String request() {
-    String request = "GET /status HTTP/1.0\r\n";
+  private HttpRequest request(Address address) {
+    HttpRequest request = new DefaultFullHttpRequest(HTTP_1_1, HttpMethod.GET, "/status");
+    request.headers().set(HttpHeaderNames.HOST, address.toString());
     if (fleet.secret() != null) {
-      byte[] credentials = (":" + fleet.secret()).getBytes(UTF_8);
-      request += "Authorization: Basic " + Base64.getEncoder().encodeToString(credentials) + "\r\n";
+      String credentials =
+          Base64.getEncoder().encodeToString((":" + fleet.secret()).getBytes(UTF_8));
+      request.headers().set(HttpHeaderNames.AUTHORIZATION, "Basic " + credentials);
     }
-    return request + "\r\n";
+    return request;
   }
 
-  private static String body(InputStream reply) throws IOException {
-    String status = new String(reply.readNBytes(OK.length()), UTF_8);
-    if (status.equals(UNAUTHORIZED)) {
-      throw new IOException("its secret is not the one in this file");
+  private static ChannelInitializer<Channel> pipeline(
+      Address address, @Nullable SslContext tls, Exchange exchange) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (tls != null) {
+          channel
+              .pipeline()
+              .addLast(tls.newHandler(channel.alloc(), address.host(), address.port()));
+        }
+        channel
+            .pipeline()
+            .addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_BYTES), exchange);
+      }
+    };
+  }
+
+  private static final class Exchange extends SimpleChannelInboundHandler<FullHttpResponse> {
+    private static final String WRONG_PORT =
+        "that is not a tailblame process's --http port, which on a controller is its own port + 1";
+
+    private final HttpRequest request;
+    private final Promise<String> status;
+
+    Exchange(HttpRequest request, Promise<String> status) {
+      this.request = request;
+      this.status = status;
     }
-    if (status.isEmpty()) {
-      throw new IOException("it hung up; check that it and this file agree on tls");
+
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      context.writeAndFlush(request);
     }
-    if (!status.equals(OK)) {
-      throw new IOException(
-          "that is not a tailblame process's --http port, which on a controller is its own port + 1");
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, FullHttpResponse response)
+        throws IOException {
+      if (response.status().equals(HttpResponseStatus.UNAUTHORIZED)) {
+        throw new IOException("its secret is not the one in this file");
+      }
+      if (!response.status().equals(HttpResponseStatus.OK)) {
+        throw new IOException(WRONG_PORT);
+      }
+      status.trySuccess(response.content().toString(UTF_8));
     }
-    String rest = new String(reply.readNBytes(MAX_BYTES), UTF_8);
-    return rest.substring(rest.indexOf("\r\n\r\n") + 1).strip();
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      status.tryFailure(new IOException(WRONG_PORT + ", or it and this file disagree on tls"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      status.tryFailure(cause);
+    }
   }
 }
