@@ -100,6 +100,28 @@ the twin had 11 late pages.
 Each machine favoured a different one, so this shows no difference, and neither margin is enough there. The three late spells that
 were examined came with a write storm, or a paused backend, and with a killed server. Their stalls were not measured.
 
+## Measuring instead of guessing
+
+Four stalls also failed lookups that would have been answered: the audit had timeouts after 0.3 s, from stalls of 50 ms, on a healthy fleet.
+But two of a page's three turns are over by the time it starts, so they need no forecast. The kernel knows when a socket last received
+data, accepted or not. The driver already asked it (see below), and now the sidecar does: a deadline counts from then, and the margin is
+two stalls, for the timer alone. That also covers what no forecast could, the first stall after a calm, if the page lay through it.
+
+Pooled runs on 4 cores, seeds 1 to 12, two to a machine (properties at fec80d5):
+
+| a deadline counts from | margin | late pages (runs) | longest | failed pages |
+| --- | --- | --- | --- | --- |
+| the read | four stalls | 256 (6) | 844 ms | 27.9% |
+| the kernel's time | four stalls | 96 (3) | 813 ms | 28.7% |
+| the kernel's time | two stalls | 99 (3) | 734 ms | 27.8% |
+
+Asking is a system call, so it is skipped while the probe shows the loop to be prompt. Only 250 ms counts. Without that, every page that lay
+through a long pause would be refused, though it is late either way and a value is worth more.
+
+Late pages remain on 4 cores. In five such runs the servers logged each stall over 100 ms. Apart from pauses, those lasted up to 335 ms, with the loop
+running for a fifth of that, and the collector for up to 67 ms. Most pages that a server itself saw end late had hardly waited to start:
+their timer fell into a stall longer than any before it.
+
 ## Forgiving nothing
 
 The driver's lag had been excused: a page was late only if the driver had looked after the deadline and found nothing. That hid

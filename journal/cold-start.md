@@ -1,0 +1,101 @@
+# What does a just-started server spend its first second on?
+
+## The problem
+
+At c699a20 the audit failed 3 of 11 ordinary runs with lookups that no fault excused. Two came as the load began on a cold fleet:
+timeouts after 0.3 s that said that the server was stalling, and shed pages. The compiler was blamed, since it fills the cores then.
+
+An audit takes five minutes and starts cold once. So a throwaway driver used the audit's own fleet and load, stopped after 5 s, and
+printed the longest page of the first second, the failed lookups, and each thread's time running and waiting for a core. That is
+20 s a try. All figures are from 8-core AMD EPYC virtual machines on shared hosts, with Java 17. Each machine ran each
+variant in turn, with pooling on and off. "Longest" is the median over runs of that longest page.
+
+## Whose cold is it?
+
+The load, the backends and the controllers start cold too, so the first question was whether the servers mattered. 12 runs each:
+
+| cold | longest | pages in the first second |
+| --- | --- | --- |
+| Nothing: the load stops and starts again | 50 ms | 3,470 |
+| The four servers, just restarted | 203 ms | 1,770 |
+| Everything (15 runs) | 272 ms | 1,040 |
+
+So two thirds of it was the servers'.
+
+## The wrong guess: the compiler
+
+| flags | runs | longest | runs that failed lookups |
+| --- | --- | --- | --- |
+| As they were | 15 | 272 ms | 1 |
+| No optimising compiler | 15 | 265 ms | 0 |
+| Its thresholds six times as high | 15 | 261 ms | 0 |
+| No profiling while it is busy | 15 | 284 ms | 0 |
+| The quick compiler's thresholds a tenth as high | 15 | 308 ms | 2 |
+| Compilers at nice 19 | 16 | 262 ms | 3 |
+| A rehearsal six times as long, which adds 3 s to a start | 12 | 268 ms | 2 |
+
+Without the optimising compiler the fleet serves half as much again for its first seconds. But the pages that fail are in the first
+quarter of a second, and no flag moved those. Nor was it class loading (54 classes) or the collector (no pause over 3 ms).
+
+## What it was
+
+Processor time hid it, because much of it is waiting. A wall-clock profile (async-profiler, every 5 ms) of the event loops over
+the first 250 ms, without their idle time:
+
+| share | before | after | why |
+| --- | --- | --- | --- |
+| Zeroing direct memory | 15% | 1% | Each loop takes its `WarmChunk`, and Netty a chunk for each size of buffer, when first needed. The rehearsal had done that on loops of its own. |
+| `Thread.start` | 11% | 0 | A Redis or PostgreSQL source started its threads on the first misses. The JVM holds the caller until the new thread has had a core. |
+| The interpreter | 17% | 15% | Before, much of it read HTTP batches, which were not rehearsed. What is left has no peak. |
+| Locks inside the JVM | 10% | 7% | Mostly asking for a compilation. |
+
+The sources' threads, for their part, spent 70% (PostgreSQL) and 37% (Redis) of that time connecting, each with a job in hand
+that no other thread could take.
+
+- The real loops now take their buffers before the port opens.
+- A source starts its threads, and keeps one connection. A thread gets a connection first and a job second, so an open connection serves
+  the queue while others are made. Opening all four was rejected on paper: forty servers would ask a quiet PostgreSQL for 160 at once.
+  At first the kept connection was trusted like any fresh one, and `aStandbyIsRefused` lost a fetch on it. It is now tested before its first use.
+- The rehearsals use every command, and HTTP batches and kept connections. That adds half a second to a start.
+
+The lock looked like a priority inversion, since the compilers run at nice 5. At nice 0 the longest page was 253 ms against 242, and
+the first second had a ninth fewer pages, so they stay at 5.
+
+## A slow page need not fail
+
+Those mends took the longest page from 276 to 242 ms, and runs still failed: by then always from shedding, often with
+more than half the deadline left. A loop with about ten clients was getting a quarter of a core, so its turns were long, and
+with a slice of 2 ms it started a page or two in each. The line was old because it was served slowly, and shedding it freed nearly nothing.
+
+Two changes were tried for a line of at most 16 connections: a slice of a quarter of its wait, and no shedding before 250 ms. The
+number was not tuned. It is well under what waits in a real overload, which is 40 or more in [`scripts/overload`](overload.md).
+
+The early timeouts had another cause, which [deadlines.md](deadlines.md#measuring-instead-of-guessing) has. For more failures to
+count, the driver was held to 6 cores. The last column is `bench --chaos`, pooled, on 4 cores, with seeds 1 to 12.
+
+| each row adds to the one above, but the last three | runs | runs that failed lookups | longest | chaos: late pages (runs) |
+| --- | --- | --- | --- | --- |
+| As it was | 24 | 11 | 378 ms | 256 (6) |
+| Buffers, threads, a connection; the new margin | 23 | 7 | 322 ms | |
+| The wider rehearsals | 22 | 4 | 275 ms | 81 (6) |
+| That, and a short line waits 250 ms | 23 | 1 | 332 ms | 154 (6) |
+| That, and a short line has longer slices | 23 | 1 | 275 ms | 323 (6) |
+| That, and both | 24 | 0 | 271 ms | 76 (4) |
+
+Both were kept. The late pages vary too much between runs to rank the last four rows. Simply letting every line wait 250 ms, and 350 ms
+before it loses its hits, had 329 late pages in 7 runs where the new margin alone had 99 in 3, and was dropped. All these are properties at fec80d5.
+
+One thing changed after that table. A line that is already shedding gets neither favour, since `LineTest` showed the end of an overload waiting longer than before.
+
+| on 8 cores, 36 runs each | longest | its 90th percentile | its maximum | pages in the first second | runs that failed lookups |
+| --- | --- | --- | --- | --- | --- |
+| 0.2.0 | 266 ms | 393 ms | 438 ms | 1,090 | 2 |
+| ab3bca8 | 209 ms | 290 ms | 352 ms | 1,440 | 0 |
+
+Under real overload, 18 runs of `scripts/overload` each showed no clear change and no late page. Offered 1,400 pages a second, 1,094 were answered
+in full before and 1,032 after; offered 2,800, 857 and 886. Single runs ranged over a factor of two.
+
+## What is left
+
+A cold server's first pages still take four times as long as a warm one's when the cores are full. Over a quarter of its loops' time is now
+in the calls that wake another thread or process, where the kernel gives the core away.
