@@ -74,6 +74,7 @@ final class Refetcher {
   private long judgedFetches;
   private long judgedMicros;
   private long judgedFailures;
+  private double lastMeanMicros;
   private volatile long restUntilNanos = Long.MIN_VALUE;
   private volatile double usualMicros = Double.MAX_VALUE;
   private volatile boolean slow;
@@ -176,9 +177,12 @@ final class Refetcher {
     }
   }
 
+  /** It takes two quick means in a row to lower it at once, or one lucky one would for hours. */
   private void learnUsual(double meanMicros) {
-    if (meanMicros * SLOW < usualMicros) {
-      usualMicros = meanMicros;
+    double twiceMicros = Math.max(meanMicros, lastMeanMicros);
+    lastMeanMicros = meanMicros;
+    if (twiceMicros * SLOW < usualMicros) {
+      usualMicros = twiceMicros;
     } else {
       double news = meanMicros < SMALL_CHANGE * usualMicros ? NEWS_OF_SMALL_CHANGE : NEWS_OF_SPELL;
       usualMicros = (1 - news) * usualMicros + news * meanMicros;

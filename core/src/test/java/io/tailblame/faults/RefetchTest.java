@@ -92,6 +92,24 @@ class RefetchTest {
   }
 
   @Test
+  void oneLuckyBatchDoesNotMakeTheUsualSpeedLookSlow() {
+    Server server = cell.start("a", settings -> settings);
+    server.fetchReplies.delay(10 * MS, 0);
+    time.pass(SECOND);
+    IntStream.range(0, 20).forEach(unused -> readAll(server));
+    server.engine.measure();
+    for (long delayNanos : new long[] {MS, 10 * MS}) {
+      server.fetchReplies.delay(delayNanos, 0);
+      server.send(origin, Stream.of(KEYS).map(key -> delayNanos + key).toArray(String[]::new));
+      time.pass(300 * MS);
+    }
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(400);
+  }
+
+  @Test
   void oneAnswerThatMayHaveQueuedBringsARest() {
     Server server = warm(true);
     server.fetchReplies.delay(200 * MS, 0);
