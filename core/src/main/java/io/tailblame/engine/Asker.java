@@ -65,10 +65,6 @@ final class Asker {
     return roundTrips.queueingNanos();
   }
 
-  synchronized int promptPeers() {
-    return (int) peers.values().stream().filter(peer -> peer.prompt).count();
-  }
-
   /** Replaces the peers. Asks that are open to one that has left end in the usual ways. */
   synchronized void setPeers(Collection<String> names) {
     Map<String, Peer> next = new TreeMap<>();

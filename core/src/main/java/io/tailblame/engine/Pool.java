@@ -63,11 +63,6 @@ public final class Pool {
     asker.onUnreachable(peer);
   }
 
-  /** Returns how many other servers are answering promptly, and so are home to keys. */
-  public int promptPeers() {
-    return asker.promptPeers();
-  }
-
   /** Makes every key at home here again. The engine may then join another cell. */
   public void leave() {
     engine.leaveCell(this);

@@ -215,7 +215,9 @@ class CellSimulationTest {
   private void assertAsGoodAsNew() {
     for (Server server : cell.servers.values()) {
       offer(server, new Policy(new PolicyVersion(Long.MAX_VALUE, "", 0), Allocation.SHARED));
-      assertThat(server.pool.promptPeers()).isEqualTo(NAMES.size() - 1);
+      // A peer that is still bypassed is pinged on every tick.
+      assertThat(server.lastPingNanos).isLessThan(time.now() - SECOND);
+      server.peersAsked.clear();
       assertThat(origins).allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
     }
     for (Server server : cell.servers.values()) {
@@ -226,6 +228,7 @@ class CellSimulationTest {
         assertThat(server.read(origin, "new").content).isEqualTo("v0");
         time.pass(3 * SECOND / 2);
       }
+      assertThat(server.peersAsked).hasSize(NAMES.size() - 1);
     }
   }
 

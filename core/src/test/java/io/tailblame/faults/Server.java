@@ -23,8 +23,10 @@ import io.tailblame.source.Position;
 import io.tailblame.store.ArenaStore;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -78,6 +80,8 @@ final class Server {
   double broken;
   int fetches;
   int asksSent;
+  final Set<String> peersAsked = new HashSet<>();
+  long lastPingNanos;
 
   private final Cell cell;
   private final Map<String, Fetch> outstanding = new HashMap<>();
@@ -263,6 +267,9 @@ final class Server {
   private void sendToPeer(String peer, PeerMessage message) {
     if (message instanceof PeerMessage.Ask) {
       asksSent++;
+      peersAsked.add(peer);
+    } else if (message instanceof PeerMessage.Ping) {
+      lastPingNanos = cell.time.now();
     }
     String trueName = trueNames.getOrDefault(peer, peer);
     cell.peerWire(name, trueName)
