@@ -28,6 +28,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
 | | [deadlines](deadlines.md) | Why were pages late under chaos? |
+| | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
