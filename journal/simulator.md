@@ -106,7 +106,7 @@ Pacing closes a faster loop: a server reacts to its own fetches' latency. With i
 | five generated scenarios of 16 servers or more, mean | 1.93% | | 1.93% |
 | `larkspur-quick` under `static`, first 4 minutes | 0.192% | 0.190% | 0.195% |
 
-So a long step flatters a fleet of four by a fifth. Small fleets and pooled ones gain no speed from it, and use 10 ms.
+So a long step flatters a fleet of four by a fifth. Small fleets gain no speed from it, and use 10 ms.
 
 A test also compares the waits of one worker with the formula for an M/D/1 queue.
 
@@ -115,7 +115,8 @@ A test also compares the waits of one worker with the formula for an M/D/1 queue
 A peer answers in 0.25 ms, so servers still move together a hop at a time. They gain only the loss of the second phase,
 and stealing: each thread starts on its own servers, takes what others have not begun, and sleeps after 0.3 ms idle.
 A hop holds about 300 µs of work, of which half is in two or three jobs of 70 µs: a page, or its replies. Those cannot
-be split, and 21.6 million hops of 70 µs are 25 minutes on any number of threads. So 15 minutes needs faster memory.
+be split, and 21.6 million hops of 70 µs are 25 minutes on any number of threads. I concluded that 15 minutes needed faster memory. That was
+wrong: it needed [fuller hops](#fourth-design-a-steps-pages-start-together).
 
 | tried or weighed | result |
 | --- | --- |
@@ -123,6 +124,70 @@ be split, and 21.6 million hops of 70 µs are 25 minutes on any number of thread
 | Steps of 250 ms, pool off | A quarter faster. Too near the deadline to trust. |
 | Biased locks, JDK 25 with compact headers, deeper inlining | Within the noise. A young generation of 64 MB was 40% slower. |
 | Store copies in a batch at the end of a step, or show homes each ask a step early | Not built. It would no longer be the pool that ships. |
+
+## Fourth design: a step's pages start together
+
+Pooled `larkspur` still took some 47 minutes on 8 threads. I suspected the simulator's own parts: the event queue, cancelled timers,
+message objects. They were under a tenth of a profile, and so was the collector. The rest was flat: loads all through the engine and store.
+A pointer chase took 17 ns over 1 MB and 176 ns over 2 MB. An ask has one or two keys, and finds its server's tables gone from L2.
+So the cost was the order of the work, and the limit on threads was that a hop holds one page.
+
+| option | verdict |
+| --- | --- |
+| Exact, with no barriers: each server waits only for those that can reach it | Not built. A page asks 17 of 40 servers, so by my estimate about three pages could overlap, and no load is saved. |
+| Three passes over a step, each at true times: pages, asks, replies | Not built. The engine's clock would run backwards, and its watch on silent peers would bypass healthy ones. |
+| Deliver late replies, or backends' answers, on a 1 ms grid | Not built. It would move or quantise a p50 of 4 ms. |
+| Start all the pages of a step at its first hop | Chosen (commit f15e7ca). |
+
+Gathering changes the load and not the system: every message still takes 0.25 ms, and clocks only go forward. A step of 50 ms becomes three
+full hops (250 pages, their asks, their replies) and a thin tail of backends' answers, which still moves a hop at a time.
+Bursts would swamp the backends' queues, so each task carries how early it is, and hands that on to the tasks that it makes. A fetch
+joins its queue at its true place in the step.
+
+The steps were timed one after another on `larkspur-quick`, with 4 threads, in seconds for 10 simulated ones, about a minute in.
+
+| version | time | of which the tail |
+| --- | --- | --- |
+| before | 4.4 to 5.1 | |
+| pages gathered each 10 ms | 3.8 to 5.2 | 1.5 to 2.1 |
+| each 50 ms | 3.4 to 3.7 | 1.4 to 1.5 |
+| engines' ticks and reports gathered too, since each held up a whole hop | 3.0 to 3.6 | 0.9 to 1.1 |
+| threads get only the servers with work, pages are drawn while servers run, and an instant's asks and replies are warmed together | 2.5 to 2.9 | 0.7 |
+
+Warming the asks took a third off their hop. Warming for replies gained nothing that I could tell from noise, and was dropped. So were a
+`Warmer` that loads no more lines than its longest entry needs (1.5%), biased locks, and deeper prefetch of allocations.
+
+| `larkspur`, by `--warmup 0s --duration T` | before (947764d) | after |
+| --- | --- | --- |
+| 4 threads, side by side, from 60 s to 120 s | 26 s | 22 s |
+| 4 threads, side by side, from 200 s to 500 s | 139 s | 91 s |
+| 8 threads, one after the other, from 100 s to 300 s | 91 s | 40 s |
+| pool off, 4 threads, side by side, the first 200 s | 41 s | 40 s, with the same output |
+
+The machine is shared, and the same jars ran up to twice as fast at one time as at another, in every phase alike. So only pairs can be compared.
+At its best the first 3,000 s took 362 s and about 8 GB on 8 threads (with that `Warmer`), which makes about 13 minutes for the whole run. Threads then
+waited for a quarter of the time, against an eighth on 4. What is left is mostly the store: its writes are a third of the work, and warming a seventh.
+
+### What gathering changes
+
+Each cell has steps of 10 ms and then of 50 ms, with the same pages. `--step 10ms` gave the third design's scores byte for byte.
+
+| run | slow pages | p99 ms | misses | peer bytes |
+| --- | --- | --- | --- | --- |
+| `larkspur-quick` | 7 / 14 of 2.4 million | 13.3 / 13.3 | 3.53% / 3.53% | 565 / 567 |
+| `crowded` | 0.0145% / 0.0148% | 58.7 / 58.8 | 14.6% / 14.6% | 1,380 / 1,300 |
+| `crowded`, `static` | 9.42% / 9.29% | 500 / 500 | 15.6% / 15.6% | 1,030 / 1,030 |
+| `crowded --servers 16 --duration 80s`, `static`, seeds 1 to 3 | 0.24, 0.24, 0.32% / 0.19, 0.22, 0.58% | 119 to 126 / 114 to 137 | 25.7% / 25.7% | 1,010 / 1,010 |
+| the same, `tail-blame` at 947764d | 9.9, 13.0, 9.5% / 8.9, 12.1, 9.1% | 500 / 500 | 25.0% / 24.9% | 1,330 / 1,280 |
+| `lost-servers` | 0.584% / 0.582% | 23.7 / 23.7 | 5.75% / 5.78% | 418 / 418 |
+
+Three differences look real.
+
+- Where copies are scarce, peer bytes fall by 4% to 6%. Probably two pages that want one hot key now share an ask.
+- An overload is flattered a little: slow pages were 4% to 11% fewer on each seed, and failed pages in `crowded` under `static` went from 4.5% to 4.0%.
+  I did not separate gathering from the longer step, which does the same to small fleets with the pool off.
+- `lost-servers` failed no page, against 0.0035%. A kill falls at the end of a step, when nearly all its pages are done, so it tests less.
+  Pooled runs that kill or pause servers therefore keep short steps.
 
 ## Threads did change the result
 
