@@ -200,9 +200,6 @@ final class Connection extends ByteToMessageDecoder implements Link {
         handler.opened(this);
       }
     } else if (length > 0) {
-      if (protocol.gathered() && channel.eventLoop() instanceof Loop loop) {
-        loop.lull.heard();
-      }
       handler.received(this, frame);
     }
   }

@@ -38,7 +38,7 @@ final class PeerCodec {
 
   /** Names the cell, so that the handshake refuses a server from any other. */
   static Protocol protocol(String cell) {
-    return new Protocol("peer/" + cell, 1, MAX_FRAME_BYTES, /* gathered= */ true);
+    return new Protocol("peer/" + cell, 1, MAX_FRAME_BYTES);
   }
 
   /** Writes the dialler's first frame, which says where it can be dialled in turn. */
