@@ -98,4 +98,4 @@ in full before and 1,032 after; offered 2,800, 857 and 886. Single runs ranged o
 ## What is left
 
 A cold server's first pages still take four times as long as a warm one's when the cores are full. Over a quarter of its loops' time is now
-in the calls that wake another thread or process, where the kernel gives the core away.
+in the calls that wake another thread or process, probably because the kernel gives the core away there.

@@ -120,7 +120,7 @@ through a long pause would be refused, though it is late either way and a value 
 
 Late pages remain on 4 cores. In five such runs the servers logged each stall over 100 ms. Apart from pauses, those lasted up to 335 ms, with the loop
 running for a fifth of that, and the collector for up to 67 ms. Most pages that a server itself saw end late had hardly waited to start:
-their timer fell into a stall longer than any before it.
+their timers were late.
 
 ## Forgiving nothing
 
