@@ -59,14 +59,19 @@ final class StatusCommand implements Callable<Integer> {
     return 0;
   }
 
-  /** Returns the leader's status, or else that of the last process to answer. */
+  /** Returns the status of the leader, or of a server or relay, or else the last to be given. */
   private @Nullable Status findLeader(StatusClient client, List<Address> addresses) {
     Status last = null;
     for (Address address : addresses) {
+      InetAddress answered = null;
       for (InetAddress machine : machines(address)) {
+        if (answered != null && machine.getClass() != answered.getClass()) {
+          continue; // A name's IPv4 and IPv6 addresses stand for the same machines.
+        }
         try {
           last = Json.read(client.fetch(address, machine));
-          if (last instanceof FleetStatus status && status.leads()) {
+          answered = machine;
+          if (!(last instanceof FleetStatus controller) || controller.leads()) {
             return last;
           }
         } catch (IOException e) {

@@ -18,8 +18,10 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,21 +54,33 @@ class OperationsTest {
   void statusTriesEveryAddressOfAName() throws Exception {
     write(backend("a", ""));
     Running controller = start(new ControllerCommand(), "--http 0");
-    String nothingListensAtTheFirst = "127.0.0.2 controllers.test\n127.0.0.1 controllers.test\n";
-    Path hosts = Files.writeString(directory.resolve("hosts"), nothingListensAtTheFirst);
 
-    String printed =
-        Programs.run(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Djdk.net.hosts.file=" + hosts,
-            "-cp",
-            System.getProperty("java.class.path"),
-            Main.class.getName(),
-            "status",
-            file(),
-            "--http=controllers.test:" + controller.http().port());
+    assertThat(statusByAName(controller, "127.0.0.2", "127.0.0.1"))
+        .contains("no status from 127.0.0.2", "controller node1");
+  }
 
-    assertThat(printed).contains("no status from 127.0.0.2", "controller node1");
+  @Test
+  void statusDoesNotComplainOfAnotherAddressOfWhatHasAnswered() throws Exception {
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "--http 0");
+    Running server = start(new ServerCommand(), "--http 0");
+
+    assertThat(statusByAName(controller, "127.0.0.1", "::1")).startsWith("controller node1");
+    assertThat(statusByAName(server, "127.0.0.1", "127.0.0.2")).startsWith("server node2");
+  }
+
+  /** Runs {@code status} in a JVM of its own, where one name stands for these addresses. */
+  private String statusByAName(Running process, String... addresses) throws Exception {
+    List<String> lines = Stream.of(addresses).map(address -> address + " name.test").toList();
+    return Programs.run(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-Djdk.net.hosts.file=" + Files.write(directory.resolve("hosts"), lines),
+        "-cp",
+        System.getProperty("java.class.path"),
+        Main.class.getName(),
+        "status",
+        file(),
+        "--http=name.test:" + process.http().port());
   }
 
   @Test
