@@ -269,7 +269,7 @@ class SecurityTest {
     Fuzz.parser(
         List.of(recording),
         input -> {
-          End listening = new End(PROTOCOL, FLEET, false);
+          End listening = new End(PROTOCOL, FLEET.alsoAccepting("the secret to come"), false);
           listening.channel.writeInbound(input);
           listening.channel.finishAndReleaseAll();
           assertThat(listening.inbox.opened).isEmpty();

@@ -15,6 +15,7 @@ class FleetFuzzTest {
       cache: 1.5GB
       goal: 150ms
       secret: ${SECRET}
+      second_secret: ${SECRET}-2
       controllers: [7400, "[::1]:7410"]
       relays: [127.0.0.1:7500]
       cells: {east: [7300]}
