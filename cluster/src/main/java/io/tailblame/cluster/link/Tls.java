@@ -8,6 +8,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
 import javax.net.ssl.SSLException;
 
 /**
@@ -36,8 +37,7 @@ public final class Tls {
    */
   public static Tls fromPem(Path certificate, Path privateKey, Path trusted) {
     try {
-      SslContext listening =
-          SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile()).build();
+      SslContext listening = withKey(certificate, privateKey).build();
       if (!provesItself(listening)) {
         throw new IllegalArgumentException(
             "%s is not the key of the first certificate in %s; give the pair that was made together"
@@ -51,6 +51,20 @@ public final class Tls {
               .build());
     } catch (SSLException e) {
       throw new IllegalArgumentException("cannot use " + certificate + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static SslContextBuilder withKey(Path certificate, Path privateKey) {
+    try {
+      return SslContextBuilder.forServer(certificate.toFile(), privateKey.toFile());
+    } catch (IllegalArgumentException e) {
+      if (e.getCause() instanceof CertificateException) {
+        throw e;
+      }
+      throw new IllegalArgumentException(
+          privateKey
+              + " has no RSA or EC key in unencrypted PKCS #8; `openssl pkcs8 -topk8 -nocrypt` converts one",
+          e);
     }
   }
 

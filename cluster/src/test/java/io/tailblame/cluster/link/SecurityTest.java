@@ -231,6 +231,14 @@ class SecurityTest {
   }
 
   @Test
+  void saysWhatKindOfKeyItNeeds() {
+    assertThatThrownBy(
+            () -> Tls.fromPem(ours.certificate(), theirs.certificate(), ours.certificate()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("theirs.crt", "PKCS #8");
+  }
+
+  @Test
   void refusesAKeyThatIsNotTheCertificates() {
     assertThatThrownBy(() -> Tls.fromPem(ours.certificate(), theirs.key(), ours.certificate()))
         .isInstanceOf(IllegalArgumentException.class)
