@@ -2,8 +2,10 @@ package io.tailblame.server;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,6 +16,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -22,11 +25,14 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.Promise;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.Fleet;
+import io.tailblame.server.status.Json;
+import io.tailblame.server.status.Status;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -43,6 +49,9 @@ import org.jspecify.annotations.Nullable;
 public final class StatusClient {
   private static final int TIMEOUT_SECONDS = 5;
   private static final int MAX_BYTES = 16 << 20;
+  private static final String WRONG_PORT =
+      "that is not a tailblame process's --http port, which on a controller is its own port + 1";
+  private static final String NO_ANSWER = WRONG_PORT + ", or it and this file disagree on tls";
 
   private final Fleet fleet;
 
@@ -55,7 +64,19 @@ public final class StatusClient {
   }
 
   /** Asks one of the machines that the address stands for. */
-  String fetch(Address address, InetAddress machine) throws IOException {
+  Status read(Address address, InetAddress machine) throws IOException {
+    try {
+      Status status = Json.read(fetch(address, machine));
+      if (status == null) {
+        throw new IOException(WRONG_PORT);
+      }
+      return status;
+    } catch (JsonProcessingException e) {
+      throw new IOException(WRONG_PORT + ", or this release cannot read its status", e);
+    }
+  }
+
+  private String fetch(Address address, InetAddress machine) throws IOException {
     SslContext tls = tls();
     EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try {
@@ -123,9 +144,6 @@ public final class StatusClient {
   }
 
   private static final class Exchange extends SimpleChannelInboundHandler<FullHttpResponse> {
-    private static final String WRONG_PORT =
-        "that is not a tailblame process's --http port, which on a controller is its own port + 1";
-
     private final HttpRequest request;
     private final Promise<String> status;
 
@@ -153,12 +171,16 @@ public final class StatusClient {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      status.tryFailure(new IOException(WRONG_PORT + ", or it and this file disagree on tls"));
+      status.tryFailure(new IOException(NO_ANSWER));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      status.tryFailure(cause);
+      Throwable inner = cause instanceof DecoderException ? cause.getCause() : null;
+      status.tryFailure(
+          inner instanceof NotSslRecordException
+              ? new IOException(NO_ANSWER)
+              : requireNonNullElse(inner, cause));
     }
   }
 }

@@ -69,7 +69,7 @@ final class StatusCommand implements Callable<Integer> {
           continue; // A name's IPv4 and IPv6 addresses stand for the same machines.
         }
         try {
-          last = Json.read(client.fetch(address, machine));
+          last = client.read(address, machine);
           answered = machine;
           if (!(last instanceof FleetStatus controller) || controller.leads()) {
             return last;

@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.net.HttpPort;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -48,6 +52,21 @@ class OperationsTest {
     assertThat(run("status", file(), "--http", controller.address().toString()))
         .startsWith("1")
         .contains("not a tailblame process's --http port");
+  }
+
+  @Test
+  void statusSaysWhenAnotherServiceAnswers() throws IOException {
+    write(backend("a", ""));
+    for (String body : List.of("{\"healthy\": true}", "<html></html>", "null")) {
+      Network network = running.own(new Network(Security.NONE, 1));
+      HttpPort other = running.own(new HttpPort(network, Address.loopback(0), () -> true));
+      other.route("/status", "application/json", () -> body);
+
+      assertThat(run("status", file(), "--http", other.address().toString()))
+          .startsWith("1")
+          .contains("not a tailblame process's --http port")
+          .hasLineCount(1);
+    }
   }
 
   @Test
@@ -262,11 +281,14 @@ class OperationsTest {
 
     assertThat(run("status", file(), "--http", "localhost:" + server.http().port()))
         .startsWith("1")
-        .contains("matching localhost");
+        .contains("matching localhost")
+        .doesNotContain("Exception");
     write(backend("a", "") + "secret: " + SECRET);
     assertThat(status(server)).startsWith("1");
+    Running plain = start(new ControllerCommand(), "--http 0");
     write(backend("a", "") + "secret: x" + SECRET + tls);
     assertThat(status(server)).contains("its secret is not");
+    assertThat(status(plain)).contains("disagree on tls");
   }
 
   @Test
