@@ -9,11 +9,13 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Hears the servers' reports, and moves cache space to where it cuts the tail.")
 final class ControllerCommand extends Daemon {
+  private static final Address USUAL = Address.loopback(7400);
+
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
       description = "Where servers reach it. Default: ${DEFAULT-VALUE}. HTTP takes the next port.")
-  private Address listen = Address.loopback(7400);
+  private Address listen = USUAL;
 
   /** Returns where the controller at this address serves HTTP, unless it was told otherwise. */
   static Address httpOf(Address controller) {
@@ -32,6 +34,7 @@ final class ControllerCommand extends Daemon {
 
   @Override
   Role start(Node node) {
+    warnIfLeftOn(USUAL, node.fleet().controllers());
     return new ControllerRole(node, listen);
   }
 }

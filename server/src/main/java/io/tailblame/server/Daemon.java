@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -62,6 +63,16 @@ abstract class Daemon implements Callable<Integer> {
 
   @Nullable Address defaultHttp() {
     return null;
+  }
+
+  /** Warns if it is to listen at its usual address, and the file sends servers to other ports. */
+  void warnIfLeftOn(Address usual, List<Address> listed) {
+    if (listen().equals(usual)
+        && !listed.isEmpty()
+        && listed.stream().noneMatch(address -> address.port() == usual.port())) {
+      LoggerFactory.getLogger(Daemon.class)
+          .warn("Servers dial {}, but this listens on {}: give --listen", listed, usual);
+    }
   }
 
   @Override

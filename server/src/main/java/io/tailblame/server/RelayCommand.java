@@ -9,11 +9,13 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Reads the backends' change feeds once, and passes them on to the servers.")
 final class RelayCommand extends Daemon {
+  private static final Address USUAL = Address.loopback(7500);
+
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
       description = "Where servers reach it. Default: ${DEFAULT-VALUE}.")
-  private Address listen = Address.loopback(7500);
+  private Address listen = USUAL;
 
   @Override
   Address listen() {
@@ -22,6 +24,7 @@ final class RelayCommand extends Daemon {
 
   @Override
   Role start(Node node) {
+    warnIfLeftOn(USUAL, node.fleet().relays());
     return new RelayRole(node, listen);
   }
 }
