@@ -30,6 +30,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [deadlines](deadlines.md) | Why were pages late under chaos? |
 | | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
+| | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
