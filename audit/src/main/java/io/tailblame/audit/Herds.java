@@ -27,6 +27,8 @@ final class Herds {
   /** Each times out, and all are over within the lifetime of the first fetch. */
   private static final int TRIES = 3;
 
+  private static final int WAKING_READS = 20;
+
   /** It and every twentieth rank after it are absent, and nothing else reads them. */
   private static final int UNREAD_RANK = 7_654_303;
 
@@ -86,12 +88,15 @@ final class Herds {
    */
   private void pileUp(Backend backend, Child database) throws Exception {
     List<Key> keys = new ArrayList<>();
+    List<Task> wakers = new ArrayList<>();
     List<Task> clients = new ArrayList<>();
     for (Server server : fleet.servers) {
       var key = new Key(backend, UNREAD_RANK + 20 * keys.size());
       keys.add(key);
       clients.addAll(Collections.nCopies(CLIENTS, () -> insist(server, key)));
+      Key.range(backend, 1, CLIENTS).forEach(other -> wakers.add(() -> wake(server, other)));
     }
+    Threads.runAll(wakers);
     Task pause =
         () -> {
           database.signal("STOP");
@@ -102,6 +107,15 @@ final class Herds {
     Threads.sleep(PageJudge.RECOVERY_MS);
     for (Key key : keys) {
       history.pileups.add(new Pileup(key, fleet.pool, fleet.queries(key)));
+    }
+  }
+
+  /** No query reaches a paused database over a connection that has lain idle. */
+  private void wake(Server server, Key key) {
+    try (Client client = fleet.client(server)) {
+      for (int i = 0; i < WAKING_READS; i++) {
+        history.pages.addAll(client.read(Read.SKIPPING, List.of(List.of(key))));
+      }
     }
   }
 
