@@ -60,6 +60,13 @@ Three things were wrong in the first version:
   *undisturbed* pages failed. On waking, all its leases have run out and seconds of pages are queued, so it sought every key at once.
   Such lookups now wait, for at most half the deadline, for the one answer from the feed that revives their entries. With the same
   seeds none failed, though the machine was also a little less busy. Virtual time showed no difference in failed pages.
+- **Lookups timed out on a backend that answered in time.** Following the README with `deadline: 1.5s` and a 700 ms service, 26 lookups of 48
+  failed: all whose home was the other server. No fault test had seen it, since their backends are either quick or far too slow. There were two causes.
+  - A repeated ask allowed only the same age as a new one, so with a long deadline the home judged its own fetch in flight too old, and waited for a second.
+    A repeat now adds the time already waited.
+  - An ask that was repeated or bypassed was forgotten, and the home's answer to it thrown away. Its replacement started 200 ms behind, which is
+    too late for a 300 ms backend even at the default deadline. That happened on one late ping, and at the onset of a slowdown, when the home
+    briefly takes its backend for lost. We had reasoned only about homes that were rightly given up. Such asks are now kept for 2 s, and the first answer serves the lookup.
 
 ## Smaller choices
 

@@ -12,6 +12,7 @@ import io.tailblame.engine.PeerMessage.Wanted;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * tells a silent peer from one that waits on a slow backend. The first is bypassed within a few
  * milliseconds, and is home to nothing until it answers a ping promptly. The second is waited for,
  * and pinged meanwhile, since bypassing it would double the load on a backend that is in trouble.
+ * An ask that is given up during that wait is remembered, as its fetch has a head start on any
+ * other.
  *
  * <p>Any thread may call any method. Its lock is taken before a flight table's, never after.
  */
@@ -41,6 +44,7 @@ final class Asker {
   private final PeerNetwork network;
   private final RoundTrips roundTrips = new RoundTrips();
   private final Map<Long, OpenAsk> open = new LinkedHashMap<>();
+  private final Map<Long, OpenAsk> givenUp = new HashMap<>();
   private Map<String, Peer> peers = Map.of();
   private long nextId;
   private boolean watching;
@@ -79,8 +83,14 @@ final class Asker {
     }
   }
 
+  synchronized void tick() {
+    long nowNanos = scheduler.nanos();
+    givenUp.values().removeIf(ask -> nowNanos - ask.sentNanos > Lease.NANOS);
+    pingBypassed();
+  }
+
   /** Gives each bypassed peer a chance to come back. */
-  synchronized void pingBypassed() {
+  private void pingBypassed() {
     for (Peer peer : peers.values()) {
       if (!peer.prompt) {
         ping(peer, scheduler.nanos());
@@ -90,7 +100,10 @@ final class Asker {
 
   void ask(Peer peer, List<Flight> flights) {
     List<Wanted> wanted = new ArrayList<>(flights.size());
+    // A repeat must accept the fetch that the first ask began.
+    long waitedNanos = Lease.NANOS;
     for (Flight flight : flights) {
+      waitedNanos = Math.min(waitedNanos, flight.waitedForHomeNanos);
       wanted.add(new Wanted(flight.backend.name(), flight.backend.dataset, flight.key));
     }
     long id;
@@ -102,10 +115,16 @@ final class Asker {
         scheduleWatch(nowNanos);
       }
     }
-    network.send(peer.name, new Ask(id, engine.maxAgeNanos(), wanted));
+    network.send(peer.name, new Ask(id, engine.maxAgeNanos() + waitedNanos, wanted));
   }
 
   void onReply(String from, Reply reply) {
+    if (!answerOpenAsk(from, reply)) {
+      answerGivenUpAsk(from, reply);
+    }
+  }
+
+  private boolean answerOpenAsk(String from, Reply reply) {
     List<Result> results = reply.results();
     @Nullable Flight[] flights = new Flight[results.size()];
     long nowNanos = scheduler.nanos();
@@ -115,7 +134,7 @@ final class Asker {
     synchronized (this) {
       ask = open.get(reply.id());
       if (ask == null || !ask.peer.name.equals(from)) {
-        return;
+        return false;
       }
       ask.peer.heardNanos = nowNanos;
       ask.peer.pingedNanos = Peer.NO_PING;
@@ -141,27 +160,36 @@ final class Asker {
       Backend backend = flight.backend;
       if (results.get(i) instanceof Found found) {
         backend.hop.asked(first);
-        long evidenceNanos = Math.min(nowNanos, ask.sentNanos - onOwnClock(found.ageNanos()));
-        Evidenced arrival = new Evidenced(found.value(), evidenceNanos, found.goodAt());
         if (onPeer) {
           backend.recorder.count(Counter.PEER_HITS);
         }
-        Evidenced answer = backend.admit(flight.key, arrival, Lease.FOREVER);
+        Evidenced answer = backend.admit(flight.key, ask.arrival(found, nowNanos), Lease.FOREVER);
         backend.flights.peerAnswered(flight, answer, onPeer, dispatch);
       } else {
         backend.flights.bypassPeer(flight, onPeer ? nowNanos - ask.sentNanos : 0, dispatch);
       }
     }
     dispatch.run();
+    return true;
   }
 
-  /**
-   * Lengthens an age by as much as two clocks may drift. It is then counted back from when the ask
-   * was sent, which also errs on the old side, since the ask arrived no earlier.
-   */
-  private static long onOwnClock(long ageNanos) {
-    long bounded = Math.max(Lease.NO_EVIDENCE, Math.min(ageNanos, -Lease.NO_EVIDENCE));
-    return bounded + Math.abs(bounded) / 100;
+  /** Serves those who still wait. The value is stored by whatever took the ask's place. */
+  private void answerGivenUpAsk(String from, Reply reply) {
+    Dispatch dispatch = new Dispatch();
+    synchronized (this) {
+      OpenAsk ask = givenUp.get(reply.id());
+      if (ask == null || !ask.peer.name.equals(from)) {
+        return;
+      }
+      long nowNanos = scheduler.nanos();
+      for (Result result : reply.results()) {
+        Flight flight = ask.take(result.index());
+        if (flight != null && result instanceof Found found) {
+          flight.backend.flights.offer(flight, ask.arrival(found, nowNanos), dispatch);
+        }
+      }
+    }
+    dispatch.run();
   }
 
   /** Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts. */
@@ -248,15 +276,19 @@ final class Asker {
 
   /** Closes the asks to peers that are not prompt, and those that are due to be repeated. */
   private void reviewAsks(long nowNanos, Dispatch dispatch) {
-    for (Iterator<OpenAsk> asks = open.values().iterator(); asks.hasNext(); ) {
-      OpenAsk ask = asks.next();
+    for (Iterator<Map.Entry<Long, OpenAsk>> asks = open.entrySet().iterator(); asks.hasNext(); ) {
+      Map.Entry<Long, OpenAsk> entry = asks.next();
+      OpenAsk ask = entry.getValue();
       if (ask.peer.prompt && nowNanos < ask.repeatNanos) {
         continue;
       }
+      if (ask.acknowledged()) {
+        givenUp.put(entry.getKey(), ask);
+      }
       asks.remove();
-      for (Flight flight : ask.takeAll()) {
+      for (Flight flight : ask.unanswered()) {
         if (ask.peer.prompt && ask.acknowledged()) {
-          flight.backend.flights.askPeerAgain(flight, dispatch);
+          flight.backend.flights.askPeerAgain(flight, nowNanos - ask.sentNanos, dispatch);
         } else {
           flight.backend.flights.bypassPeer(flight, nowNanos - ask.sentNanos, dispatch);
         }

@@ -26,6 +26,9 @@ final class Flight {
   Fetch fetch = Fetch.NONE;
   boolean askingPeer;
 
+  /** How long its earlier asks were open, if the present one is a repeat. */
+  long waitedForHomeNanos;
+
   /** The time spent on a peer that gave nothing. */
   long wastedOnPeerNanos;
 

@@ -169,6 +169,11 @@ final class FlightTable {
     carryOn(flight, true, dispatch);
   }
 
+  /** Gives its waiters an answer that came by another way, and lets the search go on. */
+  synchronized void offer(Flight flight, Evidenced answer, Dispatch dispatch) {
+    hand(flight, answer, false, dispatch);
+  }
+
   /** Gives up on a peer, and turns to the backend. */
   synchronized void bypassPeer(Flight flight, long wastedNanos, Dispatch dispatch) {
     flight.askingPeer = false;
@@ -178,9 +183,11 @@ final class FlightTable {
   }
 
   /** Asks the key's home again, in case its answer was lost. */
-  synchronized void askPeerAgain(Flight flight, Dispatch dispatch) {
+  synchronized void askPeerAgain(Flight flight, long waitedNanos, Dispatch dispatch) {
+    long totalNanos = flight.waitedForHomeNanos + waitedNanos;
     flight.askingPeer = false;
     carryOn(flight, false, dispatch);
+    flight.waitedForHomeNanos = totalNanos;
   }
 
   /** Keeps a batch until it is answered or its lifetime ends. */
@@ -230,6 +237,7 @@ final class FlightTable {
     Peer home = direct ? null : flight.backend.homeOf(flight.key);
     if (home != null) {
       flight.askingPeer = true;
+      flight.waitedForHomeNanos = 0;
       recorder.count(Counter.PEER_ASKS);
       dispatch.ask(home, flight);
     } else if (fetchesInFlight < settings.maxFetches()) {

@@ -1,5 +1,6 @@
 package io.tailblame.engine;
 
+import io.tailblame.engine.PeerMessage.Found;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -53,10 +54,20 @@ final class OpenAsk {
     return flight;
   }
 
-  List<Flight> takeAll() {
+  /**
+   * Puts an answer's evidence on this server's clock. Its age is lengthened by as much as two
+   * clocks may drift, and counted back from when the ask was sent. That too errs on the old side,
+   * since the ask arrived no earlier.
+   */
+  Evidenced arrival(Found found, long nowNanos) {
+    long ageNanos = Math.max(Lease.NO_EVIDENCE, Math.min(found.ageNanos(), -Lease.NO_EVIDENCE));
+    long evidenceNanos = sentNanos - ageNanos - Math.abs(ageNanos) / 100;
+    return new Evidenced(found.value(), Math.min(nowNanos, evidenceNanos), found.goodAt());
+  }
+
+  List<Flight> unanswered() {
     List<Flight> left = new ArrayList<>(unanswered);
-    for (int index = 0; index < flights.length; index++) {
-      Flight flight = take(index);
+    for (Flight flight : flights) {
       if (flight != null) {
         left.add(flight);
       }

@@ -73,6 +73,6 @@ public final class Pool {
   }
 
   void tick() {
-    asker.pingBypassed();
+    asker.tick();
   }
 }

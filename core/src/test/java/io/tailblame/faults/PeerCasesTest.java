@@ -4,14 +4,17 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** What can go wrong between the servers of a cell. */
@@ -210,6 +213,43 @@ class PeerCasesTest {
     time.pass(SECOND);
     assertThat(reads).allMatch(read -> read.content.equals("v0"));
     assertThat(servers.stream().mapToInt(server -> server.fetches).sum()).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"500, 300", "1200, 1000", "1500, 700", "1500, 1300"})
+  void aBackendThatAnswersInTimeDoesSoThroughAHome(int deadlineMs, int answerMs) {
+    UnaryOperator<BackendSettings> noFeed =
+        settings -> settings.withFeed(null).withDeadlineNanos(deadlineMs * MS);
+    Server asker = cell.start("a", noFeed);
+    Server home = cell.start("b", noFeed);
+    cell.join();
+    Stream.of(asker, home).forEach(server -> server.fetchReplies.delay(answerMs * MS, 0));
+    List<Read> firstReads = missFor(asker, SECOND);
+    time.pass(2 * SECOND);
+    assertThat(firstReads).allMatch(read -> read.content.equals("v0"));
+
+    // Both now know that the backend is slow, so neither has a reason to fetch a key again.
+    int fetchesBefore = asker.fetches + home.fetches;
+    Read read = asker.send(origin, KEY).get(0);
+    time.pass(3 * SECOND);
+    assertThat(read.content).isEqualTo("v0");
+    assertThat(asker.fetches + home.fetches - fetchesBefore).isOne();
+  }
+
+  @Test
+  void aHomeThatIsBypassedWhileFetchingMayStillAnswerFirst() {
+    Server asker = start("a");
+    Server home = start("b");
+    cell.join();
+    Stream.of(asker, home).forEach(server -> server.fetchReplies.delay(350 * MS, 0));
+    Read read = asker.send(origin, KEY).get(0);
+    time.pass(110 * MS);
+    home.host.pause();
+    time.pass(60 * MS);
+    home.host.resume(cell.random);
+    time.pass(SECOND);
+    assertThat(asker.fetches).isOne();
+    assertThat(read.content).isEqualTo("v0");
   }
 
   private Server start(String name) {
