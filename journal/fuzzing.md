@@ -50,6 +50,9 @@ In these 354 million cases no parser hung, passed its cap on memory or gave a wr
 report gave its policy the largest possible counter. The controller adopted it, and its rounds then failed with an overflow
 whenever they had a policy to issue. A counter over 10^18 is now malformed, and that seed passes.
 
+For 0.3.0 the documented command ran whole at `7c25265`, with six new seeds (3271, 3272, 3281, 3282, 3291 and 3292) and a second secret
+in the fleet file and the handshake. It found nothing.
+
 The fuzzer has no feedback from coverage, so it finds little that is more than a few edits from its samples.
 
 Before the run, the fleet file and scenarios had no fuzzer, and the Redis protocol's always used the same seeds and had no caps.
