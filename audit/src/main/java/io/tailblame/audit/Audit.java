@@ -131,6 +131,7 @@ public final class Audit implements Callable<Integer> {
     load.ease();
     Fences.run(fleet, history);
     load.stop();
+    Slowdowns.run(fleet, history, seeds.split());
     for (Child child : fleet.product()) {
       child.end("TERM");
       for (Path file : tree(child.directory)) {
