@@ -61,6 +61,75 @@ Some of those have no fix.
   The late page came whole after 612 ms, during the volleys of large values.
 - In both upgrades, every violation that was printed came at the start of the load, while all processes were still 0.1.0.
 
+## What it found in 0.3.0
+
+No fault of the product was first found here, and two holes in the audit were.
+
+| hole | evidence | now |
+| --- | --- | --- |
+| `ONE_QUERY` judged nothing, and the run still passed. The pile-up came after a quiet spell, and a source sends no query to a paused database over a connection that has lain idle. | 0 cases in 20 runs of 20. | Each server reads from the database just before the pause: 8 cases a run (d1b269f). |
+| A service that takes 300 ms counted as down, since under load it fills `max_fetches`. That excused a real fault: with pooling, lookups timed out although it answered in time. The asker dropped the home's answer and began a fetch of its own, 200 ms in. | Found by following the README with a slow service. | The slowdowns have no other load, and excuse nothing. With seed 108 they failed 223 lookups at 3ce3edb, and none once it was mended (45737bf). |
+
+These are the runs before the release's commit, on virtual machines of 8 AMD EPYC cores. Only the one in bold broke a line.
+
+| product | runs, as seed and pool | reads | faults |
+| --- | --- | --- | --- |
+| 3ce3edb | 18 on (200 s), 27 on (`--pause-redis`), 43, 54, 101, 103, 105 and 106 on, 102 and 104 off; 41, 51, 53, 90 and upgrade 52, each on and off; 107 on (10 s) | 247 million | 3,697 |
+| 3ce3edb, held to 4 cores | 18 on (200 s), 41 on and off | 34 million | 654 |
+| 3ce3edb, with the slowdowns | **108 on** (10 s) | 6 million | 71 |
+| a474e11 | 108 on (10 s), 109 on, 111 on, upgrade 110 on | 37 million | 567 |
+| 3ce3edb, `scripts/chaos` | 1 to 20; `chaos-overload.yaml` 1 to 5; 1 to 4 on 4 cores | 265 million | 4,506 |
+| a474e11, `scripts/chaos` | 21 and 22 | 19 million | 328 |
+
+The example's check, the twelve runs of events and `scripts/takeover 10` were clean at 3ce3edb too.
+
+An earlier run of seed 90 had broken `FEEDS_RETURN`, with 7 of 50 keys fetched again where 5 are allowed. It was never explained, and did not recur.
+
+## The results of 0.2.0
+
+All are at c699a20, on virtual machines of 8 AMD EPYC cores. The audit kept about twice as much of those busy as of the ones used for 0.3.0,
+so the two sets do not compare. An upgrade is from 0.1.0.
+
+| seed | pool | other | cores busy | faults | reads judged | failed lookups | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | on | `--seconds 200` | 74% | 262 | 7,390,295 | 630,333 | `CONTAINED`: 5 |
+| 27 | on | more pauses of Redis | 69% | 178 | 6,901,310 | 447,214 | none |
+| 41 | on | | 75% | 160 | 6,143,520 | 468,415 | `CONTAINED`: 2 |
+| 41 | off | | 70% | 163 | 7,610,024 | 432,674 | none |
+| 41 | off | again, with the audit of 5190a9b | 70% | 166 | 8,325,479 | 548,871 | `CONTAINED`: 86 |
+| 43 | on | | 75% | 161 | 5,058,709 | 485,549 | none |
+| 51 | on | | 69% | 176 | 7,181,825 | 584,425 | none |
+| 51 | off | | 66% | 178 | 8,550,544 | 476,076 | none |
+| 52 | on | upgrade | 74% | 38 | 9,432,291 | 248,669 | `NOT_EARLY`: 291, `CONTAINED`: 557 |
+| 52 | off | upgrade | 71% | 38 | 11,584,317 | 405,962 | `DEADLINE`: 7, `NOT_EARLY`: 455, `CONTAINED`: 669 |
+| 53 | on | | 73% | 167 | 5,714,225 | 428,318 | none |
+| 53 | off | | 72% | 170 | 7,867,755 | 493,606 | none |
+| 54 | on | | 72% | 160 | 5,667,894 | 564,916 | none |
+
+None of the 97 million reads was wrong or stale.
+
+| run | what happened |
+| --- | --- |
+| 18 | Five lookups timed out after 0.3 s, as the load began on a cold fleet. The cores were full, and the error said that the server [was stalling](../docs/sidecar.md#overload). |
+| 41 on | Two lookups of one page did the same during the faults, again with the cores full. |
+| 41 off, again | One server shed pages for 86 lookups, as the load began on a cold fleet and filled the cores. |
+| Upgrades | Every violation that was printed came from a 0.1.0 server that had just started. That release does not say when a timeout is early, and it misses deadlines while it is cold. |
+
+`bench --chaos` gave these.
+
+| pooling off and on | `scripts/chaos 1 20` | `chaos-overload.yaml`, seeds 1 to 5 | `taskset -c 0-3 scripts/chaos 1 4` |
+| --- | --- | --- | --- |
+| runs, and cores for each | 40, 8 | 10, 8 | 8, 4 |
+| checked reads | 188 million | 38 million | 37 million |
+| faults | 3,158 | 750 | 598 |
+| `past_deadline` | 0 | 0 | 51 pages, in 3 runs |
+| the other five violations | 0 | 0 | 0 |
+| the longest page, with a deadline of 500 ms | 547 ms | 521 ms | 689 ms |
+| the longest that a replaced value was still served | 1,951 ms | 1,944 ms | 1,973 ms |
+
+The last column's runs kept 3 to 3.6 of their 4 cores busy, and the driver fell behind in all of them. Seven more pooled runs of those seeds
+on 4 cores had 345 late pages, in 4 runs, and the longest took 857 ms.
+
 ## Tried by hand
 
 These were each tried once, as a user would, before release 0.1.0.
