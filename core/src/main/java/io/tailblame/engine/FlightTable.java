@@ -331,6 +331,7 @@ final class FlightTable {
   private void removeIfIdle(Flight flight) {
     if (flight.fetch == Fetch.NONE && !flight.askingPeer) {
       flights.remove(flight.key);
+      flight.takeWaiters(); // They have expired, and a given-up ask may keep the flight.
     }
   }
 

@@ -131,6 +131,22 @@ class FetchCasesTest {
   }
 
   @Test
+  void anAskThatWasGivenUpDoesNotKeepItsFailedLookups() {
+    start(true, settings -> settings);
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(1500 * MS, 0));
+    reader.read(origin, KEY);
+    time.pass(3 * SECOND);
+    List<WeakReference<Miss>> failed = new ArrayList<>();
+    for (int key = 0; key < 50; key++) {
+      failed.add(new WeakReference<>(miss(reader.backend(origin), "k" + key)));
+      time.pass(5 * MS);
+    }
+    time.pass(SECOND);
+    System.gc();
+    assertThat(failed).allMatch(miss -> miss.get() == null);
+  }
+
+  @Test
   void aHotKeyIsNotStarvedByLastingOverload() {
     start(false, settings -> settings.withMaxFetches(4));
     reader.fetchReplies.delay(20 * MS, 10 * MS);
