@@ -51,7 +51,7 @@ report gave its policy the largest possible counter. The controller adopted it, 
 whenever they had a policy to issue. A counter over 10^18 is now malformed, and that seed passes.
 
 For 0.3.0 the documented command ran whole at `7c25265`, with six new seeds (3271, 3272, 3281, 3282, 3291 and 3292) and a second secret
-in the fleet file and the handshake. It found nothing.
+in the fleet file and the handshake, and at `e1e7acc` with four more (4261, 4271, 4281 and 4291). It found nothing.
 
 The fuzzer has no feedback from coverage, so it finds little that is more than a few edits from its samples.
 
