@@ -201,8 +201,21 @@ So the simulator's threads all give the same id. Results on one thread are as th
 ## Seeding Caffeine
 
 Caffeine admits one losing candidate in 128 by `ThreadLocalRandom`, which has no public seed and adds the thread's id at
-each draw. Seeding before each call therefore fixes only the first draw. But Caffeine hashes the candidate just before
-it draws, so the key's `hashCode` sets the thread's seed from the entry. It is a trick, and a test holds it in place.
+each draw. Seeding before each call therefore fixes only the first draw. But Caffeine hashes keys just before
+it draws, so the key's `hashCode` sets the thread's seed. It is a trick, and a test holds it in place.
+
+**Its first form (`8128b0b`) weakened the rival.** It took the seed from the entry being hashed, which we believed was the candidate. It is the
+victim. So a victim's luck never changed, and 127 in 128 could not be displaced that way at all. The test checked only that runs repeat. We saw it
+a release later, when Caffeine on `larkspur` went from 6.8% slow pages to 10.4%, the same as LRU, while no other baseline had moved. The published
+figures were from before the change, but 0.2.0's `simulate` has it. The seed now counts the store's calls and hashes.
+
+| `long-spells --servers 4 --pool off --policy caffeine` | miss ratio | slow pages |
+| --- | --- | --- |
+| unseeded | 20.13% | 0.063% |
+| seeded from the entry | 20.78% | 0.078% |
+| seeded by counting | 20.12% | 0.064% |
+
+Two small synthetic traces did not show the difference, so the test checks the odds themselves.
 
 ## Checking every read
 

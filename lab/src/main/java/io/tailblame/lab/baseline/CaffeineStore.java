@@ -28,7 +28,6 @@ public final class CaffeineStore implements Store {
   private static final int PARTITION_SHIFT = 55;
 
   /** Serves as both key and value, which saves a quarter of the heap at true size. */
-  @SuppressWarnings("InconsistentHashCode") // The stamp goes only into a seed.
   private static final class Entry {
     private final long key;
     private long token;
@@ -45,12 +44,12 @@ public final class CaffeineStore implements Store {
     }
 
     /**
-     * Caffeine admits one losing candidate in 128 at random, and hashes it just before the draw.
-     * Seeding here keeps those odds, and makes a run repeatable.
+     * Caffeine admits one losing candidate in 128 at random, and hashes keys before each draw.
+     * Shaking the dice here keeps those odds, and makes a run repeatable.
      */
     @Override
     public int hashCode() {
-      ThreadDice.load(key * 31 + stamp);
+      ThreadDice.shake();
       return (int) ((key * 0x9E3779B97F4A7C15L) >>> 32);
     }
   }
@@ -59,6 +58,7 @@ public final class CaffeineStore implements Store {
   private final Cache<Entry, Entry> cache;
   private final Tokens tokens = new Tokens();
   private final List<Part> parts = new ArrayList<>();
+  private long calls;
 
   public CaffeineStore(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -120,7 +120,9 @@ public final class CaffeineStore implements Store {
       this.number = number;
     }
 
+    /** Begins each call to the cache, whichever thread makes it. */
     private Entry blank(Key key) {
+      ThreadDice.load(++calls);
       return new Entry(number << PARTITION_SHIFT | Keyspace.parse(key));
     }
 

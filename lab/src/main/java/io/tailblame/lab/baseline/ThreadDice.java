@@ -4,11 +4,25 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Seeds {@link ThreadLocalRandom}, which offers no way to. Any thread may call it. */
+/**
+ * Seeds {@link ThreadLocalRandom}, which offers no way to, and whose sequence differs from thread
+ * to thread. Any thread may call it.
+ */
 final class ThreadDice {
   private static final VarHandle SEED = seedField();
+  private static final ThreadLocal<ThreadDice> OWN = ThreadLocal.withInitial(ThreadDice::new);
 
-  private ThreadDice() {}
+  /** What a draw adds to this thread's seed before using it. */
+  private final long step;
+
+  private long roll;
+
+  private ThreadDice() {
+    ThreadLocalRandom random = ThreadLocalRandom.current();
+    SEED.set(Thread.currentThread(), 0L);
+    var unused = random.nextInt();
+    step = (long) SEED.get(Thread.currentThread());
+  }
 
   private static VarHandle seedField() {
     try {
@@ -19,13 +33,14 @@ final class ThreadDice {
     }
   }
 
-  /** Makes this thread's next draw depend on nothing but {@code seed}. */
-  static void load(long seed) {
-    Thread thread = Thread.currentThread();
-    var random = ThreadLocalRandom.current(); // A thread's first call sets a seed of its own.
-    // A draw first adds a step that differs by thread, so one is spent to measure that step.
-    SEED.set(thread, 0L);
-    var unused = random.nextInt();
-    SEED.set(thread, seed - (long) SEED.get(thread));
+  /** Starts this thread on the series of rolls with this number. */
+  static void load(long series) {
+    OWN.get().roll = series << 24;
+  }
+
+  /** Makes this thread's next draw the next roll of its series. */
+  static void shake() {
+    ThreadDice dice = OWN.get();
+    SEED.set(Thread.currentThread(), ++dice.roll - dice.step);
   }
 }

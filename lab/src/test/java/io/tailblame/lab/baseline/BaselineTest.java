@@ -18,6 +18,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +102,27 @@ class BaselineTest {
     fill(b, 500, Tier.HOME);
     assertThat(store.usage().values().stream().mapToLong(Usage::heldBytes).sum())
         .isEqualTo(CAPACITY);
+  }
+
+  @Test
+  void loadedDiceKeepCaffeinesOddsAndRollAlikeOnAnyThread() {
+    int[] here = luckyRolls();
+    assertThat(here).hasSizeBetween(900, 1100);
+    assertThat(CompletableFuture.supplyAsync(BaselineTest::luckyRolls).join()).isEqualTo(here);
+  }
+
+  /** Rolls as Caffeine's admission does, four times in each call to the cache. */
+  private static int[] luckyRolls() {
+    return IntStream.range(0, 128_000)
+        .filter(
+            roll -> {
+              if (roll % 4 == 0) {
+                ThreadDice.load(roll / 4);
+              }
+              ThreadDice.shake();
+              return (ThreadLocalRandom.current().nextInt() & 127) == 0;
+            })
+        .toArray();
   }
 
   @Test
