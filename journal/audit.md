@@ -83,11 +83,14 @@ These are the runs before the release's commit, on virtual machines of 8 AMD EPY
 
 The example's check, the twelve runs of events and `scripts/takeover 10` were clean at 3ce3edb too.
 
+The three runs on 4 cores were clean at 3ce3edb, and two of them failed at the release's commit. The machines differed: the same runs on 8 cores
+kept 34 to 38% busy the first time, and 44 to 50% the second, with the pool off too. The two commits were not compared on one machine.
+
 An earlier run of seed 90 had broken `FEEDS_RETURN`, with 7 of 50 keys fetched again where 5 are allowed. It was never explained, and did not recur.
 
 ## The results of 0.2.0
 
-All are at c699a20, on virtual machines of 8 AMD EPYC cores. The audit kept about twice as much of those busy as of the ones used for 0.3.0,
+All are at c699a20, on virtual machines of 8 AMD EPYC cores. The audit kept those 66 to 75% busy, against 28 to 53% of the ones used for 0.3.0,
 so the two sets do not compare. An upgrade is from 0.1.0.
 
 | seed | pool | other | cores busy | faults | reads judged | failed lookups | violations |

@@ -42,10 +42,37 @@ cheaper, but the pages would then depend on the layout, and would no longer be t
 At `a53654a`, with all pages sent from one machine, forty pooled servers had 64% of their windows over the goal through a power loss and a split, and 1,576 late pages. Unpooled, on
 `larkspur-quick`, they had 43%. Under a rising load the pooled fleet collapsed at about 750,000 lookups a second.
 
-Seventeen servers on seventeen machines, at `176d8dd` and the same load for each, behaved as the forty in [the manual](../docs/scale.md) do: one window over the goal each for the power loss,
+Seventeen servers on seventeen machines, at `176d8dd` and the same load for each, behaved much as forty do: one window over the goal each for the power loss,
 the restart and the split, and 5 late pages in the first seconds. Under a rising load they held the goal to 1.8 times the peak.
 
 One rehearsal cut a server off from the machine that sent its pages, and had 24 late pages for it. A machine that loses power must not send pages either, or the run is void.
+
+## Forty machines at 0.2.0
+
+The run in [the manual](../docs/scale.md#forty-machines) was made twice before the work on [cold starts](cold-start.md). With that work it had 7 windows over the goal
+and 67 late pages, between these two. Its hosts withheld about 0.36 of each restarted machine's 2 cores.
+
+| p99 of a 5 s window | run 1, `35e6eb9` | run 2, `c699a20` | why |
+| --- | --- | --- | --- |
+| at 250,000 a second | 17 to 62 ms | 22 to 65 ms | |
+| at the peak, before any fault | 54 ms | 75 ms | |
+| 356 s: four machines lose power | **688 ms** | **827, 181 ms** | Pages that are sent to a dead machine wait for TCP to say so. The others take on its pages and keys. |
+| 366 s: they start again, with their disks | **502 ms** | **502, 502, 354 ms** | A new JVM with an empty cache gets its whole load at once. Its machine runs out of CPU, and it sheds pages. |
+| 386 s: 20 are cut off from 20, for 15 s | **162, 152**, 107, 120 ms | **344, 293**, 132, **210 ms** | Each half fetches for itself, so misses double. In run 2 the restarted machines were still out of CPU. |
+
+| whole run | run 1 | run 2 |
+| --- | --- | --- |
+| windows over the goal, of 54 | 4 | 8 |
+| p50, p99 | 11, 93 ms | 16, 169 ms |
+| slow pages, failed pages | 0.31%, 0.05% | 1.2%, 0.28% |
+| miss ratio, turnover | 5.4%, 399 s | 5.9%, 368 s |
+| checked reads | 143 million | 143 million |
+| `past_deadline`, and the longest page | 44, 0.83 s | 137, 0.84 s |
+| cores for each server, at 250,000 and 600,000 | 0.19, 0.31 | 0.21, 0.33 |
+
+Every late page that `bench` listed was sent within 3 s of its server's first page or its restart, while the machine had almost no idle time.
+No server counted a late reply itself, so the time was lost outside its deadline: before it read the request, or after it replied. The hosts withheld more
+CPU in run 2, even in calm traffic. In both runs the senders fell behind a little, which counts against the scores.
 
 ## Lone windows over the goal
 
