@@ -67,6 +67,9 @@ Three things were wrong in the first version:
   - An ask that was repeated or bypassed was forgotten, and the home's answer to it thrown away. Its replacement started 200 ms behind, which is
     too late for a 300 ms backend even at the default deadline. That happened on one late ping, and at the onset of a slowdown, when the home
     briefly takes its backend for lost. We had reasoned only about homes that were rightly given up. Such asks are now kept for 2 s, and the first answer serves the lookup.
+- **A stalling asker waited 398 ms for a home that was cut off.** The audit saw it once, on half the cores that it needs. A late timer rightly voids the
+  evidence that a peer is silent, so a server whose timers are all late never bypasses one, and only the repeats are left: two, of 200 ms each.
+  Stalls of 15 ms reproduce it in virtual time. A repeat that gets no reply at all is now given up after half that, which leaves a fetch 150 ms.
 
 ## Smaller choices
 

@@ -100,22 +100,22 @@ final class Asker {
 
   void ask(Peer peer, List<Flight> flights) {
     List<Wanted> wanted = new ArrayList<>(flights.size());
-    // A repeat must accept the fetch that the first ask began.
-    long waitedNanos = Lease.NANOS;
     for (Flight flight : flights) {
-      waitedNanos = Math.min(waitedNanos, flight.waitedForHomeNanos);
       wanted.add(new Wanted(flight.backend.name(), flight.backend.dataset, flight.key));
     }
     long id;
+    OpenAsk ask;
     synchronized (this) {
       id = nextId++;
       long nowNanos = scheduler.nanos();
-      open.put(id, new OpenAsk(peer, flights, nowNanos));
+      ask = new OpenAsk(peer, flights, nowNanos);
+      open.put(id, ask);
       if (!watching) {
         scheduleWatch(nowNanos);
       }
     }
-    network.send(peer.name, new Ask(id, engine.maxAgeNanos() + waitedNanos, wanted));
+    // A repeat must accept the fetch that the first ask began.
+    network.send(peer.name, new Ask(id, engine.maxAgeNanos() + ask.waitedNanos, wanted));
   }
 
   void onReply(String from, Reply reply) {
@@ -279,7 +279,7 @@ final class Asker {
     for (Iterator<Map.Entry<Long, OpenAsk>> asks = open.entrySet().iterator(); asks.hasNext(); ) {
       Map.Entry<Long, OpenAsk> entry = asks.next();
       OpenAsk ask = entry.getValue();
-      if (ask.peer.prompt && nowNanos < ask.repeatNanos) {
+      if (ask.peer.prompt && nowNanos < ask.dueNanos()) {
         continue;
       }
       if (ask.acknowledged()) {

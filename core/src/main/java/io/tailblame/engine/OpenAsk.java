@@ -12,9 +12,10 @@ final class OpenAsk {
   final Peer peer;
   final long sentNanos;
 
-  /** When to ask again. That leaves over half of the shortest deadline for a second try. */
-  final long repeatNanos;
+  /** The least time that its flights have spent in earlier asks. */
+  final long waitedNanos;
 
+  private final long deadlineNanos;
   private final @Nullable Flight[] flights;
   private int unanswered;
   private long acknowledgedNanos = NOT_YET;
@@ -24,11 +25,23 @@ final class OpenAsk {
     this.sentNanos = sentNanos;
     this.flights = flights.toArray(new Flight[0]);
     this.unanswered = flights.size();
-    long deadlineNanos = Long.MAX_VALUE;
+    long shortestNanos = Long.MAX_VALUE;
+    long leastWaitedNanos = Lease.NANOS;
     for (Flight flight : flights) {
-      deadlineNanos = Math.min(deadlineNanos, flight.backend.settings.deadlineNanos());
+      shortestNanos = Math.min(shortestNanos, flight.backend.settings.deadlineNanos());
+      leastWaitedNanos = Math.min(leastWaitedNanos, flight.waitedForHomeNanos);
     }
-    this.repeatNanos = sentNanos + deadlineNanos * 2 / 5;
+    this.deadlineNanos = shortestNanos;
+    this.waitedNanos = leastWaitedNanos;
+  }
+
+  /**
+   * Returns when to give it up, even if the peer seems well. That leaves over half of the shortest
+   * deadline for a second try. A repeat that gets no reply at all must leave time for a third.
+   */
+  long dueNanos() {
+    boolean unheardRepeat = waitedNanos > 0 && !acknowledged();
+    return sentNanos + deadlineNanos * (unheardRepeat ? 1 : 2) / 5;
   }
 
   boolean acknowledged() {

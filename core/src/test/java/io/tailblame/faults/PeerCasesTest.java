@@ -199,6 +199,24 @@ class PeerCasesTest {
   }
 
   @Test
+  void anAskerThatKeepsStallingStillLeavesADeadHomeInTime() {
+    Server asker = start("a");
+    Server home = start("b");
+    cell.join();
+    Stream.of(asker, home).forEach(server -> server.fetchReplies.delay(80 * MS, 0));
+    Read read = asker.send(origin, KEY).get(0);
+    time.pass(5 * MS);
+    home.host.pause();
+    for (int stall = 0; stall < 40; stall++) {
+      asker.host.pause();
+      time.pass(15 * MS);
+      asker.host.resume(cell.random);
+      time.pass(MS);
+    }
+    assertThat(read.content).isEqualTo("v0");
+  }
+
+  @Test
   void aSlowBackendIsNotAskedTwice() {
     List<Server> servers = List.of(start("a"), start("b"), start("c"));
     cell.join();
