@@ -79,3 +79,11 @@ processor twice more. That change was not kept.
 
 An earlier try, [phasing the hop in over 6 s](real-processes.md#cold-jvms), had shown nothing. It was measured while the listener
 accepted one connection at a time, which hid everything else.
+
+## A lull between turns
+
+Since the cost is in waking for each message, `71dfaa9` let messages gather. An event loop that lost over a tenth of its time in the
+middle of its turns slept up to 4 ms between them, and then read many at once. With cores to spare it never slept.
+
+It helped when switched on and off within one run. But whole runs with a third of the cores taken showed no gain, and more failed
+pages. It also slept past timers. `3ce3edb` took it back. The trial's figures were not kept, so these findings rest on that commit's message.
