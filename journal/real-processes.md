@@ -107,9 +107,81 @@ Two of the ten pooled runs of forty servers at `883c062`, `f7b6130` and `c699a20
 - From then on `vmstat 5` ran beside the bench. In `lost-servers`, seed 1, five spans between 75 and 120 s each lost 21 to 30% to the host, and
   the windows there were over the goal. No promise was broken, where the overloaded run above had 35,770 late pages.
 
+`larkspur-quick`, seeds 1, 2 and 3, alternately, at `883c062`. The two late pages took 604 and 683 ms.
+
+| | `shared-lru`, pool off | `tail-blame`, pool on |
+| --- | --- | --- |
+| windows over goal | 0, 0, 0 | **9.7%**, 0, 0 |
+| slow pages, % | 0.067, 0.068, 0.065 | **4.8**, 0.0008, 0.0005 |
+| p99, ms | 85, 85, 85 | **437**, 19, 20 |
+| p50, ms | 12.3, 12.7, 12.3 | 8.1, 6.4, 6.6 |
+| miss ratio, % | 21.2, 21.1, 21.2 | 7.8, 3.5, 3.5 |
+| servers' cores | 9.5, 9.8, 9.5 | 15.2, 15.3, 15.6 |
+| backends' cores | 5.4, 5.4, 5.4 | 1.9, 1.4, 1.4 |
+| peer bytes a lookup | 0 | 539, 558, 553 |
+| violations | none | **2 `past_deadline`**, none, none |
+
+`lost-servers` at `f7b6130`, with no violation:
+
+| | seed 1 | seed 2 | seed 3 |
+| --- | --- | --- | --- |
+| healthy servers' pages: windows over goal, of 34 | **12** | 0 | 0 |
+| slow pages | 3.8% | 0.0004% | 0.008% |
+| p99 | 267 ms | 46 ms | 58 ms |
+| all pages: windows over goal | 15 | 3 | 3 |
+| slow pages | 4.6% | 0.67% | 0.68% |
+| most processor time lost to the host in 5 s | 30% | 12% | 7% |
+| the load kept up | no | yes | yes |
+
+The eight pooled `tail-blame` runs at `640d217` and `e1e7acc` are in [the results](../docs/bench-results.md). None was on a host that took as much, so they
+do not show that this is cured.
+
 Earlier single runs of `larkspur-quick` with `tail-blame`:
 
 | commit | pool | slow pages | p99 | miss ratio | servers' cores | pages past their deadline |
 | --- | --- | --- | --- | --- | --- | --- |
 | `e818810` | on | 0.059% | 75 ms | 4.4% | 16.0 | 4 |
 | `95adef1` | off | 0.068% | 84 ms | 21.4% | 13.3, cause not looked for | 0 |
+| `f7b6130` | off | 0.038% | 75 ms | 22.3% | 10.4 | 0 |
+
+At `f7b6130`, `static` had 4.4% of its pages slow unpooled, and 0.001% pooled.
+
+## Against the first version
+
+Pooled `larkspur-quick` with `--duration 230s`, which ends with the peak. Seeds 1, 2 and 3, alternately. The load kept up in all six runs.
+
+| | [first version](first-version.md), `8b7c7d6` | `c699a20` |
+| --- | --- | --- |
+| windows over goal | 0, 0, 0 | 0, 0, 0 |
+| slow pages, % | 0.0017, 0.0016, 0.0014 | 0.0007, 0.0011, 0.0007 |
+| p99, ms | 31.0, 23.1, 21.9 | 23.0, 19.9, 21.3 |
+| p50, ms | 7.5, 7.0, 7.0 | 7.2, 6.9, 7.0 |
+| miss ratio, % | 4.06, 4.04, 4.05 | 3.97, 3.95, 3.96 |
+| servers' cores | 16.2, 16.1, 15.9 | 16.2, 16.4, 16.3 |
+| peer bytes a lookup | 477, 478, 478 | 509, 512, 510 |
+| p99 of the cold start's first 5 s, ms | 1,245, 733, 647 | 369, 444, 463 |
+| violations, all `past_deadline` | 2,555, 397, 178 | none |
+
+The gain is in the cold start, and in half the slow pages. Otherwise latency is about the same, for 2% more processor time and 7% more peer bytes.
+
+## The sidecar
+
+Since 0.3.0 the sidecar asks Linux when a request arrived. To see what that costs, `./tailblame versus --data 1GB --duration 2s` ran with
+no rivals, alternately, three times each. Thousands of pages a second:
+
+| values | 0.2.0, `947764d` | `f0f819f` |
+| --- | --- | --- |
+| 200B | 99, 82, 81 | 111, 86, 113 |
+| 2KB | 53, 40, 39 | 39, 34, 51 |
+| 20KB | 10.3, 9.5, 11.5 | 8.6, 8.2, 11.4 |
+
+A cost for each request would show most at 200B, where the later commit is ahead. At 20KB it was behind in all three pairs, by 1 to 16%. One commit's runs
+differ by up to half, so this shows no change, and cannot rule out a small one.
+
+An earlier sitting with the rivals, at `c699a20`, gave the largest ratios that we saw, because Redis and Valkey were slow in it:
+
+| values | tailblame | Redis 8.8 | Valkey 9.1 | memcached 1.6.18 | over the better of Redis and Valkey |
+| --- | --- | --- | --- | --- | --- |
+| 200B | 81,400 | 20,000 | 19,100 | 50,600 | 4.1x |
+| 2KB | 53,100 | 18,200 | 16,300 | 44,700 | 2.9x |
+| 20KB | 10,100 | 2,670 | 2,720 | 9,960 | 3.7x |
