@@ -34,7 +34,7 @@ cold; [real-processes.md](real-processes.md) says why. Each commit ran its own c
 
 ## `c699a20` against it
 
-The figures are in [the results](../docs/bench-results.md#against-the-first-version). The runs used the scenario as it is, stopped at 410 s, so
+The figures are in [real-processes.md](real-processes.md#against-the-first-version). The runs used the scenario as it is, stopped at 410 s, so
 they cover the cold start, the ramp and the whole peak. Each commit ran its own load, backends and checker.
 
 The first version exited 1 in all three runs and `c699a20` in none. The late pages that we saw listed were from the cold start, the

@@ -80,12 +80,12 @@ kernel's copy too, but nothing says when the client has read those pages, so the
 | the second only | 77 / 46 / 52 | 37 / 25 / 36 | 6.3 / 2.5 / 7.2 |
 
 Redis reached 46,000 at 200 B in that second sitting, and Valkey 30,000 at 2 KB in one trial of the last. Against
-those, the current ratios would be 2.1 and 1.6.
+those, the ratios of that time would be 2.1 and 1.6.
 
 ## Another sitting
 
-The manual's command at 85e3e3f, on another machine of the same kind, with BBR as its default. The protocol code barely changed between this and the
-manual's run, yet Redis and Valkey were up to twice as fast here. So the larger ratios there come from the machine, and are no gain of ours.
+The manual's command at 85e3e3f, on another machine of the same kind, with BBR as its default. The protocol code barely changed between this and
+[the run at c699a20](real-processes.md#the-sidecar), yet Redis and Valkey were up to twice as fast here. So the larger ratios there come from the machine, and are no gain of ours.
 
 | values | tailblame | Redis 8.8 | Valkey 9.1 | memcached 1.6.18 | twice Redis and Valkey | ahead of memcached |
 | --- | --- | --- | --- | --- | --- | --- |
