@@ -97,3 +97,32 @@ The generator overloads backends without asking whether space could save them. I
 first held-out set, a 16 GB cache left 94% of the slow pages in the median. So the median ratio of any allocator is pinned near 1, and the gain
 shows in the mean and in the minority of scenarios where space matters. A generator that kept only curable overloads would give
 a far better headline. Changing it after seeing held-out results would have been fitting the test, so it stands.
+
+Sets of 40 or so also differ a good deal, so one of them says little about a change to the allocator.
+
+| seeds from | release | hard | median against the best baseline | the same for a 16 GB cache | over 20% worse |
+| --- | --- | --- | --- | --- | --- |
+| 60000 | 0.2.0 | 29 of 40 | 1.00 | 0.98 | 2 at one seed, none over three |
+| 80000 | 0.3.0 | 41 of 48 | 0.94 | 0.40 | 4, and all over three |
+
+The second set is easier to cure, so its better median is not the allocator's doing: on the first, 0.3.0 still gives 1.00. It also takes away an excuse.
+A far larger cache does reach a half there, and we do not know how much of that gap a perfect split could close.
+
+We read the traces of its two worst losses, and changed nothing, so that the set stays unseen. In 80046 a backend at a third of its true ceiling, which had
+never queued, was squeezed from 14% of the cache to 9% as the fleet's peak began. Its own surge then came on top, and one shared cache, which gave it 33%,
+stayed just under the ceiling. `Harm` takes future traffic as the larger of the present and a surge on the usual, and never their product. That is the
+first thing to try. In 80010 two backends of about 1 MB each gave up rare keys that 38 servers then took minutes to see again.
+
+## 0.2.0 against 0.3.0
+
+`larkspur` at true size, pool off, three seeds, as *windows over goal / slow pages*. The change between them is [when prefetching starts](refetch.md#when-to-start-and-when-to-stop).
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| `tail-blame` | 0.28% / 0.129% | 0% / 0.028% |
+| one shared cache, prefetching | 0.65% / 0.252% | 0.46% / 0.214% |
+| `tail-blame` on `long-spells` | 0% / 0.0048% | 0% / 0.0056% |
+| `tail-blame` on the blind scenarios, everything heard | 1.7 to 3.3% of windows | 2.5 to 5.0% |
+
+The last two got worse, and we did not find which change did it. Running every baseline again, and not carrying old figures forward, is also how we found that
+[seeding had weakened Caffeine](simulator.md#seeding-caffeine).
