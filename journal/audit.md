@@ -63,14 +63,14 @@ Some of those have no fix.
 
 ## What it found in 0.3.0
 
-No fault of the product was first found here, and two holes in the audit were.
+It found [two faults of the product](#e1e7acc-and-8f282f8) late, and two holes in itself before that.
 
 | hole | evidence | now |
 | --- | --- | --- |
 | `ONE_QUERY` judged nothing, and the run still passed. The pile-up came after a quiet spell, and a source sends no query to a paused database over a connection that has lain idle. | 0 cases in 20 runs of 20. | Each server reads from the database just before the pause: 8 cases a run (d1b269f). |
 | A service that takes 300 ms counted as down, since under load it fills `max_fetches`. That excused a real fault: with pooling, lookups timed out although it answered in time. The asker dropped the home's answer and began a fetch of its own, 200 ms in. | Found by following the README with a slow service. | The slowdowns have no other load, and excuse nothing. With seed 108 they failed 223 lookups at 3ce3edb, and none once it was mended (45737bf). |
 
-These are the runs before the release's commit, on virtual machines of 8 AMD EPYC cores. Only the one in bold broke a line.
+These are the runs before e1e7acc, on virtual machines of 8 AMD EPYC cores. Only the one in bold broke a line.
 
 | product | runs, as seed and pool | reads | faults |
 | --- | --- | --- | --- |
@@ -83,10 +83,30 @@ These are the runs before the release's commit, on virtual machines of 8 AMD EPY
 
 The example's check, the twelve runs of events and `scripts/takeover 10` were clean at 3ce3edb too.
 
-The three runs on 4 cores were clean at 3ce3edb, and two of them failed at the release's commit. The machines differed: the same runs on 8 cores
+The three runs on 4 cores were clean at 3ce3edb, and two of them failed at e1e7acc. The machines differed: the same runs on 8 cores
 kept 34 to 38% busy the first time, and 44 to 50% the second, with the pool off too. The two commits were not compared on one machine.
 
 An earlier run of seed 90 had broken `FEEDS_RETURN`, with 7 of 50 keys fetched again where 5 are allowed. It was never explained, and did not recur.
+
+### e1e7acc and 8f282f8
+
+At e1e7acc, 20 runs on 8 cores broke no line, in 199 million reads under 3,910 faults: 18 on (200 s), 27 on (`--pause-redis`), 43, 54, 201, 203, 205 and
+206 on, 202 and 204 off; 41, 51, 53, 90 and upgrade 52, each on and off. `scripts/chaos 1 20` had no violation in 188 million reads under 3,158 faults,
+and its longest page took 511 ms.
+
+Three more runs, on 4 cores, judged 22 million reads under 655 faults, and none was wrong or stale. Seed 41 off was clean. Seed 18 on broke `DEADLINE` 3 times and
+`CONTAINED` twice, and 41 on broke them 12 and 5 times. The late pages that were printed came in a volley of large values and took up to 0.68 s, and one
+lookup timed out early then. Three lookups timed out on a cold fleet. Three waited 0.38 s for a home that was cut off, which led to
+[8f282f8](pool.md). The same two seeds had more violations after that fix, on other machines that judged a quarter to a third fewer reads.
+The two commits were not compared on one machine.
+
+Two findings at 8f282f8 are open.
+
+- **`STANDS_BY`, seed 303 off.** controller-1 was unheard from 32.1 to 38.1 s, server-2 was dead, and server-0 was cut from both controllers until 34.6 s.
+  controller-0 led from 34.2 s. controller-1 stood by at 34.5 s, led again at 34.8 s, and stood by at 38.4 s, when server-3 had its policy 18.
+  A guess: server-0's first report after its cut did not yet name the new leader, and tipped the count.
+- **`FEEDS_RETURN`, seed 41 on, 4 cores.** Of 50 keys on a direct Redis feed, 23 hit and 19 had expired, so eviction does not explain this one.
+  The line counts only the server's own fetches, here 6. With pooling it overlooks misses that a peer answers.
 
 ## The results of 0.2.0
 
