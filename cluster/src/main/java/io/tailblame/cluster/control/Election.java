@@ -10,9 +10,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Controllers never talk to each other. Servers say whom they see leading, so a leader is one
  * that reaches the servers, which is all that matters. A standby leads when most servers see nobody
- * else do so, and a leader yields when most see a rival that outranks it, or see a rival and do not
- * hear it. One that returns does not unseat a working leader. Two may lead at once, which is
- * harmless: versions order their policies.
+ * else do so and some hear it, and a leader yields when most see a rival that outranks it, or see a
+ * rival and do not hear it. One that returns does not unseat a working leader. Two may lead at
+ * once, which is harmless: versions order their policies.
  *
  * <p>After a start, a pause or a time of hearing nothing, whatever it believes is old, and so may
  * be the reports waiting in its sockets. It listens until servers have echoed a tick sent since
@@ -78,11 +78,11 @@ final class Election {
       role = Role.LISTENING;
     } else if (observeOnly) {
       role = Role.OBSERVING;
-    } else if (rival == null
-        || (role == Role.LEADING && prevails(rival, heard) && roster.mostHear(self))) {
-      role = Role.LEADING;
+    } else if (role == Role.LEADING) {
+      boolean stays = rival == null || (prevails(rival, heard) && roster.mostHear(self));
+      role = stays ? Role.LEADING : Role.STANDBY;
     } else {
-      role = Role.STANDBY;
+      role = rival == null && roster.hearers(self) > 0 ? Role.LEADING : Role.STANDBY;
     }
     leads = role == Role.LEADING && roster.silentNanos(nowNanos) <= DEAF_NANOS ? heard : 0;
   }

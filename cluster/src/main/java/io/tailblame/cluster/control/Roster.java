@@ -155,13 +155,14 @@ final class Roster {
 
   /** Returns whether at least half of the servers hear a controller. */
   boolean mostHear(ControllerId controller) {
-    List<Entry> voters = voters();
-    long hearing =
-        voters.stream()
-            .flatMap(voter -> voter.echoes().stream())
-            .filter(echo -> echo.controller().equals(controller) && echo.heldNanos() <= CLAIM_NANOS)
-            .count();
-    return 2 * hearing >= voters.size();
+    return 2 * hearers(controller) >= voters().size();
+  }
+
+  long hearers(ControllerId controller) {
+    return voters().stream()
+        .flatMap(voter -> voter.echoes().stream())
+        .filter(echo -> echo.controller().equals(controller) && echo.heldNanos() <= CLAIM_NANOS)
+        .count();
   }
 
   private List<Entry> voters() {

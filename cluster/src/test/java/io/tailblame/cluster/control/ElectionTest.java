@@ -71,6 +71,26 @@ class ElectionTest {
   }
 
   @Test
+  void aStandbyThatNoServerHearsDoesNotLeadWhenItLosesSightOfTheLeader() {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedFleet fleet = settled(seed, 2);
+      ControllerProcess standby = standby(fleet);
+      String leader = fleet.leaders().get(0).name;
+      fleet.servers.forEach(server -> fleet.cuts.add(standby.name + ">" + server.name));
+      // Its only news is now from one server, which cannot see the leader.
+      fleet.cuts.add(leader + ">" + fleet.servers.get(0).name);
+      fleet.servers.stream()
+          .skip(1)
+          .forEach(server -> fleet.cuts.add(server.name + ">" + standby.name));
+      fleet.time.runMillis(4000);
+      fleet.cuts.clear();
+      fleet.time.runMillis(10_000);
+      fleet.assertSettled();
+      assertThat(fleet.leaders()).map(each -> each.name).containsExactly(leader);
+    }
+  }
+
+  @Test
   void aThousandServersReportLessOftenAndAreStillTakenOverInTime() {
     SimulatedFleet fleet = new SimulatedFleet(1, 2, 1000);
     fleet.time.runMillis(10_000);
