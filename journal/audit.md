@@ -105,6 +105,7 @@ Two findings at 8f282f8 are open.
 - **`STANDS_BY`, seed 303 off.** controller-1 was unheard from 32.1 to 38.1 s, server-2 was dead, and server-0 was cut from both controllers until 34.6 s.
   controller-0 led from 34.2 s. controller-1 stood by at 34.5 s, led again at 34.8 s, and stood by at 38.4 s, when server-3 had its policy 18.
   A guess: server-0's first report after its cut did not yet name the new leader, and tipped the count.
+  6ca19aa [mends it](controllers.md#a-leader-that-can-hear-but-is-not-heard), and the seed was then clean.
 - **`FEEDS_RETURN`, seed 41 on, 4 cores.** Of 50 keys on a direct Redis feed, 23 hit and 19 had expired, so eviction does not explain this one.
   The line counts only the server's own fetches, here 6. With pooling it overlooks misses that a peer answers.
 
