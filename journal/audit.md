@@ -100,7 +100,7 @@ lookup timed out early then. Three lookups timed out on a cold fleet. Three wait
 [8f282f8](pool.md). The same two seeds had more violations after that fix, on other machines that judged a quarter to a third fewer reads.
 The two commits were not compared on one machine.
 
-Two findings at 8f282f8 are open.
+There were two findings at 8f282f8, and the second is open.
 
 - **`STANDS_BY`, seed 303 off.** controller-1 was unheard from 32.1 to 38.1 s, server-2 was dead, and server-0 was cut from both controllers until 34.6 s.
   controller-0 led from 34.2 s. controller-1 stood by at 34.5 s, led again at 34.8 s, and stood by at 38.4 s, when server-3 had its policy 18.
