@@ -203,7 +203,7 @@ class PeerCasesTest {
     Server asker = start("a");
     Server home = start("b");
     cell.join();
-    Stream.of(asker, home).forEach(server -> server.fetchReplies.delay(80 * MS, 0));
+    answerFetchesAfter(80 * MS);
     Read read = asker.send(origin, KEY).get(0);
     time.pass(5 * MS);
     home.host.pause();
@@ -241,7 +241,7 @@ class PeerCasesTest {
     Server asker = cell.start("a", noFeed);
     Server home = cell.start("b", noFeed);
     cell.join();
-    Stream.of(asker, home).forEach(server -> server.fetchReplies.delay(answerMs * MS, 0));
+    answerFetchesAfter(answerMs * MS);
     List<Read> firstReads = missFor(asker, SECOND);
     time.pass(2 * SECOND);
     assertThat(firstReads).allMatch(read -> read.content.equals("v0"));
@@ -259,7 +259,7 @@ class PeerCasesTest {
     Server asker = start("a");
     Server home = start("b");
     cell.join();
-    Stream.of(asker, home).forEach(server -> server.fetchReplies.delay(350 * MS, 0));
+    answerFetchesAfter(350 * MS);
     Read read = asker.send(origin, KEY).get(0);
     time.pass(110 * MS);
     home.host.pause();
@@ -272,6 +272,10 @@ class PeerCasesTest {
 
   private Server start(String name) {
     return cell.start(name, settings -> settings);
+  }
+
+  private void answerFetchesAfter(long nanos) {
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(nanos, 0));
   }
 
   /** Looks up a new key every 5 ms. */
