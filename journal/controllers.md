@@ -63,6 +63,6 @@ The outside check then cut the other way. The standby took over in time, but the
 and took the lead back when the cut healed. Rank settles a contest between two that servers can hear, and this was none. A leader now also yields to any rival
 when under half of the servers echo its own recent ticks. With no rival it goes on leading, since standing down would help nobody.
 
-That left a hole, which the audit found in one run of some fifty. The unheard controller stood by, lost sight of its successor for a moment, led again, and had one
+That left a hole, which the audit found in one run of some sixty. The unheard controller stood by, lost sight of its successor for a moment, led again, and had one
 policy applied when its link healed. A server that had itself just been cut off probably tipped the count; a test in virtual time gets the same result that way.
 A controller now starts to lead only if some server hears it. We did not ask for half of them, since that could leave the servers that do hear it with no leader.

@@ -70,6 +70,8 @@ Three things were wrong in the first version:
 - **A stalling asker waited 398 ms for a home that was cut off.** The audit saw it once, on half the cores that it needs. A late timer rightly voids the
   evidence that a peer is silent, so a server whose timers are all late never bypasses one, and only the repeats are left: two, of 200 ms each.
   Stalls of 15 ms reproduce it in virtual time. A repeat that gets no reply at all is now given up after half that, which leaves a fetch 150 ms.
+  Two other cures were weighed and not built. Bypassing on an unanswered ping comes too late in a busy cell, where the ping leaves only 20 ms before the repeat.
+  Giving up after a tenth of the deadline would fetch twice from a slow backend whenever a hop takes 50 ms.
 
 ## Smaller choices
 
