@@ -48,6 +48,8 @@ final class BackendModel implements Memory {
 
   double copyBytes;
 
+  String name = "";
+
   /**
    * What a plain cache would give it: the larger of an equal share and its part of a shared one.
    */

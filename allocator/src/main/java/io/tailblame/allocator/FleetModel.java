@@ -32,7 +32,9 @@ final class FleetModel {
   }
 
   BackendModel of(String backend) {
-    return models.computeIfAbsent(backend, unused -> new BackendModel());
+    BackendModel model = models.computeIfAbsent(backend, unused -> new BackendModel());
+    model.name = backend;
+    return model;
   }
 
   /** Learns from an observation that has some pages in it, and looks ahead for these backends. */

@@ -47,6 +47,9 @@ final class Harm {
   /** Its load is lookups a second times slowdown: its fetches if all missed and it were well. */
   private record State(double chance, double load, double partOverGoal) {}
 
+  static final double ORACLE = Truth.knob("oracle", 0);
+  static final double HORIZON = Truth.knob("horizon", 1);
+  final Truth truth;
   final Ceiling ceiling;
 
   private final List<State> states = new ArrayList<>();
@@ -60,7 +63,10 @@ final class Harm {
     this.model = model;
     this.outlook = outlook;
     plainRatio = model.fetchRatioAt(model.plainBytes);
-    ceiling = Ceiling.of(model, plainRatio);
+    truth =
+        ORACLE == 0 ? null : Truth.source.apply(model.name, HORIZON * outlook.lagSeconds());
+    ceiling =
+        ORACLE == 2 ? new Ceiling(truth.ceiling(), true, 1) : Ceiling.of(model, plainRatio);
     lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
     double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
     harmPerRatio =
@@ -86,6 +92,10 @@ final class Harm {
   }
 
   double at(double fetchRatio) {
+    if (ORACLE == 1) {
+      return truth.slowPages(fetchRatio, outlook.goalNanos() / 1e9) / outlook.pagesPerSecond()
+          + 1e-3 * fetchRatio * ofWaits(model.speed.usualNanos());
+    }
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
     double ordinaryRatio = Math.min(fetchRatio, ORDINARY * plainRatio);

@@ -35,12 +35,41 @@ final class SimControl {
     this.time = time;
     machine = time.newService();
     settings = new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
+    io.tailblame.allocator.Truth.source = this::truth;
     machine.at(0, this::startIfDue);
     for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
       machine.at(spell.startNanos(), this::kill);
       machine.at(spell.endNanos(), this::startIfDue);
     }
     machine.repeat(0, Controller.TICK_NANOS, this::tick);
+  }
+
+  private io.tailblame.allocator.Truth truth(String name, double horizon) {
+    var backends = world.scenario.backends();
+    int index = backends.stream().map(b -> b.name()).toList().indexOf(name);
+    var spec = backends.get(index);
+    Map<Long, double[]> bins = new java.util.TreeMap<>();
+    long from = Math.max(machine.nanos(), world.scenario.warmupNanos());
+    for (long at = from; at < world.scenario.endNanos(); at += 1_000_000_000L) {
+      double weight = Math.exp(-(at - from) / 1e9 / horizon) / horizon;
+      double pages = world.scenario.pages().perSecondAt(at) * spec.onPages();
+      double lookups = pages * spec.lookups() * world.timeline.traffic(index, at);
+      double slowdown = world.timeline.slowdown(index, at);
+      long key = 1000 * Math.round(6 * Math.log(slowdown)) + Math.round(6 * Math.log(lookups));
+      double[] bin = bins.computeIfAbsent(key, k -> new double[4]);
+      bin[0] += weight;
+      bin[1] += weight * slowdown;
+      bin[2] += weight * lookups;
+      bin[3] += weight * pages;
+    }
+    return new io.tailblame.allocator.Truth(
+        spec.workers(),
+        spec.serviceNanos() / 1e9,
+        spec.serviceSigma(),
+        bins.values().stream()
+            .filter(b -> b[0] > 1e-9)
+            .map(b -> new io.tailblame.allocator.Truth.State(b[0], b[1] / b[0], b[2] / b[0], b[3] / b[0]))
+            .toList());
   }
 
   /** Adds a server, before the run. */
