@@ -27,6 +27,17 @@ final class BackendModel implements Memory {
   final Speed speed = new Speed();
   final Spells slowdowns = new Spells();
   final Spells surges = new Spells();
+  final Spells ownSurges = new Spells();
+  final Spells peaks = new Spells();
+  final Average pagesNow = new Average();
+  final Average pagesUsual = new Average();
+  final Average plainHarm = new Average();
+  final Average lagged = new Average();
+  double peak = 1;
+  double rise;
+  double suddenRise;
+  private double topDegree;
+  private double topSurprise;
   final PoolChoice pool = new PoolChoice();
   final Average lookupsPerSecond = new Average();
   final Average usualLookupsPerSecond = new Average();
@@ -87,6 +98,19 @@ final class BackendModel implements Memory {
     slowdowns.learn(speed.slowdown(), seconds);
     double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
     surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
+    pagesNow.add(fleet.pages().perSecond(), heardSeconds, recent);
+    pagesUsual.add(fleet.pages().perSecond(), heardSeconds, Average.kept(heardSeconds, USUAL_SECONDS));
+    double level = pagesNow.get() / pagesUsual.get();
+    peak = level > CALM_TRAFFIC ? level : 1;
+    peaks.learn(peak, seconds);
+    ownSurges.learn(surge / level > CALM_TRAFFIC ? surge / level : 1, seconds);
+    double degree = Spells.degree(speed.slowdown());
+    lagged.add(degree, seconds, Average.kept(seconds, turnoverSeconds / 2));
+    double surprise = Math.max(0, degree - lagged.get());
+    rise += Math.max(0, degree - topDegree);
+    suddenRise += Math.max(0, surprise - topSurprise);
+    topDegree = degree == 0 ? 0 : Math.max(topDegree, degree);
+    topSurprise = degree == 0 ? 0 : Math.max(topSurprise, surprise);
     double kept = Average.kept(seconds, Spells.MEMORY_SECONDS);
     boolean overloaded = speed.isQueueing() && slowdowns.watchedSeconds() > COLD_SECONDS;
     queuedSeconds = queuedSeconds * kept + (overloaded ? seconds : 0);
@@ -148,6 +172,10 @@ final class BackendModel implements Memory {
     double slow = blocked.perSecondOver(goalNanos) + alsoBlocked.perSecondOver(goalNanos);
     double harm = Harm.ofSlowPages(Math.min(1, slow / pagesPerSecond));
     double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio.get());
+    double plain = Math.max(LEAST_FETCH_RATIO, fetchRatioAt(plainBytes));
+    if (slowdowns.watchedSeconds() > COLD_SECONDS) {
+      plainHarm.add(Math.min(1, harm * Math.pow(plain / ratio, 3)), seconds, Average.kept(seconds, USUAL_SECONDS));
+    }
     harmPerCubedRatio.add(harm / Math.pow(ratio, 3), seconds, Average.kept(seconds, USUAL_SECONDS));
   }
 

@@ -7,14 +7,14 @@ package io.tailblame.allocator;
  * @param measured whether it has queued there
  * @param guess where an unmeasured ceiling is as likely to be under as over, before any proof
  */
-record Ceiling(double proven, boolean measured, double guess) {
+record Ceiling(double proven, boolean measured, double guess, double shape) {
   /** A backend is guessed to be sized for this many times the load under a plain cache. */
   private static final double PROVISIONING = 5;
 
   /** Takes the fetches for each lookup that a plain cache would give. */
   static Ceiling of(BackendModel model, double plainRatio) {
-    double guess = PROVISIONING * plainRatio * model.usualLookupsPerSecond.get();
-    return new Ceiling(model.speed.provenPerSecond(), model.speed.hasKnownCeiling(), guess + 1e-9);
+    double guess = Truth.knob("prov", 5) * plainRatio * model.usualLookupsPerSecond.get();
+    return new Ceiling(model.speed.provenPerSecond(), model.speed.hasKnownCeiling(), guess + 1e-9, Truth.knob("shape", 4));
   }
 
   /** Returns a load as a part of the ceiling, measured or assumed. */
@@ -34,8 +34,12 @@ record Ceiling(double proven, boolean measured, double guess) {
       double odds = fourth(load / proven) * square(load / proven);
       return odds / (1 + odds);
     }
-    double odds = fourth(load / guess);
-    return Math.max(0, odds - fourth(proven / guess)) / (1 + odds);
+    double odds = power(load / guess);
+    return Math.max(0, odds - power(proven / guess)) / (1 + odds);
+  }
+
+  private double power(double x) {
+    return shape == 4 ? fourth(x) : shape == 3 ? x * x * x : x * x;
   }
 
   private static double square(double x) {

@@ -13,7 +13,7 @@ final class Claim {
   private static final double LEAST_OF_EQUAL = 0.02;
 
   /** A donor's fetches may grow by this part each second, and by less as it nears its ceiling. */
-  private static final double BEARABLE_GROWTH = 0.05;
+  private final double BEARABLE_GROWTH = Truth.knob("bear", 0.05);
 
   /** A backend that uses less than this part of its ceiling can bear as much as one that does. */
   private static final double IDLE = 0.1;
@@ -31,7 +31,7 @@ final class Claim {
   private static final double NEGLIGIBLE_CUT = 0.01;
 
   /** It may hold this many times the space that is of use, since the curve is from a sample. */
-  private static final double SLACK = 2;
+  private final double SLACK = Truth.knob("slack", 2);
 
   private static final double SLACK_OF_CACHE = 0.01;
 

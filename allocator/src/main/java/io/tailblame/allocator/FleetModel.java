@@ -68,7 +68,10 @@ final class FleetModel {
         turnoverSeconds + observation.ageSeconds() + observation.seconds(),
         meanSlowdowns(all),
         novelty(all),
-        trust(all));
+        trust(all),
+        all.stream().mapToDouble(m -> m.plainHarm.get()).average().orElse(0),
+        all.stream().mapToDouble(m -> m.slowdowns.onset).sum()
+            / (all.stream().mapToDouble(m -> m.slowdowns.count()).sum() + 1e-9));
   }
 
   byte[] toBytes() {
@@ -111,7 +114,7 @@ final class FleetModel {
       spells += count;
       onlyOnes += count < 1.5 ? count : 0;
     }
-    return Math.max(LEAST_NOVELTY, Math.min(MOST_NOVELTY, (onlyOnes + 0.5) / (spells + 1)));
+    return Math.max(LEAST_NOVELTY, Math.min(Truth.knob("nov", MOST_NOVELTY), (onlyOnes + 0.5) / (spells + 1)));
   }
 
   private static double trust(List<BackendModel> all) {

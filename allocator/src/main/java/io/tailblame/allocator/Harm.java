@@ -28,7 +28,7 @@ final class Harm {
    * A calm record speaks only for ordinary loads: up to this many times that of a plain cache. Past
    * that, the guess at a ceiling counts in full.
    */
-  private static final double ORDINARY = 1.5;
+  private double ORDINARY = Truth.knob("ordinary", 1.5);
 
   private static final double SHORTEST_SPELL_SECONDS = 30;
   private static final double NEGLIGIBLE_CHANCE = 1e-7;
@@ -36,19 +36,24 @@ final class Harm {
   /** The harm of all pages being slow, on top of the breach itself. */
   private static final double SLOW_PAGE_WEIGHT = 6;
 
-  private static final double PAST_WEIGHT = 0.2;
+  private final double EXCESS = Truth.knob("excess", 6);
+
+  private final double PAST_WEIGHT = Truth.knob("past", 0.2);
+  private final double OTHERS = Truth.knob("others", 0);
+  private final double PRODUCT = Truth.knob("product", 0);
+  private final double SUDDEN = Truth.knob("sudden", 0);
 
   /** The harm of all the blame, with the p99 at the goal. */
-  private static final double BLAME_WEIGHT = 0.02;
+  private final double BLAME_WEIGHT = Truth.knob("blame", 0.02);
 
   /** The harm of each page's waits adding up to the goal. */
-  private static final double WAIT_WEIGHT = 0.002;
+  private final double WAIT_WEIGHT = Truth.knob("wait", 0.002);
 
   /** Its load is lookups a second times slowdown: its fetches if all missed and it were well. */
   private record State(double chance, double load, double partOverGoal) {}
 
-  static final double ORACLE = Truth.knob("oracle", 0);
-  static final double HORIZON = Truth.knob("horizon", 1);
+  final double ORACLE = Truth.knob("oracle", 0);
+  final double HORIZON = Truth.knob("horizon", 1);
   final Truth truth;
   final Ceiling ceiling;
 
@@ -64,10 +69,14 @@ final class Harm {
     this.outlook = outlook;
     plainRatio = model.fetchRatioAt(model.plainBytes);
     truth =
-        ORACLE == 0 ? null : Truth.source.apply(model.name, HORIZON * outlook.lagSeconds());
+        ORACLE == 0 ? null : Truth.SOURCE.get().apply(model.name, HORIZON * outlook.lagSeconds());
     ceiling =
-        ORACLE == 2 ? new Ceiling(truth.ceiling(), true, 1) : Ceiling.of(model, plainRatio);
+        ORACLE == 2 ? new Ceiling(truth.ceiling(), true, 1, 4) : Ceiling.of(model, plainRatio);
     lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
+    if (SUDDEN > 0) {
+      double refill = model.plainBytes / Math.max(1e-9, model.fillPerSecond.get());
+      ORDINARY = 1 + (ORDINARY - 1) * Math.min(1, SUDDEN * outlook.suddenness() / refill);
+    }
     double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
     harmPerRatio =
         BLAME_WEIGHT * model.urgentBlame.get() / presentRatio
@@ -75,7 +84,7 @@ final class Harm {
 
     double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), outlook.novelty());
     double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
-    double presence = spellSeconds / (spellSeconds + outlook.lagSeconds());
+    double presence = spellSeconds / (spellSeconds + Truth.knob("lag", 1) * outlook.lagSeconds());
     addPresent(presence, slowdowns);
     addFuture(1 - presence, slowdowns);
   }
@@ -97,17 +106,18 @@ final class Harm {
           + 1e-3 * fetchRatio * ofWaits(model.speed.usualNanos());
     }
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
-    double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
+    double doubt = ceiling.measured() ? 0 : (1 - outlook.trust());
     double ordinaryRatio = Math.min(fetchRatio, ORDINARY * plainRatio);
     double harm =
         harmPerRatio * fetchRatio
-            + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio);
+            + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio)
+            + OTHERS * outlook.novelty() * outlook.plainHarm() * Math.pow(fetchRatio / Math.max(0.02, plainRatio), 3);
     for (State state : states) {
       double overload =
           ceiling.chanceOfOverload(fetchRatio * state.load)
               - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
       double excess = 1 - Math.sqrt(Math.sqrt(1 - overload));
-      double overloaded = overload + SLOW_PAGE_WEIGHT * missingPages * excess;
+      double overloaded = overload + EXCESS * missingPages * excess;
       double otherwise = ofSlowPages(missingPages * state.partOverGoal);
       harm += state.chance * (overloaded + (1 - overload) * otherwise);
     }
@@ -140,7 +150,21 @@ final class Harm {
 
   private void addFuture(double chance, double[] slowdowns) {
     double[] surges = model.surges.forecast(ORDINARY_DAY, ORDINARY_DAY_WEIGHT);
-    for (int surge = 0; surge < Spells.DEGREES; surge++) {
+    if (PRODUCT > 0) {
+      double[] own = model.ownSurges.history();
+      double[] fleet = model.peaks.forecast(ORDINARY_DAY, ORDINARY_DAY_WEIGHT);
+      double[] both = new double[2 * Spells.DEGREES];
+      for (int i = 0; i < Spells.DEGREES; i++) {
+        for (int j = 0; j < Spells.DEGREES; j++) {
+          double level = Math.max(j, Spells.degree(model.peak));
+          double at = i + level;
+          both[(int) at] += own[i] * fleet[j] * (1 - at % 1);
+          both[(int) at + 1] += own[i] * fleet[j] * (at % 1);
+        }
+      }
+      surges = both;
+    }
+    for (int surge = 0; surge < surges.length; surge++) {
       double surged = model.usualLookupsPerSecond.get() * Spells.multiple(surge);
       double lookups = Math.max(model.lookupsPerSecond.get(), surged);
       for (int degree = 0; degree < Spells.DEGREES; degree++) {

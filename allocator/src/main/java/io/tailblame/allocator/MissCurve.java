@@ -16,7 +16,7 @@ import java.util.function.DoubleUnaryOperator;
  */
 final class MissCurve implements Memory {
   private static final int CLASSES = HeatScale.CLASSES;
-  private static final double MARGIN = 0.3;
+  private final double MARGIN = Truth.knob("margin", 0.3);
 
   private final Series usesSeries;
   private final Series bytesSeries;

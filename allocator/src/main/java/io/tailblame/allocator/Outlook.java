@@ -19,4 +19,6 @@ record Outlook(
     double lagSeconds,
     double[] slowdowns,
     double novelty,
-    double trust) {}
+    double trust,
+    double plainHarm,
+    double suddenness) {}

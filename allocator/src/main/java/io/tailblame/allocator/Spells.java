@@ -24,6 +24,7 @@ final class Spells implements Memory {
 
   private final double[] seconds = new double[DEGREES];
   private double count;
+  double onset;
   private double presentSeconds;
   private double severeSeconds;
 
@@ -47,6 +48,10 @@ final class Spells implements Memory {
     boolean counted = severeSeconds >= COUNTED_SECONDS;
     presentSeconds = multiple > 1 ? presentSeconds + elapsedSeconds : 0;
     severeSeconds = multiple > 1 ? severeSeconds + (multiple >= 2 ? elapsedSeconds : 0) : 0;
+    if (!counted && severeSeconds >= COUNTED_SECONDS) {
+      onset += presentSeconds - severeSeconds;
+    }
+    onset *= kept;
     count = count * kept + (!counted && severeSeconds >= COUNTED_SECONDS ? 1 : 0);
   }
 

@@ -26,6 +26,7 @@ final class TailBlame implements Allocator {
 
   private final AllocatorSettings settings;
   private final FleetModel fleet;
+  private int steps;
 
   TailBlame(AllocatorSettings settings) {
     this.settings = settings;
@@ -43,6 +44,9 @@ final class TailBlame implements Allocator {
       return withoutNews(split, current);
     }
     Outlook outlook = fleet.learn(observation, split.names, current.fetchBudgets().keySet());
+    if (Truth.knob("debug", 0) > 0 && steps++ % 30 == 0) {
+      System.out.printf("DBG %s t=%d lag %.0f nov %.2f trust %.3f plainHarm %.2g sudden %.2f%n", Thread.currentThread().getName(), steps, outlook.lagSeconds(), outlook.novelty(), outlook.trust(), outlook.plainHarm(), outlook.suddenness());
+    }
     List<Claim> claims = new ArrayList<>();
     for (String name : split.names) {
       Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);

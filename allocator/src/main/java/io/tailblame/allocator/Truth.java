@@ -2,21 +2,23 @@ package io.tailblame.allocator;
 
 import java.util.List;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
 
 /** An experiment: what the simulator knows of a backend, and no real controller could. */
 public record Truth(int workers, double serviceSeconds, double sigma, List<State> future) {
   public record State(double chance, double slowdown, double lookups, double pages) {}
 
   /** From a backend's name and the horizon in seconds. */
-  public static @Nullable BiFunction<String, Double, Truth> source;
+  public static final ThreadLocal<BiFunction<String, Double, Truth>> SOURCE = new ThreadLocal<>();
+
+  public static final ThreadLocal<java.util.Properties> KNOBS =
+      ThreadLocal.withInitial(System::getProperties);
 
   private static final double[] Z = {-1.5, -0.5, 0.25, 0.75, 1.25, 1.75, 2.25, 2.8};
   private static final double[] WEIGHT = {.159, .341, .191, .150, .092, .044, .017, .006};
   private static final double[] BLUR = {0.85, 1, 1.15};
 
   static double knob(String name, double otherwise) {
-    String value = System.getProperty(name);
+    String value = KNOBS.get().getProperty(name);
     return value == null ? otherwise : Double.parseDouble(value);
   }
 

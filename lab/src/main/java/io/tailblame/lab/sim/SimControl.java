@@ -35,7 +35,7 @@ final class SimControl {
     this.time = time;
     machine = time.newService();
     settings = new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
-    io.tailblame.allocator.Truth.source = this::truth;
+    io.tailblame.allocator.Truth.SOURCE.set(this::truth);
     machine.at(0, this::startIfDue);
     for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
       machine.at(spell.startNanos(), this::kill);
