@@ -54,7 +54,8 @@ final class Harm {
 
   final double ORACLE = Truth.knob("oracle", 0);
   final double HORIZON = Truth.knob("horizon", 1);
-  final Truth truth;
+  Truth truth;
+  private final List<Truth.State> believed = new ArrayList<>();
   final Ceiling ceiling;
 
   private final List<State> states = new ArrayList<>();
@@ -87,6 +88,9 @@ final class Harm {
     double presence = spellSeconds / (spellSeconds + Truth.knob("lag", 1) * outlook.lagSeconds());
     addPresent(presence, slowdowns);
     addFuture(1 - presence, slowdowns);
+    if (ORACLE >= 3) {
+      truth = new Truth(truth.workers(), truth.serviceSeconds(), truth.sigma(), believed);
+    }
   }
 
   /** Returns the harm of this part of all pages being over the goal, where 1% is a breach. */
@@ -101,7 +105,7 @@ final class Harm {
   }
 
   double at(double fetchRatio) {
-    if (ORACLE == 1) {
+    if (ORACLE == 1 || ORACLE >= 3) {
       return truth.slowPages(fetchRatio, outlook.goalNanos() / 1e9) / outlook.pagesPerSecond()
           + 1e-3 * fetchRatio * ofWaits(model.speed.usualNanos());
     }
@@ -175,6 +179,9 @@ final class Harm {
 
   private void add(double chance, double slowdown, double lookupsPerSecond) {
     if (chance > NEGLIGIBLE_CHANCE) {
+      if (chance > 1e-5 && lookupsPerSecond > 0) {
+        believed.add(new Truth.State(chance, slowdown, lookupsPerSecond, Math.min(lookupsPerSecond, outlook.pagesPerSecond())));
+      }
       double partOverGoal = model.speed.partOver(outlook.goalNanos() / slowdown);
       states.add(new State(chance, lookupsPerSecond * slowdown, partOverGoal));
     }

@@ -64,6 +64,9 @@ final class Sale {
     fillToWhole(ideal, i -> shares[i]);
 
     costs = each(i -> claims.get(i).missCost());
+    double misses = claims.stream().mapToDouble(Claim::fetchesPerSecond).sum();
+    double mean = Arrays.stream(each(i -> costs[i] * claims.get(i).fetchesPerSecond())).sum() / (misses + 1e-9);
+    Arrays.setAll(costs, i -> Math.pow(costs[i] + Truth.knob("floor", 0) * mean, Truth.knob("power", 1)));
     dearest = Arrays.stream(costs).max().orElse(0) + Double.MIN_NORMAL;
   }
 

@@ -78,6 +78,8 @@ final class Refetcher {
   private volatile long restUntilNanos = Long.MIN_VALUE;
   private volatile double usualMicros = Double.MAX_VALUE;
   private volatile boolean slow;
+  private boolean mayPrefetch = true;
+  private long judgedFailedLookups;
 
   Refetcher(BackendRecorder recorder) {
     this.recorder = recorder;
@@ -131,7 +133,7 @@ final class Refetcher {
   }
 
   private synchronized @Nullable Key takeOldest(Predicate<Key> wanted) {
-    while (ration >= 1 && anyWaits()) {
+    while (ration >= 1 && (mayPrefetch ? anyWaits() : !waiting.isEmpty())) {
       Key key = removeOldest(waiting.isEmpty() ? unheld : waiting);
       if (wanted.test(key)) {
         ration--;
@@ -170,6 +172,9 @@ final class Refetcher {
     judgedFailures += failures;
     double mean = micros / (double) fetches;
     slow = failures > 0 || mean > SLOW * usualMicros;
+    long failedLookups = recorder.total(Counter.FAILED_LOOKUPS);
+    mayPrefetch = !slow && failedLookups == judgedFailedLookups;
+    judgedFailedLookups = failedLookups;
     boolean brief = 1000 * mean < Pacer.BRIEF * deadlineNanos;
     rationPerLookup = !slow ? PER_LOOKUP_WHEN_WELL : brief ? 0 : PER_LOOKUP_WHEN_SLOW;
     if (failures == 0) {
