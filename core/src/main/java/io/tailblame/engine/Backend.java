@@ -40,7 +40,13 @@ public final class Backend {
     this.scheduler = scheduler;
     this.refetcher = new Refetcher(recorder);
     this.freshness =
-        new Freshness(partition, keys -> warm(store, keys), recorder, refetcher, scheduler);
+        new Freshness(
+            settings.source(),
+            partition,
+            keys -> warm(store, keys),
+            recorder,
+            refetcher,
+            scheduler);
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
     this.catchUp = new CatchUp(this, addedNanos);

@@ -6,6 +6,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.Source;
 import io.tailblame.store.Partition;
 import io.tailblame.store.Tier;
 import io.tailblame.time.Clock;
@@ -31,12 +32,14 @@ final class Freshness {
   /** Changed entries are found this many at a time, so that their waits for memory overlap. */
   private static final int KEYS_A_STEP = 32;
 
+  private final Source source;
   private final Partition partition;
   private final Consumer<Key[]> warm;
   private final BackendRecorder recorder;
   private final Refetcher refetcher;
   private final Clock clock;
   private final RecentKeys changedAtOffset = new RecentKeys();
+  private final RecentKeys changedAtNanos = new RecentKeys();
   private final RecentKeys droppedAtNanos = new RecentKeys();
   private final Object applying = new Object();
   private long notedOffset;
@@ -45,11 +48,13 @@ final class Freshness {
 
   /** Takes what to tell of keys that are about to be looked for in the partition. */
   Freshness(
+      Source source,
       Partition partition,
       Consumer<Key[]> warm,
       BackendRecorder recorder,
       Refetcher refetcher,
       Clock clock) {
+    this.source = source;
     this.refetcher = refetcher;
     this.warm = warm;
     this.partition = partition;
@@ -86,10 +91,17 @@ final class Freshness {
   private boolean missedNoChange(Key key, Evidenced arrival) {
     Position goodAt = arrival.goodAt();
     Position first = feed.first();
-    return goodAt != null
-        && first != null
-        && arrival.evidenceNanos() > feed.firstNanos()
-        && goodAt.covers(first)
+    if (goodAt == null || first == null || arrival.evidenceNanos() <= feed.firstNanos()) {
+      return false;
+    }
+    if (goodAt.epoch() != first.epoch()) {
+      // Only times can be compared. A write that the value misses came after its evidence, and so
+      // is noted here later still.
+      long quietSinceNanos = Math.max(feed.firstNanos(), changedAtNanos.latest(key));
+      return source.sameHistory(goodAt.epoch(), first.epoch())
+          && quietSinceNanos < arrival.evidenceNanos() - Lease.DRIFT_NANOS;
+    }
+    return goodAt.covers(first)
         && (goodAt.offset() >= notedOffset || changedAtOffset.latest(key) <= goodAt.offset());
   }
 
@@ -152,7 +164,11 @@ final class Freshness {
 
   private synchronized void note(Changes changes) {
     notedOffset = changes.to().offset();
-    changes.keys().forEach(key -> changedAtOffset.mark(key, notedOffset));
+    long nowNanos = clock.nanos();
+    for (Key key : changes.keys()) {
+      changedAtOffset.mark(key, notedOffset);
+      changedAtNanos.mark(key, nowNanos);
+    }
   }
 
   /** Removes the key's entry, and bars any value whose evidence is from before now. */

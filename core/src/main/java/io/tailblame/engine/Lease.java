@@ -14,8 +14,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * down, which errs on the safe side.
  */
 final class Lease {
-  /** The promised 2 s, less half a percent for a clock that runs slow. */
-  static final long NANOS = MILLISECONDS.toNanos(1990);
+  /** What a clock that runs half a percent slow loses in 2 s. */
+  static final long DRIFT_NANOS = MILLISECONDS.toNanos(10);
+
+  /** The promised 2 s, less that. */
+  static final long NANOS = MILLISECONDS.toNanos(2000) - DRIFT_NANOS;
 
   /** Evidence that is too old for any lookup. */
   static final long NO_EVIDENCE = -2 * NANOS;

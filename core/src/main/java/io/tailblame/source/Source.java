@@ -20,6 +20,15 @@ public interface Source {
     return "";
   }
 
+  /**
+   * Returns whether feeds in these two different epochs read one history side by side, so that one
+   * may renew a value that the other vouched for. Each feed's evidence must then cover every write
+   * that reads could see, acknowledged or not.
+   */
+  default boolean sameHistory(long epoch, long otherEpoch) {
+    return false;
+  }
+
   /** Returns a source that fetches as this one does, and whose dataset also has {@code part}. */
   default Source withDatasetPart(String part) {
     Source inner = this;
@@ -32,6 +41,11 @@ public interface Source {
       @Override
       public String dataset() {
         return inner.dataset() + '\n' + part;
+      }
+
+      @Override
+      public boolean sameHistory(long epoch, long otherEpoch) {
+        return inner.sameHistory(epoch, otherEpoch);
       }
     };
   }

@@ -29,7 +29,12 @@ class FreshnessTest {
   private final BackendRecorder recorder = new Recorder(1).open("stock");
   private final Freshness freshness =
       new Freshness(
-          interruptedAtTheLastChange(), keys -> {}, recorder, new Refetcher(recorder), () -> 0);
+          batch -> {},
+          interruptedAtTheLastChange(),
+          keys -> {},
+          recorder,
+          new Refetcher(recorder),
+          () -> 0);
 
   @Test
   void valuesArriveInTheMiddleOfABatchOfChangesAndAreJudgedByIt() {

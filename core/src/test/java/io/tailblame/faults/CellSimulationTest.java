@@ -46,6 +46,7 @@ class CellSimulationTest {
   private int maxFetches;
   private long longestDeadlineNanos;
   private long policies;
+  private boolean ownEpochs;
 
   static LongStream seeds() {
     long first = Long.getLong("seed.first", 1);
@@ -75,6 +76,13 @@ class CellSimulationTest {
 
     assertThat(reads.stream().filter(read -> read.hit).count()).isGreaterThan(reads.size() / 50);
     assertAsGoodAsNew();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void doesSoWhenEachDirectFeedHasItsOwnEpoch(long seed) {
+    ownEpochs = true;
+    keepsThePromisesAndRecovers(seed);
   }
 
   private List<Runnable> faults() {
@@ -116,7 +124,11 @@ class CellSimulationTest {
   }
 
   private void routeFeeds(Server server, Origin relayed) {
-    server.feeds = origin -> origin.equals(relayed) ? relay.get(origin) : origin.log();
+    server.feeds = origin -> origin.equals(relayed) ? relay.get(origin) : direct(server, origin);
+  }
+
+  private ChangeLog direct(Server server, Origin origin) {
+    return ownEpochs ? origin.ownLog(server.name) : origin.log();
   }
 
   private void followForRelay(Origin origin) {

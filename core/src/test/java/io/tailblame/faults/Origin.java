@@ -16,11 +16,15 @@ final class Origin {
 
   private static final long LOG_BYTES = 1 << 20;
 
+  /** The epochs of readers' own logs lie this far apart from one restart to the next. */
+  private static final long EPOCHS_A_RUN = 1000;
+
   private record Write(long acknowledgedNanos, String content) {}
 
   final String name;
   private final Time time;
   private final Map<String, List<Write>> writes = new HashMap<>();
+  private final Map<String, ChangeLog> ownLogs = new HashMap<>();
   private long epoch;
   private ChangeLog log;
 
@@ -34,9 +38,21 @@ final class Origin {
     return log;
   }
 
+  /** Returns a log in an epoch that is this reader's alone, as each connection to Redis has. */
+  ChangeLog ownLog(String reader) {
+    long ownEpoch = epoch * EPOCHS_A_RUN + ownLogs.size();
+    return ownLogs.computeIfAbsent(reader, unused -> ChangeLog.origin(ownEpoch, LOG_BYTES));
+  }
+
+  /** Returns whether both epochs are of readers' own logs, with no restart between them. */
+  static boolean sameHistory(long epoch, long otherEpoch) {
+    return epoch >= EPOCHS_A_RUN && epoch / EPOCHS_A_RUN == otherEpoch / EPOCHS_A_RUN;
+  }
+
   /** Keeps the data, but forgets the changes and takes a new epoch. */
   void restart() {
     log = ChangeLog.origin(++epoch, LOG_BYTES);
+    ownLogs.clear();
   }
 
   void write(String key) {
@@ -81,6 +97,7 @@ final class Origin {
   private void put(String key, String content) {
     history(key).add(new Write(time.now(), content));
     log.append(Key.of(key));
+    ownLogs.values().forEach(own -> own.append(Key.of(key)));
   }
 
   private List<Write> history(String key) {

@@ -20,6 +20,7 @@ import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.Source;
 import io.tailblame.store.ArenaStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -102,7 +103,7 @@ final class Server {
     for (Origin origin : cell.origins.values()) {
       engine.addBackend(
           settings.apply(
-              BackendSettings.of(origin.name, batch -> fetch(origin, batch))
+              BackendSettings.of(origin.name, sourceOf(origin))
                   .withFeed(since -> changesSince(origin, since))));
     }
   }
@@ -211,6 +212,20 @@ final class Server {
           "a drop or a fresh lookup sees earlier writes",
           name + " " + read);
     }
+  }
+
+  private Source sourceOf(Origin origin) {
+    return new Source() {
+      @Override
+      public void fetch(Batch batch) {
+        Server.this.fetch(origin, batch);
+      }
+
+      @Override
+      public boolean sameHistory(long epoch, long otherEpoch) {
+        return Origin.sameHistory(epoch, otherEpoch);
+      }
+    };
   }
 
   private void fetch(Origin origin, Batch batch) {

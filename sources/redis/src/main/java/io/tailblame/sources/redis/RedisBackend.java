@@ -84,14 +84,14 @@ public final class RedisBackend {
   OpenSource openSource(Allowance allowance) {
     JedisClientConfig config = config();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
-    var source =
+    var threads =
         new FetchThreads(
             "tailblame-redis",
             dataset(),
             connections,
             () -> new RedisLink(address(), config, keyPrefix, allowance));
-    source.warmUp();
-    return source;
+    threads.warmUp();
+    return new RedisSource(threads);
   }
 
   /** Returns every setting that decides the values or their feed, which no credential does. */

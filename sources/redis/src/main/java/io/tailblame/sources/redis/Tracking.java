@@ -8,7 +8,6 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
-import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -31,7 +30,6 @@ import redis.clients.jedis.PushConsumerContext;
  * which must fall in a later turn. Redis keeps no history, so each connection is a new epoch.
  */
 final class Tracking implements Follower.Session {
-  private static final SecureRandom EPOCHS = new SecureRandom();
   private static final byte[] INVALIDATE = "invalidate".getBytes(UTF_8);
 
   /** Counts of the commands that can replace values with no invalidation. */
@@ -45,6 +43,7 @@ final class Tracking implements Follower.Session {
   private final byte[] prefix;
   private final ChangeLog log;
   private @Nullable Connection connection;
+  private @Nullable Epochs epochs;
   private List<String> silentWrites = List.of();
   private long commands;
 
@@ -63,6 +62,7 @@ final class Tracking implements Follower.Session {
             addPushConsumer(Tracking.this::onPush);
           }
         };
+    epochs = new Epochs(info("server"));
     startAfresh();
     // Redis limits its buffer for a subscriber, but would let an ordinary client's grow for as
     // long as this process were paused. Nothing is published on the channel.
@@ -75,7 +75,7 @@ final class Tracking implements Follower.Session {
 
   @Override
   public void catchUp() throws Refusal {
-    String info = new String((byte[]) send(Command.INFO, "stats", "commandstats"), UTF_8);
+    String info = info("stats", "commandstats");
     Role.requirePrimary(send(Command.HELLO));
     Matcher total = ALL_COMMANDS.matcher(info);
     if (!total.find() || !info.contains("cmdstat_")) {
@@ -90,6 +90,10 @@ final class Tracking implements Follower.Session {
     }
     silentWrites = silentNow;
     commands = commandsNow;
+  }
+
+  private String info(String... sections) {
+    return new String((byte[]) send(Command.INFO, sections), UTF_8);
   }
 
   private Object send(Command command, String... arguments) {
@@ -115,7 +119,7 @@ final class Tracking implements Follower.Session {
   }
 
   private void startAfresh() {
-    log.restartAt(new Position(EPOCHS.nextLong(), 0));
+    log.restartAt(new Position(requireNonNull(epochs).next(), 0));
   }
 
   @Override

@@ -134,6 +134,24 @@ class RedisBackendTest {
   }
 
   @Test
+  void feedsShareAHistoryOnlyIfTheyFollowOneProcess() {
+    try (ScratchRedis otherServer = new ScratchRedis()) {
+      long epoch = epochOfANewFeed(backend);
+      long sibling = epochOfANewFeed(backend);
+      long stranger = epochOfANewFeed(RedisBackend.at(otherServer.url()).prefix("s:"));
+      assertThat(sibling).isNotEqualTo(epoch);
+      assertThat(source.withDatasetPart("v2").sameHistory(epoch, sibling)).isTrue();
+      assertThat(source.sameHistory(epoch, stranger)).isFalse();
+    }
+  }
+
+  private static long epochOfANewFeed(RedisBackend backend) {
+    try (OpenFeed feed = backend.openFeed()) {
+      return FeedReader.caughtUp(feed).position().epoch();
+    }
+  }
+
+  @Test
   void aReplyThatOvertakesAnInvalidationDoesNotEndTheRound() throws Exception {
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
     try (Tracking tracking = new Tracking(address, config, new byte[0], log)) {

@@ -1,0 +1,35 @@
+package io.tailblame.sources.redis;
+
+import io.tailblame.source.Batch;
+import io.tailblame.sources.support.FetchThreads;
+import io.tailblame.sources.support.OpenSource;
+
+/** Fetches from Redis, and knows which of its feeds' epochs run side by side. Thread-safe. */
+final class RedisSource implements OpenSource {
+  private final FetchThreads threads;
+
+  RedisSource(FetchThreads threads) {
+    this.threads = threads;
+  }
+
+  @Override
+  public void fetch(Batch batch) {
+    threads.fetch(batch);
+  }
+
+  @Override
+  public String dataset() {
+    return threads.dataset();
+  }
+
+  /** A round of {@link Tracking} covers every write that Redis had run before it began. */
+  @Override
+  public boolean sameHistory(long epoch, long otherEpoch) {
+    return Epochs.ofOneProcess(epoch, otherEpoch);
+  }
+
+  @Override
+  public void close() {
+    threads.close();
+  }
+}
