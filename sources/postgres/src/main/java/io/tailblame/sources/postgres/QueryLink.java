@@ -59,7 +59,6 @@ final class QueryLink implements FetchThreads.Link {
     Database.requirePrimary(connection);
     Database.execute(connection, "SET default_transaction_read_only = on");
     shape = QueryShape.of(connection, query);
-    connection.setAutoCommit(true);
     // PostgreSQL would plan each small batch afresh, which costs about as much as running it. That
     // pays only where the keys can rule out partitions.
     if (shape.relations().stream().noneMatch(QueryShape.Relation::hasChildren)) {
@@ -193,7 +192,11 @@ final class QueryLink implements FetchThreads.Link {
     connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
     if (statementTimeoutMillis > timeoutMillis || statementTimeoutMillis <= timeoutMillis / 2) {
       statementTimeoutMillis = timeoutMillis - timeoutMillis / 10;
-      Database.execute(connection, "SET statement_timeout = " + statementTimeoutMillis);
+      // No statement times out while it waits to send, as to a process that is paused or cut off.
+      Database.execute(
+          connection,
+          "SET statement_timeout = %s; SET tcp_user_timeout = %s"
+              .formatted(statementTimeoutMillis, Math.max(GRACE_MILLIS, statementTimeoutMillis)));
     }
     statement.setInt(1, (int) Math.min(Value.MAX_BYTES, roomBytes / keys.size()));
     statement.setArray(2, connection.createArrayOf(shape.keyType().sqlName(), keys.toArray()));

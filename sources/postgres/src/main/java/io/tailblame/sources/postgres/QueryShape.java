@@ -30,18 +30,22 @@ record QueryShape(
   /** A table or view that the query reads. The kind is as in {@code pg_class.relkind}. */
   record Relation(String oid, String name, String kind, boolean hasChildren) {}
 
+  /**
+   * The query is parsed, but never planned or run. This is one statement, so that its locks cannot
+   * outlast it: DDL would wait for a process that was paused, and every other reader for the DDL.
+   */
   private static final String LOCKED =
       """
+      WITH unused AS (SELECT FROM (%s
+      ) q)
       SELECT c.oid::text, c.oid::regclass::text, c.relkind::text, c.relhassubclass::text
       FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
       WHERE l.pid = pg_backend_pid() AND c.relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
         AND c.relnamespace <> 'pg_catalog'::regnamespace
+      ORDER BY c.oid
       """;
 
-  /** Leaves a transaction open, whose locks keep the relations as they are. */
   static QueryShape of(Connection connection, String sql) throws SQLException, Refusal {
-    connection.setAutoCommit(false);
-    Database.rows(connection, "SELECT 1"); // The driver begins no transaction just to describe.
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       ParameterMetaData parameters = statement.getParameterMetaData();
       ResultSetMetaData columns = statement.getMetaData();
@@ -51,14 +55,17 @@ record QueryShape(
           || columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
       }
+      KeyType keyType =
+          KeyType.named(parameters.getParameterTypeName(1).substring(1), "the query's key");
+      Object noKeys = connection.createArrayOf(keyType.sqlName(), new String[0]);
       PGResultSetMetaData origins = columns.unwrap(PGResultSetMetaData.class);
       return new QueryShape(
-          KeyType.named(parameters.getParameterTypeName(1).substring(1), "the query's key"),
+          keyType,
           columns.getColumnTypeName(2).equals("bytea"),
           origins.getBaseSchemaName(1),
           origins.getBaseTableName(1),
           origins.getBaseColumnName(1),
-          Database.rows(connection, LOCKED).stream()
+          Database.rows(connection, LOCKED.formatted(sql), noKeys).stream()
               .map(
                   row ->
                       new Relation(row.get(0), row.get(1), row.get(2), row.get(3).equals("true")))

@@ -39,8 +39,8 @@ final class Replication implements Follower.Session {
 
   /** The marker must not wait for a standby, but must flush the commits before it. */
   private static final String CONTROL_SETTINGS =
-      "SET synchronous_commit = local; SET idle_in_transaction_session_timeout = '10s';"
-          + " SET statement_timeout = '10s'; SET default_transaction_isolation = 'read committed';"
+      "SET synchronous_commit = local; SET statement_timeout = '10s';"
+          + " SET default_transaction_isolation = 'read committed';"
           + " SET plan_cache_mode = force_generic_plan";
 
   private static final String SERVER_RUN =

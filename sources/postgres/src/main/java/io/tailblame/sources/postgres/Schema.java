@@ -87,8 +87,6 @@ record Schema(Map<Long, String> keyColumns, String relations, String fingerprint
   static Schema inspect(Connection connection, Watch watch) throws SQLException, Refusal {
     checkServer(connection);
     QueryShape shape = QueryShape.of(connection, watch.query());
-    HiddenInputs.refuse(connection, watch.query(), shape.keyType());
-
     Map<String, String> asked = columnsByTable(connection, watch);
     Set<String> oids = new TreeSet<>(asked.keySet());
     shape.relations().forEach(relation -> oids.add(relation.oid()));
@@ -102,6 +100,10 @@ record Schema(Map<Long, String> keyColumns, String relations, String fingerprint
     if (!asked.equals(columnsByTable(connection, watch))) {
       throw new Refusal("a watched table's partitions have just changed");
     }
+    if (!shape.equals(QueryShape.of(connection, watch.query()))) {
+      throw new Refusal("what the query reads has just changed");
+    }
+    HiddenInputs.refuse(connection, watch.query(), shape.keyType());
     checkPublication(connection, watch);
     for (QueryShape.Relation relation : shape.relations()) {
       if (!relation.kind().equals("v") && !asked.containsKey(relation.oid())) {
@@ -114,7 +116,6 @@ record Schema(Map<Long, String> keyColumns, String relations, String fingerprint
       keyColumns.put(Long.parseLong(table.getKey()), column);
     }
     checkKeyIsWatched(connection, shape, keyColumns);
-    connection.setAutoCommit(true);
     return new Schema(Map.copyOf(keyColumns), relations, fingerprint);
   }
 

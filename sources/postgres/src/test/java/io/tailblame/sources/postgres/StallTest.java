@@ -1,0 +1,120 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.ChangeLog;
+import io.tailblame.sources.support.Allowance;
+import io.tailblame.sources.support.Job;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.time.Clock;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+/** A process that stalls must not keep a lock: DDL would wait for it, and every reader for that. */
+class StallTest {
+  private static final String LOCKS =
+      "SELECT count(*) FROM pg_locks WHERE relation = 'p'::regclass";
+
+  @AutoClose private final ScratchPostgres db = new ScratchPostgres();
+  @AutoClose private final TappedSockets.Tap tap = new TappedSockets.Tap();
+  private final String url = db.url() + "?receiveBufferSize=65536&" + tap.urlOptions();
+  private final Database database = new Database(url, ScratchPostgres.USER, null);
+  private final List<String> locksBetweenRequests = new ArrayList<>();
+
+  @BeforeEach
+  void makeTheTable() {
+    Shop.reset(db);
+  }
+
+  @Test
+  void aSourceHoldsNoLockBetweenRequests() throws Exception {
+    tap.beforeWrite = () -> locksBetweenRequests.add(db.sql(LOCKS));
+    Outcomes batch = Outcomes.of("1");
+    try (QueryLink link = QueryLink.open(database, Shop.QUERY, new Allowance())) {
+      link.fetch(Job.of(batch));
+    }
+    assertThat(batch.await()).containsExactly("old");
+    assertThat(locksBetweenRequests).containsOnly("0");
+  }
+
+  @Test
+  void aFeedHoldsNoLockBetweenRequests() throws Exception {
+    tap.beforeWrite = () -> locksBetweenRequests.add(db.sql(LOCKS));
+    ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
+    try (Replication feed = new Replication(database, Shop.WATCH, log)) {
+      feed.start();
+      feed.catchUp();
+    }
+    assertThat(locksBetweenRequests).containsOnly("0");
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void aSourceThatStopsReadingLosesItsLock() {
+    db.sql("UPDATE p SET v = repeat('x', 15000000) WHERE id = 1");
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    tap.beforeRead =
+        bytesSoFar -> {
+          if (bytesSoFar > 100_000) {
+            resumed.join();
+          }
+        };
+    try (OpenSource source =
+        PostgresBackend.at(url).user(ScratchPostgres.USER).query(Shop.QUERY).openSource()) {
+      source.fetch(Outcomes.of("1").lasting(Duration.ofSeconds(5)));
+      String blocked = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite'";
+      eventually().until(() -> db.sql(blocked).equals("1"));
+      eventually().until(() -> db.sql(LOCKS).equals("0"));
+    } finally {
+      resumed.complete(true);
+    }
+  }
+
+  @Test
+  void aViewThatIsReplacedWhileTheFeedStartsIsLookedAtAgain() throws Exception {
+    db.sql("CREATE TABLE unwatched AS TABLE p");
+    String query = "SELECT p.id, w.v FROM p JOIN w USING (id) WHERE p.id = ANY(?)";
+    Watch watch = new Watch(query, Shop.WATCH.keyColumns(), Shop.WATCH.publication());
+    int[] requestsLeft = {0};
+    Runnable replaceOnce =
+        () -> {
+          if (requestsLeft[0]-- == 0) {
+            db.sql("CREATE OR REPLACE VIEW w AS TABLE unwatched");
+          }
+        };
+    int before = 0;
+    do {
+      db.sql("CREATE OR REPLACE VIEW w AS TABLE p");
+      requestsLeft[0] = before++;
+      tap.beforeWrite = replaceOnce;
+      assertThat(wouldBeFollowed(watch)).isEqualTo(requestsLeft[0] >= 0);
+    } while (requestsLeft[0] < 0);
+  }
+
+  /** Returns whether it passes inspection, and its fingerprint then still holds. */
+  private boolean wouldBeFollowed(Watch watch) throws SQLException {
+    try (Connection tapped = database.connect();
+        Connection plain = db.connect()) {
+      Schema schema = Schema.inspect(tapped, watch);
+      tap.beforeWrite = () -> {};
+      String sql = "SELECT " + Schema.FINGERPRINT;
+      return Database.rows(plain, sql, schema.relations(), watch.publication())
+          .equals(List.of(List.of(schema.fingerprint())));
+    } catch (Refusal e) {
+      return false;
+    }
+  }
+}

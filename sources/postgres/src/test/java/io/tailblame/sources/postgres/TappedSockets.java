@@ -1,0 +1,99 @@
+package io.tailblame.sources.postgres;
+
+import java.io.FilterInputStream;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
+import javax.net.SocketFactory;
+
+/** Sockets for the driver that let a test act at each point where a process could be paused. */
+public final class TappedSockets extends SocketFactory {
+  private static final Map<String, Tap> TAPS = new ConcurrentHashMap<>();
+
+  /** What to run on the driver's thread. */
+  static final class Tap implements AutoCloseable {
+    volatile Runnable beforeWrite = () -> {};
+
+    /** Is given the bytes that its socket has read so far. */
+    volatile LongConsumer beforeRead = bytes -> {};
+
+    private final String name = UUID.randomUUID().toString();
+
+    Tap() {
+      TAPS.put(name, this);
+    }
+
+    String urlOptions() {
+      return "socketFactory=" + TappedSockets.class.getName() + "&socketFactoryArg=" + name;
+    }
+
+    @Override
+    public void close() {
+      TAPS.remove(name);
+    }
+  }
+
+  private final Tap tap;
+
+  public TappedSockets(String name) {
+    tap = TAPS.get(name);
+  }
+
+  @Override
+  public Socket createSocket() {
+    return new Socket() {
+      private long bytesRead;
+
+      @Override
+      public InputStream getInputStream() throws IOException {
+        return new FilterInputStream(super.getInputStream()) {
+          @Override
+          public int read(byte[] bytes, int offset, int length) throws IOException {
+            tap.beforeRead.accept(bytesRead);
+            int count = in.read(bytes, offset, length);
+            bytesRead += count;
+            return count;
+          }
+        };
+      }
+
+      @Override
+      public OutputStream getOutputStream() throws IOException {
+        return new FilterOutputStream(super.getOutputStream()) {
+          @Override
+          public void write(byte[] bytes, int offset, int length) throws IOException {
+            tap.beforeWrite.run();
+            out.write(bytes, offset, length);
+          }
+        };
+      }
+    };
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress local, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress local, int localPort) {
+    throw new UnsupportedOperationException();
+  }
+}
