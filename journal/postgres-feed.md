@@ -28,6 +28,17 @@ empties that backend's cache. Two relays avoid it, since offsets are LSNs and th
 start time and the schema. The system identifier would have been wrong for that: a restored backup has the same one, and
 reuses LSNs.
 
+## Locks that a stalled process kept
+
+DDL waits for a reader's lock, and every later reader waits for the DDL, so one paused server could stop a whole table. Until 0.4.0 there were two ways.
+Both were found by reading, and then shown by `StallTest`; neither is known to have happened in a fault run.
+
+- Each new connection learned the query's tables in a transaction that spanned four more requests, with no time limit on a server and 10 s on a relay.
+  The query now goes as an unused `WITH` clause in the one statement that reads `pg_locks`. Those locks had also kept views still until the fingerprint
+  was taken, so the feed now looks at the query again after it. A short idle timeout was passed over: it would fail connections on a busy machine.
+- `statement_timeout` does not end a statement that is waiting to send. A reader that stopped in a 15 MB value still had its lock 30 s later,
+  with a lifetime of 5 s. `tcp_user_timeout` ends it.
+
 ## What the stream does not carry
 
 - **DDL.** `ALTER ... USING`, a swap by rename and a table taken out of the publication all change values silently. Event

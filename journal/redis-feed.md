@@ -20,3 +20,21 @@ an entry is never renewed anyway. The first test of overtaking could not fail ei
 reply. It now pauses Redis, so that the write and the round's request arrive in one turn.
 
 Redis has no log, so two relays' positions cannot be compared. A server that changes relay starts afresh.
+
+## Copies that were never renewed
+
+That had a cost that went unseen until 0.4.0. A peer's value comes with a position in the peer's epoch, so unless both servers read one relay,
+no copy was renewed. Each expired in under 2 s and was asked for again. No read was stale, and the home spared Redis, so the audit's count of fetches
+showed it only once, when 6 of a server's 27 misses went to Redis.
+
+Such a copy is now judged by time. It is renewed if this server's feed was running, and has not named its key, since 10 ms before the copy's evidence.
+With four servers on direct feeds, 50 keys were read five times on each, and again 2.5 s later. In 0.3.0, 33 to 42 had expired on each server, and now none has.
+
+| passed over, and not built | why |
+| --- | --- |
+| The same rule for every feed | A feed need only cover *acknowledged* writes. One replica's log could name a write that another's has yet to, while it is unacknowledged, and the copy would be stale for ever. A source must opt in, with `sameHistory`. |
+| The same rule for any two Redis epochs | During a failover a peer may still follow the old primary. An epoch's top 24 bits now name the process. |
+| Redis's count of commands as a common offset | `CONFIG RESETSTAT` reuses offsets, unseen by a connection that opens later. |
+| Fetching each copy again from the backend | It gives up what the pool is for. |
+
+A copy of a key with a TTL is still not renewed, since a peer's answer does not carry the expiry.
