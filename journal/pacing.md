@@ -45,6 +45,12 @@ turn, so it might never send one.
 
 **That a budget belongs in the saved policy.** A restarted server brought it back, and held a healthy backend's fetches for up to 5 s (`3f91b85`).
 
+**That a budget which has lapsed is gone.** It stays in the last policy. In the audit's seed 18 on 4 cores, both controllers were killed while PostgreSQL had a budget of 0.88.
+One came back 15 s later, learned that policy from the servers, and renewed the budget for 2.5 s. Two pages timed out then, at a healthy database. That the budget held them
+is not proved: it would if answers on the full machine took over 50 ms, and those were not recorded. In virtual time it fails 367 of 600 lookups at a 60 ms backend, and
+none at 20 ms. A controller now keeps a budget that it inherits only if fetches are being held back. The first suspect was a DDL statement, but that began
+0.35 s after the pages, and took no lock that stops a read.
+
 **That it loosens by itself when the backend recovers.** It does only if something is sent. The outside check paused Redis, or gave a service
 a latency of 1.7 s, and saw lookups time out for up to 4.7 s after the backend was well. The budget had begun as the outage ended, on the
 evidence of its late answers. Those answers were then charged to it, and set the length of a turn to seconds, so the server was in debt, sent

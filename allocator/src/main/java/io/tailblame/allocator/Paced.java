@@ -39,6 +39,9 @@ final class Paced implements Allocator {
         .forEach(
             (name, backend) -> {
               double before = current.fetchBudgets().getOrDefault(name, 0f);
+              if (!throttles.containsKey(name) && backend.heldPart() == 0) {
+                before = 0; // An earlier controller's, which may have lapsed long ago.
+              }
               Throttle throttle = throttles.computeIfAbsent(name, n -> new Throttle(goalNanos));
               float budget = (float) throttle.next(before, backend, observation);
               if (budget > 0 && Float.isFinite(budget)) {

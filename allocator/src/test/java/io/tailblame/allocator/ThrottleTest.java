@@ -133,6 +133,22 @@ class ThrottleTest {
   }
 
   @Test
+  void aNewControllerDoesNotReviveABudgetThatHoldsNothingBack() {
+    networkSeconds = 0.06;
+    last = Decision.keep(Allocation.SHARED.withFetchBudgets(Map.of("a", 9f)));
+
+    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
+  }
+
+  @Test
+  void aNewControllerKeepsABudgetThatIsAtWork() {
+    run(30).serviceSeconds = 0.025;
+    run(30).allocator = Allocators.create("shared-lru", SETTINGS);
+
+    assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
+  }
+
+  @Test
   void doesNotSteerByLateReports() {
     ageSeconds = 10;
     run(30).serviceSeconds = 0.025;
