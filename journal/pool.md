@@ -72,6 +72,8 @@ Three things were wrong in the first version:
   Stalls of 15 ms reproduce it in virtual time. A repeat that gets no reply at all is now given up after half that, which leaves a fetch 150 ms.
   Two other cures were weighed and not built. Bypassing on an unanswered ping comes too late in a busy cell, where the ping leaves only 20 ms before the repeat.
   Giving up after a tenth of the deadline would fetch twice from a slow backend whenever a hop takes 50 ms.
+  The cure did the same at short deadlines. With one of 200 ms, hops of 45 ms and a 100 ms backend, two servers made 1,499 fetches for 1,000 keys in virtual time.
+  A repeat is now also given the cell's patience, and they make 1,000. Patience is at most 60 ms, so deadlines of 300 ms and more are unaffected.
 
 ## Smaller choices
 

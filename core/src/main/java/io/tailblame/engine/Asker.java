@@ -279,7 +279,7 @@ final class Asker {
     for (Iterator<Map.Entry<Long, OpenAsk>> asks = open.entrySet().iterator(); asks.hasNext(); ) {
       Map.Entry<Long, OpenAsk> entry = asks.next();
       OpenAsk ask = entry.getValue();
-      if (ask.peer.prompt && nowNanos < ask.dueNanos()) {
+      if (ask.peer.prompt && nowNanos < ask.dueNanos(roundTrips.patienceNanos())) {
         continue;
       }
       if (ask.acknowledged()) {

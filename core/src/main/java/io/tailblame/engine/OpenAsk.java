@@ -37,11 +37,15 @@ final class OpenAsk {
 
   /**
    * Returns when to give it up, even if the peer seems well. That leaves over half of the shortest
-   * deadline for a second try. A repeat that gets no reply at all must leave time for a third.
+   * deadline for a second try. A repeat that gets no reply at all must leave time for a third, but
+   * is not missed before a healthy peer could have replied.
    */
-  long dueNanos() {
-    boolean unheardRepeat = waitedNanos > 0 && !acknowledged();
-    return sentNanos + deadlineNanos * (unheardRepeat ? 1 : 2) / 5;
+  long dueNanos(long patienceNanos) {
+    long waitNanos = deadlineNanos * 2 / 5;
+    if (waitedNanos > 0 && !acknowledged()) {
+      waitNanos = Math.min(waitNanos, Math.max(deadlineNanos / 5, patienceNanos));
+    }
+    return sentNanos + waitNanos;
   }
 
   boolean acknowledged() {

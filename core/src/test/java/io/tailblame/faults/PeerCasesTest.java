@@ -168,7 +168,7 @@ class PeerCasesTest {
     start("b");
     cell.join();
     mishap.strike.accept(cell);
-    List<Read> reads = missFor(asker, 10 * SECOND);
+    List<Read> reads = missFor(asker, "k", 10 * SECOND);
     assertThat(reads).allMatch(read -> read.content.equals("v0") && read.tookNanos < 30 * MS);
     assertThat(reads.stream().filter(read -> read.tookNanos > 5 * MS).count()).isLessThan(10);
   }
@@ -179,7 +179,7 @@ class PeerCasesTest {
     Server home = start("b");
     cell.join();
     home.fetchRequests.lose(1);
-    List<Read> reads = missFor(asker, 10 * SECOND);
+    List<Read> reads = missFor(asker, "k", 10 * SECOND);
     assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
     assertThat(reads.stream().filter(read -> read.tookNanos > 30 * MS).count())
         .isLessThan(reads.size() / 20);
@@ -234,6 +234,24 @@ class PeerCasesTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"100, 25, 50", "200, 45, 100", "500, 50, 300"})
+  void aSlowBackendIsNotAskedTwiceWhenEveryHopIsLong(int deadlineMs, int hopMs, int answerMs) {
+    Server asker = cell.start("a", settings -> settings.withDeadlineNanos(deadlineMs * MS));
+    Server home = cell.start("b", settings -> settings.withDeadlineNanos(deadlineMs * MS));
+    cell.peerWire("b", "a").delay(hopMs * MS, 0);
+    cell.join();
+    answerFetchesAfter(answerMs * MS);
+    missFor(asker, "warm", SECOND);
+
+    int fetchesBefore = asker.fetches + home.fetches;
+    int asksBefore = asker.asksSent;
+    List<Read> reads = missFor(asker, "k", 5 * SECOND);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    assertThat(asker.asksSent - asksBefore).isGreaterThan(reads.size() / 2);
+    assertThat(asker.fetches + home.fetches - fetchesBefore).isEqualTo(reads.size());
+  }
+
+  @ParameterizedTest
   @CsvSource({"500, 300", "1200, 1000", "1500, 700", "1500, 1300"})
   void aBackendThatAnswersInTimeDoesSoThroughAHome(int deadlineMs, int answerMs) {
     UnaryOperator<BackendSettings> noFeed =
@@ -242,7 +260,7 @@ class PeerCasesTest {
     Server home = cell.start("b", noFeed);
     cell.join();
     answerFetchesAfter(answerMs * MS);
-    List<Read> firstReads = missFor(asker, SECOND);
+    List<Read> firstReads = missFor(asker, "k", SECOND);
     time.pass(2 * SECOND);
     assertThat(firstReads).allMatch(read -> read.content.equals("v0"));
 
@@ -279,12 +297,12 @@ class PeerCasesTest {
   }
 
   /** Looks up a new key every 5 ms. */
-  private List<Read> missFor(Server server, long nanos) {
+  private List<Read> missFor(Server server, String prefix, long nanos) {
     List<Read> reads = new ArrayList<>();
     IntStream.range(0, (int) (nanos / (5 * MS)))
         .forEach(
             key -> {
-              reads.addAll(server.send(origin, "k" + key));
+              reads.addAll(server.send(origin, prefix + key));
               time.pass(5 * MS);
             });
     time.pass(SECOND);
