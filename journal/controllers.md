@@ -66,3 +66,7 @@ when under half of the servers echo its own recent ticks. With no rival it goes 
 That left a hole, which the audit found in one run of some sixty. The unheard controller stood by, lost sight of its successor for a moment, led again, and had one
 policy applied when its link healed. A server that had itself just been cut off probably tipped the count; a test in virtual time gets the same result that way.
 A controller now starts to lead only if some server hears it. We did not ask for half of them, since that could leave the servers that do hear it with no leader.
+
+The same symptom had a second cause, found by reading that fix. An unheard leader numbers each policy above the last, so it can stand down holding a higher version than
+its successor's. A standby passes on the newest policy that it knows, so when the link healed every server applied that old one, until the leader's next round.
+A standby now knows only policies that some server has reported. It remembers its own highest counter, or it would use a version twice on leading again.

@@ -47,6 +47,8 @@ public final class Controller {
   private final Election election;
   private final Learner learner;
   private Policy newest = Policy.INITIAL;
+  private Policy newestApplied = Policy.INITIAL;
+  private long issuedCounter;
   private long rounds;
   private long roundNanos;
   private Status status;
@@ -98,6 +100,9 @@ public final class Controller {
     if (report.applied().version().isAfter(newest.version())) {
       newest = report.applied();
     }
+    if (report.applied().version().isAfter(newestApplied.version())) {
+      newestApplied = report.applied();
+    }
     if (report.learned() != null) {
       learner.offer(report.learned());
     }
@@ -141,6 +146,10 @@ public final class Controller {
     if (election.role() != Role.LEADING) {
       rollout.clear();
     }
+    if (election.role() == Role.STANDBY) {
+      // What it issued while no server heard it may be numbered above its successor's policies.
+      newest = newestApplied;
+    }
     if (election.role() != before || rounds % roundsPerDecision == 0) {
       decide(nowNanos);
     }
@@ -155,10 +164,11 @@ public final class Controller {
             ? noMove()
             : learner.step(observation, newest.allocation());
     if (election.role() == Role.LEADING && !decision.allocation().equals(newest.allocation())) {
-      long counter = Math.incrementExact(newest.version().counter());
+      issuedCounter = Math.incrementExact(Math.max(issuedCounter, newest.version().counter()));
       newest =
           new Policy(
-              new PolicyVersion(counter, self.name(), self.incarnation()), decision.allocation());
+              new PolicyVersion(issuedCounter, self.name(), self.incarnation()),
+              decision.allocation());
       rollout.issued(newest.version(), nowNanos);
     }
     status = status(observation, decision, nowNanos);

@@ -5,7 +5,7 @@ public enum Role {
   /** It has just started, woken or been cut off, and does not yet know what the servers run. */
   LISTENING,
 
-  /** It learns from the reports, while another controller leads. */
+  /** It learns from the reports, while another controller leads or no server hears it. */
   STANDBY,
 
   /** It issues policies. */

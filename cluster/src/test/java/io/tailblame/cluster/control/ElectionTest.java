@@ -91,6 +91,46 @@ class ElectionTest {
   }
 
   @Test
+  void whatALeaderIssuedWhileUnheardIsNotSentOnceItStandsBy() {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedFleet fleet = settled(seed, 2);
+      ControllerProcess successor = standby(fleet);
+      ControllerProcess unheard = replaceWhileItIssues(fleet);
+      Policy inForce = successor.logic.status().policy();
+
+      fleet.cuts.clear();
+      fleet.time.runMillis(10_000);
+      assertThat(fleet.servers).extracting(server -> server.policy).containsOnly(inForce);
+      assertThat(unheard.logic.status().policy()).isEqualTo(inForce);
+    }
+  }
+
+  @Test
+  void aLeaderThatWasUnheardUsesNoVersionTwiceWhenItLeadsAgain() {
+    SimulatedFleet fleet = settled(1, 2);
+    ControllerProcess successor = standby(fleet);
+    ControllerProcess unheard = replaceWhileItIssues(fleet);
+
+    successor.alive = false;
+    fleet.cuts.clear();
+    unheard.logic.configure(SimulatedFleet.wanting(0.9));
+    fleet.time.runMillis(10_000);
+    fleet.assertSettled();
+  }
+
+  /** Keeps the leader's policies from the servers until it stands by, and returns it. */
+  private static ControllerProcess replaceWhileItIssues(SimulatedFleet fleet) {
+    ControllerProcess leader = fleet.leaders().get(0);
+    fleet.servers.forEach(server -> fleet.cuts.add(leader.name + ">" + server.name));
+    for (int second = 0; second < 10; second++) {
+      leader.logic.configure(SimulatedFleet.wanting(0.5 + second / 100.0));
+      fleet.time.runMillis(1000);
+    }
+    assertThat(leader.logic.status().role()).isEqualTo(Role.STANDBY);
+    return leader;
+  }
+
+  @Test
   void aThousandServersReportLessOftenAndAreStillTakenOverInTime() {
     SimulatedFleet fleet = new SimulatedFleet(1, 2, 1000);
     fleet.time.runMillis(10_000);
