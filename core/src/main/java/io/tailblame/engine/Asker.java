@@ -119,25 +119,24 @@ final class Asker {
   }
 
   void onReply(String from, Reply reply) {
-    if (!answerOpenAsk(from, reply)) {
-      answerGivenUpAsk(from, reply);
-    }
-  }
-
-  private boolean answerOpenAsk(String from, Reply reply) {
     List<Result> results = reply.results();
     @Nullable Flight[] flights = new Flight[results.size()];
     long nowNanos = scheduler.nanos();
     OpenAsk ask;
+    boolean awaited;
     boolean first;
     boolean onPeer;
     synchronized (this) {
-      ask = open.get(reply.id());
+      awaited = open.containsKey(reply.id());
+      Map<Long, OpenAsk> asks = awaited ? open : givenUp;
+      ask = asks.get(reply.id());
       if (ask == null || !ask.peer.name.equals(from)) {
-        return false;
+        return;
       }
-      ask.peer.heardNanos = nowNanos;
-      ask.peer.pingedNanos = Peer.NO_PING;
+      if (awaited) {
+        ask.peer.heardNanos = nowNanos;
+        ask.peer.pingedNanos = Peer.NO_PING;
+      }
       first = !ask.acknowledged();
       if (first) {
         ask.acknowledge(nowNanos);
@@ -148,7 +147,7 @@ final class Asker {
         flights[i] = ask.take(results.get(i).index());
       }
       if (ask.answered()) {
-        open.remove(reply.id());
+        asks.remove(reply.id());
       }
     }
     Dispatch dispatch = new Dispatch();
@@ -157,39 +156,30 @@ final class Asker {
       if (flight == null) {
         continue;
       }
-      Backend backend = flight.backend;
       if (results.get(i) instanceof Found found) {
-        backend.hop.asked(first);
-        if (onPeer) {
-          backend.recorder.count(Counter.PEER_HITS);
+        Evidenced answer = ask.arrival(found, nowNanos);
+        if (awaited) {
+          accept(flight, answer, first, onPeer, dispatch);
+        } else {
+          // It serves those who still wait. The value is stored by whatever took the ask's place.
+          flight.backend.flights.offer(flight, answer, dispatch);
         }
-        Evidenced answer = backend.admit(flight.key, ask.arrival(found, nowNanos), Lease.FOREVER);
-        backend.flights.peerAnswered(flight, answer, onPeer, dispatch);
-      } else {
-        backend.flights.bypassPeer(flight, onPeer ? nowNanos - ask.sentNanos : 0, dispatch);
+      } else if (awaited) {
+        flight.backend.flights.bypassPeer(flight, onPeer ? nowNanos - ask.sentNanos : 0, dispatch);
       }
     }
     dispatch.run();
-    return true;
   }
 
-  /** Serves those who still wait. The value is stored by whatever took the ask's place. */
-  private void answerGivenUpAsk(String from, Reply reply) {
-    Dispatch dispatch = new Dispatch();
-    synchronized (this) {
-      OpenAsk ask = givenUp.get(reply.id());
-      if (ask == null || !ask.peer.name.equals(from)) {
-        return;
-      }
-      long nowNanos = scheduler.nanos();
-      for (Result result : reply.results()) {
-        Flight flight = ask.take(result.index());
-        if (flight != null && result instanceof Found found) {
-          flight.backend.flights.offer(flight, ask.arrival(found, nowNanos), dispatch);
-        }
-      }
+  private static void accept(
+      Flight flight, Evidenced answer, boolean hit, boolean onPeer, Dispatch dispatch) {
+    Backend backend = flight.backend;
+    backend.hop.asked(hit);
+    if (onPeer) {
+      backend.recorder.count(Counter.PEER_HITS);
     }
-    dispatch.run();
+    Evidenced admitted = backend.admit(flight.key, answer, Lease.FOREVER);
+    backend.flights.peerAnswered(flight, admitted, onPeer, dispatch);
   }
 
   /** Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts. */

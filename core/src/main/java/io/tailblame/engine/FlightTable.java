@@ -93,7 +93,7 @@ final class FlightTable {
       flight.fetch = Fetch.NONE;
     }
     flight.add(waiter);
-    seek(flight, waiter.direct || wasQueued, dispatch);
+    seek(flight, waiter.direct || wasQueued, 0, dispatch);
   }
 
   /** Joins a peer's request, unless the peer would do better to fetch for itself. */
@@ -114,7 +114,7 @@ final class FlightTable {
       Flight flight = new Flight(backend, key);
       flights.put(key, flight);
       recorder.count(Counter.REFRESHES);
-      seek(flight, direct, dispatch);
+      seek(flight, direct, 0, dispatch);
     }
   }
 
@@ -154,7 +154,7 @@ final class FlightTable {
     countInFlight(-1);
     flight.fetch = Fetch.NONE;
     flight.wastedOnPeerNanos = 0;
-    carryOn(flight, false, dispatch);
+    carryOn(flight, false, 0, dispatch);
     // Waiting for room lets queued keys leave in batches, not one for each answer.
     if (settings.maxFetches() - fetchesInFlight >= settings.maxFetches() / 4) {
       drainQueue(dispatch);
@@ -166,7 +166,7 @@ final class FlightTable {
       Flight flight, Evidenced answer, boolean onPeer, Dispatch dispatch) {
     flight.askingPeer = false;
     hand(flight, answer, onPeer, dispatch);
-    carryOn(flight, true, dispatch);
+    carryOn(flight, true, 0, dispatch);
   }
 
   /** Gives its waiters an answer that came by another way, and lets the search go on. */
@@ -179,15 +179,13 @@ final class FlightTable {
     flight.askingPeer = false;
     flight.wastedOnPeerNanos = wastedNanos;
     recorder.count(Counter.PEER_BYPASSES);
-    carryOn(flight, true, dispatch);
+    carryOn(flight, true, 0, dispatch);
   }
 
   /** Asks the key's home again, in case its answer was lost. */
   synchronized void askPeerAgain(Flight flight, long waitedNanos, Dispatch dispatch) {
-    long totalNanos = flight.waitedForHomeNanos + waitedNanos;
     flight.askingPeer = false;
-    carryOn(flight, false, dispatch);
-    flight.waitedForHomeNanos = totalNanos;
+    carryOn(flight, false, flight.waitedForHomeNanos + waitedNanos, dispatch);
   }
 
   /** Keeps a batch until it is answered or its lifetime ends. */
@@ -229,15 +227,15 @@ final class FlightTable {
     sent.clear();
   }
 
-  /** Makes sure that something is being done for a flight. */
-  private void seek(Flight flight, boolean direct, Dispatch dispatch) {
+  /** Makes sure that something is being done for a flight. Only a repeated ask has waited. */
+  private void seek(Flight flight, boolean direct, long waitedNanos, Dispatch dispatch) {
     if (flight.fetch != Fetch.NONE || (flight.askingPeer && !direct)) {
       return;
     }
     Peer home = direct ? null : flight.backend.homeOf(flight.key);
     if (home != null) {
       flight.askingPeer = true;
-      flight.waitedForHomeNanos = 0;
+      flight.waitedForHomeNanos = waitedNanos;
       recorder.count(Counter.PEER_ASKS);
       dispatch.ask(home, flight);
     } else if (fetchesInFlight < settings.maxFetches()) {
@@ -309,10 +307,10 @@ final class FlightTable {
     }
   }
 
-  private void carryOn(Flight flight, boolean direct, Dispatch dispatch) {
+  private void carryOn(Flight flight, boolean direct, long waitedNanos, Dispatch dispatch) {
     if (wanted(flight)) {
       flight.dropExpired(clock.nanos());
-      seek(flight, direct || flight.hasDirectWaiter(), dispatch);
+      seek(flight, direct || flight.hasDirectWaiter(), waitedNanos, dispatch);
     } else {
       removeIfIdle(flight);
     }
