@@ -82,7 +82,7 @@ final class Election {
       boolean stays = rival == null || (prevails(rival, heard) && roster.mostHear(self));
       role = stays ? Role.LEADING : Role.STANDBY;
     } else {
-      role = rival == null && roster.hearers(self) > 0 ? Role.LEADING : Role.STANDBY;
+      role = rival == null && roster.anyHears(self) ? Role.LEADING : Role.STANDBY;
     }
     leads = role == Role.LEADING && roster.silentNanos(nowNanos) <= DEAF_NANOS ? heard : 0;
   }

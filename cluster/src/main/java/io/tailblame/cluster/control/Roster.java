@@ -155,11 +155,16 @@ final class Roster {
 
   /** Returns whether at least half of the servers hear a controller. */
   boolean mostHear(ControllerId controller) {
-    return 2 * hearers(controller) >= voters().size();
+    List<Entry> voters = voters();
+    return 2 * hearers(voters, controller) >= voters.size();
   }
 
-  long hearers(ControllerId controller) {
-    return voters().stream()
+  boolean anyHears(ControllerId controller) {
+    return hearers(voters(), controller) > 0;
+  }
+
+  private static long hearers(List<Entry> voters, ControllerId controller) {
+    return voters.stream()
         .flatMap(voter -> voter.echoes().stream())
         .filter(echo -> echo.controller().equals(controller) && echo.heldNanos() <= CLAIM_NANOS)
         .count();
