@@ -36,6 +36,15 @@ The pool is most of the gain, and `pool: true` is the default, yet an operator c
 Listening on `0.0.0.0:7300` by default would have pooled everywhere. It was not taken, because an upgrade would then open a port that serves cached values
 to a network that nobody had chosen. The address of the link to a controller would be a better guess than the first interface, but a server joins without waiting for one.
 
+## A controller on a port that nobody dials
+
+With `controllers: [7410]` and no flag, a controller listened on 7400 and only warned. It now takes the file's first loopback address, and so does a relay.
+A file that lists the usual port anywhere keeps it, so two that share a machine start as they did. Taking the first *free* address would spare the second one its flag,
+but two that start together would race for it, and a restart could land on its neighbour's port.
+
+An address on another interface is not taken, even if it is this machine's: the manual promises loopback without `--listen`, and a proxy may stand in front.
+That case is warned of, now on the usual port too.
+
 ## Changing the secret
 
 A listener tries both of its secrets on the dialler's proof, and answers with the one that fitted. The wire is unchanged, so an older process links as before.

@@ -3,6 +3,7 @@ package io.tailblame.server;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.FleetWatcher;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
@@ -12,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,27 +52,17 @@ abstract class Daemon implements Callable<Integer> {
     }
   }
 
-  abstract Address listen();
+  abstract Address listen(Fleet fleet);
 
   /** Takes up the role, leaving whatever it opens to the node to close. */
-  abstract Role start(Node node);
+  abstract Role start(Node node, Address listen);
 
   int defaultThreads() {
     return 2;
   }
 
-  @Nullable Address defaultHttp() {
+  @Nullable Address defaultHttp(Address listen) {
     return null;
-  }
-
-  /** Warns if it is to listen at its usual address, and the file sends servers to other ports. */
-  void warnIfLeftOn(Address usual, List<Address> listed) {
-    if (listen().equals(usual)
-        && !listed.isEmpty()
-        && listed.stream().noneMatch(address -> address.port() == usual.port())) {
-      LoggerFactory.getLogger(Daemon.class)
-          .warn("Servers dial {}, but this listens on {}: give --listen", listed, usual);
-    }
   }
 
   @Override
@@ -113,12 +103,14 @@ abstract class Daemon implements Callable<Integer> {
     if (loops < 1 || loops > MAX_THREADS) {
       throw new ConfigException("--threads takes a number from 1 to " + MAX_THREADS);
     }
-    watcher.first().security().checkBind(listen());
+    Address listen = listen(watcher.first());
+    watcher.first().security().checkBind(listen);
     Network network = resources.own(new Network(watcher.first().security(), loops));
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     Resources roleResources = resources.own(new Resources());
-    Role role = start(new Node(id(), watcher.first(), network, scheduler, roleResources));
-    Address httpAddress = http == null ? defaultHttp() : http;
+    Role role =
+        start(new Node(id(listen), watcher.first(), network, scheduler, roleResources), listen);
+    Address httpAddress = http == null ? defaultHttp(listen) : http;
     if (httpAddress != null) {
       httpAddress = serveHttp(httpAddress, role, watcher, resources, roleResources);
     }
@@ -149,10 +141,10 @@ abstract class Daemon implements Callable<Integer> {
     return port.address();
   }
 
-  private String id() {
+  private String id(Address listen) {
     if (id == null) {
       try {
-        return InetAddress.getLocalHost().getHostName() + ":" + listen().port();
+        return InetAddress.getLocalHost().getHostName() + ":" + listen.port();
       } catch (UnknownHostException e) {
         throw new ConfigException("this host's name does not resolve; name the process with --id");
       }

@@ -126,7 +126,7 @@ final class ServerCommand extends Daemon {
   }
 
   @Override
-  Address listen() {
+  Address listen(Fleet fleet) {
     return listen;
   }
 
@@ -136,7 +136,7 @@ final class ServerCommand extends Daemon {
   }
 
   @Override
-  Role start(Node node) {
-    return new ServerRole(node, this);
+  Role start(Node node, Address address) {
+    return new ServerRole(node, address, this);
   }
 }
