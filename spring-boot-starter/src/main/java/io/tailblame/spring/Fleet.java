@@ -11,6 +11,7 @@ import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.source.ChangeFeed;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The app's links to its fleet. This bean exists when {@code tailblame.name} is set. */
@@ -48,14 +49,22 @@ public final class Fleet implements AutoCloseable {
   }
 
   private static Security security(TailblameProperties properties) {
-    Security security = Security.withSecretIfAny(properties.secret());
-    if (properties.secondSecret() != null) {
-      security = security.alsoAccepting(properties.secondSecret());
-    }
+    Security own = naming("tailblame.secret", () -> Security.withSecretIfAny(properties.secret()));
+    String second = properties.secondSecret();
+    Security security =
+        second == null ? own : naming("tailblame.second-secret", () -> own.alsoAccepting(second));
     TailblameProperties.TlsFiles tls = properties.tls();
     return tls == null
         ? security
         : security.withTls(Tls.fromPem(tls.certificate(), tls.key(), tls.trust()));
+  }
+
+  private static Security naming(String property, Supplier<Security> reader) {
+    try {
+      return reader.get();
+    } catch (IllegalArgumentException e) {
+      throw new IllegalArgumentException(property + ": " + e.getMessage());
+    }
   }
 
   private static @Nullable CellSettings cell(TailblameProperties.@Nullable Cell cell) {

@@ -89,6 +89,16 @@ class TailblameAutoConfigurationTest {
     assertRefused("without a secret", "tailblame.name=a", "tailblame.cell.listen=0.0.0.0:0");
   }
 
+  @Test
+  void namesTheSecretThatItRefuses() {
+    assertRefused("tailblame.secret: ", "tailblame.name=a", "tailblame.secret=");
+    assertRefused(
+        "tailblame.second-secret: ",
+        "tailblame.name=a",
+        "tailblame.secret=0123456789abcdef",
+        "tailblame.second-secret=");
+  }
+
   private void assertRefused(String reason, String... properties) {
     app.withPropertyValues(properties)
         .run(context -> assertThat(context).getFailure().hasStackTraceContaining(reason));
