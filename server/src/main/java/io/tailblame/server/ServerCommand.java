@@ -12,8 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -23,10 +21,9 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Runs a cache that apps read with any Redis client.")
 final class ServerCommand extends Daemon {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
   private static final String DEFAULT_CELL = "default";
-  private static final String HOW_TO_POOL =
-      "give --peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
+  static final String HOW_TO_POOL =
+      "--peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
 
   /** Each further loop adds wake-ups to every miss, and four carry far more than an app asks. */
   private static final int MAX_DEFAULT_THREADS = 4;
@@ -94,7 +91,7 @@ final class ServerCommand extends Daemon {
   }
 
   private @Nullable CellSettings pooling(Fleet fleet) {
-    Address peers = peerListen == null && fleet.pool() ? defaultPeerListen(fleet) : peerListen;
+    Address peers = peerListen == null ? defaultPeerListen(fleet) : peerListen;
     if (peers == null) {
       return null;
     }
@@ -107,20 +104,18 @@ final class ServerCommand extends Daemon {
   }
 
   /**
-   * Any port will do on one machine. Opening one to other machines is for the operator to choose.
+   * Any port will do on one machine, and is taken even with pooling off, so that an edit can turn
+   * that on. Opening one to other machines is for the operator to choose.
    */
   private @Nullable Address defaultPeerListen(Fleet fleet) {
-    boolean hasPeers = !fleet.controllers().isEmpty() || !fleet.cells().isEmpty();
     boolean oneMachine =
         fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
-    if (hasPeers && oneMachine && advertise == null) {
+    if (fleet.hasPeers() && oneMachine && advertise == null) {
       return Address.loopback(0);
     }
-    if (cell != null || advertise != null) {
-      throw new ConfigException("--cell and --advertise need a port for peers; " + HOW_TO_POOL);
-    }
-    if (hasPeers) {
-      LOG.warn("This server does not pool, which costs hits: {}", HOW_TO_POOL);
+    if (fleet.pool() && (cell != null || advertise != null)) {
+      throw new ConfigException(
+          "--cell and --advertise need a port for peers; give " + HOW_TO_POOL);
     }
     return null;
   }

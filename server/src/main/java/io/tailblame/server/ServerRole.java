@@ -64,6 +64,15 @@ final class ServerRole implements Role {
                 fleet.maxConnections(),
                 clients -> status(clients).info()));
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
+    warnIfLeftOutOfPool(fleet);
+  }
+
+  private void warnIfLeftOutOfPool(Fleet fleet) {
+    if (fleet.pool() && member.cell() == null && node.fleet().hasPeers()) {
+      LOG.warn(
+          "This server does not pool, which costs hits: restart it with {}",
+          ServerCommand.HOW_TO_POOL);
+    }
   }
 
   private void open(Plan plan, Wiring wiring) {
@@ -102,6 +111,7 @@ final class ServerRole implements Role {
       BackendConfig config = Objects.requireNonNull(fleet.backends().get(backend.name()));
       engine.changeBackend(config.settings(was.source()).withFeed(was.feed()));
     }
+    warnIfLeftOutOfPool(fleet);
   }
 
   @Override

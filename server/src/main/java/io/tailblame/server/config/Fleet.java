@@ -55,6 +55,11 @@ public record Fleet(
     return top.get("secret").ifPresent(field -> field.text().strip());
   }
 
+  /** Returns whether a server has a way to find others. */
+  public boolean hasPeers() {
+    return !controllers.isEmpty() || !cells.isEmpty();
+  }
+
   /** Returns what a controller needs of this file. */
   public AllocatorSettings allocatorSettings() {
     AllocatorSettings settings =
