@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.entry;
 
 import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException;
 import io.tailblame.source.ChangeLog;
 import java.io.IOException;
@@ -168,6 +169,21 @@ class TailblameTest {
             LookupException.class,
             e -> assertThat(e.kind()).isEqualTo(LookupException.Kind.DEADLINE));
     assertThat(interrupted.await(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aSourceIsToldTheLifetimeOfItsFetches() {
+    CompletableFuture<Duration> told = new CompletableFuture<>();
+    backend("table")
+        .fetchLifetime(Duration.ofSeconds(7))
+        .buildOn(
+            batch -> {
+              told.complete(Duration.ofNanos(batch.lifetimeNanos()));
+              batch.answer(0, Value.NOT_FOUND);
+            })
+        .get("a");
+
+    assertThat(told).isCompletedWithValue(Duration.ofSeconds(7));
   }
 
   @Test

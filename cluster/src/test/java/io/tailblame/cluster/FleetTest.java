@@ -242,6 +242,16 @@ class FleetTest {
   }
 
   @Test
+  void peersAreToldToDialTheAdvertisedAddress() {
+    ControllerNode controller = controller("c", 0.5);
+    Address forwarded = Address.loopback(7300);
+    new Server("p", List.of(controller.address()), EAST.withAdvertise(forwarded));
+
+    Await.until("it reports", () -> !controller.status().servers().isEmpty());
+    assertThat(controller.status().servers().get(0).id().peerAddress()).isEqualTo(forwarded);
+  }
+
+  @Test
   void aBurstOfLargeValuesIsMostlyLeftToTheAsker() {
     Server p = new Server("p", List.of(), EAST);
     Server q = new Server("q", List.of(), EAST.withSeeds(List.of(p.member.cell().advertised())));
