@@ -53,6 +53,9 @@ whenever they had a policy to issue. A counter over 10^18 is now malformed, and 
 For 0.3.0 the documented command ran whole at `7c25265`, with six new seeds (3271, 3272, 3281, 3282, 3291 and 3292) and a second secret
 in the fleet file and the handshake, and at `e1e7acc` with four more (4261, 4271, 4281 and 4291). It found nothing.
 
+The `Authorization` header was added later, and a million cases with each of seeds 1, 2 and 3 found nothing. Its one bug was in good input: a bearer token
+was read as Latin-1, so `curl` could not give a secret with a letter outside ASCII.
+
 The fuzzer has no feedback from coverage, so it finds little that is more than a few edits from its samples.
 
 Before the run, the fleet file and scenarios had no fuzzer, and the Redis protocol's always used the same seeds and had no caps.

@@ -23,8 +23,6 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Base64;
-import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
@@ -100,7 +98,8 @@ public final class HttpPort implements AutoCloseable {
           ? response(HttpResponseStatus.OK, TEXT, "ok\n")
           : response(HttpResponseStatus.SERVICE_UNAVAILABLE, TEXT, "stopping\n");
     }
-    if (security.hasSecret() && !security.matches(password(request))) {
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    if (security.hasSecret() && !Authorization.proves(authorization, security)) {
       FullHttpResponse refusal =
           response(HttpResponseStatus.UNAUTHORIZED, TEXT, "this needs the fleet's secret\n");
       refusal.headers().set(HttpHeaderNames.WWW_AUTHENTICATE, "Basic realm=\"tailblame\"");
@@ -110,20 +109,6 @@ public final class HttpPort implements AutoCloseable {
     return page == null
         ? response(HttpResponseStatus.NOT_FOUND, TEXT, "try one of " + pages.keySet() + "\n")
         : response(HttpResponseStatus.OK, page.contentType(), page.body().get());
-  }
-
-  private static byte[] password(HttpRequest request) {
-    String[] words = request.headers().get(HttpHeaderNames.AUTHORIZATION, "").split(" +", 2);
-    String credentials = words[words.length - 1];
-    if (!words[0].toLowerCase(Locale.ROOT).equals("basic")) {
-      return credentials.getBytes(UTF_8);
-    }
-    try {
-      String userAndPassword = new String(Base64.getDecoder().decode(credentials), UTF_8);
-      return userAndPassword.substring(userAndPassword.indexOf(':') + 1).getBytes(UTF_8);
-    } catch (IllegalArgumentException notBase64) {
-      return new byte[0];
-    }
   }
 
   private static FullHttpResponse response(HttpResponseStatus status, String type, String body) {
