@@ -39,12 +39,9 @@ to a network that nobody had chosen. The address of the link to a controller wou
 
 ## A controller on a port that nobody dials
 
-With `controllers: [7410]` and no flag, a controller listened on 7400 and only warned. It now takes the file's first loopback address, and so does a relay.
-A file that lists the usual port anywhere keeps it, so two that share a machine start as they did. Taking the first *free* address would spare the second one its flag,
-but two that start together would race for it, and a restart could land on its neighbour's port.
-
-An address on another interface is not taken, even if it is this machine's: the manual promises loopback without `--listen`, and a proxy may stand in front.
-That case is warned of, now on the usual port too.
+With `controllers: [7410]` and no flag, a controller listens on 7400 and warns, and so does a relay. Taking the file's first loopback address was built (`f5e6553`)
+and taken out. The file says where servers dial, which may be a tunnel or proxy that leads to 7400. With that on its own machine, a controller that had run under 0.3.0
+could not start, and at a tunnel's far end it would move away unnoticed. The warning now also covers a file that lists the usual port only off loopback.
 
 ## Changing the secret
 

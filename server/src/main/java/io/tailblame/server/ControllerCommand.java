@@ -1,8 +1,6 @@
 package io.tailblame.server;
 
 import io.tailblame.cluster.link.Address;
-import io.tailblame.server.config.Fleet;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -11,16 +9,13 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Hears the servers' reports, and moves cache space to where it cuts the tail.")
 final class ControllerCommand extends Daemon {
-  private static final int USUAL_PORT = 7400;
+  private static final Address USUAL = Address.loopback(7400);
 
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
-      description =
-          "Where servers reach it. Default: its loopback address in the file, or else 127.0.0.1:"
-              + USUAL_PORT
-              + ". HTTP takes the next port.")
-  private @Nullable Address listen;
+      description = "Where servers reach it. Default: ${DEFAULT-VALUE}. HTTP takes the next port.")
+  private Address listen = USUAL;
 
   /** Returns where the controller at this address serves HTTP, unless it was told otherwise. */
   static Address httpOf(Address controller) {
@@ -28,17 +23,18 @@ final class ControllerCommand extends Daemon {
   }
 
   @Override
-  Address listen(Fleet fleet) {
-    return listen == null ? DefaultAddress.choose(USUAL_PORT, fleet.controllers()) : listen;
+  Address listen() {
+    return listen;
   }
 
   @Override
-  Address defaultHttp(Address address) {
-    return httpOf(address);
+  Address defaultHttp() {
+    return httpOf(listen);
   }
 
   @Override
-  Role start(Node node, Address address) {
-    return new ControllerRole(node, address);
+  Role start(Node node) {
+    warnIfLeftOn(USUAL, node.fleet().controllers());
+    return new ControllerRole(node, listen);
   }
 }

@@ -3,7 +3,6 @@ package io.tailblame.server;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.ConfigException;
-import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.FleetWatcher;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
@@ -13,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -52,17 +52,30 @@ abstract class Daemon implements Callable<Integer> {
     }
   }
 
-  abstract Address listen(Fleet fleet);
+  abstract Address listen();
 
   /** Takes up the role, leaving whatever it opens to the node to close. */
-  abstract Role start(Node node, Address listen);
+  abstract Role start(Node node);
 
   int defaultThreads() {
     return 2;
   }
 
-  @Nullable Address defaultHttp(Address listen) {
+  @Nullable Address defaultHttp() {
     return null;
+  }
+
+  /**
+   * Warns if it is to listen at its usual address, and the file sends servers elsewhere. It does
+   * not follow them, since a tunnel or proxy may lead from there to here.
+   */
+  void warnIfLeftOn(Address usual, List<Address> listed) {
+    if (listen().equals(usual)
+        && !listed.isEmpty()
+        && listed.stream().noneMatch(at -> at.onLoopback() && at.port() == usual.port())) {
+      LoggerFactory.getLogger(Daemon.class)
+          .warn("Servers dial {}, but this listens on {}: give --listen", listed, usual);
+    }
   }
 
   @Override
@@ -103,14 +116,12 @@ abstract class Daemon implements Callable<Integer> {
     if (loops < 1 || loops > MAX_THREADS) {
       throw new ConfigException("--threads takes a number from 1 to " + MAX_THREADS);
     }
-    Address listen = listen(watcher.first());
-    watcher.first().security().checkBind(listen);
+    watcher.first().security().checkBind(listen());
     Network network = resources.own(new Network(watcher.first().security(), loops));
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     Resources roleResources = resources.own(new Resources());
-    Role role =
-        start(new Node(id(listen), watcher.first(), network, scheduler, roleResources), listen);
-    Address httpAddress = http == null ? defaultHttp(listen) : http;
+    Role role = start(new Node(id(), watcher.first(), network, scheduler, roleResources));
+    Address httpAddress = http == null ? defaultHttp() : http;
     if (httpAddress != null) {
       httpAddress = serveHttp(httpAddress, role, watcher, resources, roleResources);
     }
@@ -141,10 +152,10 @@ abstract class Daemon implements Callable<Integer> {
     return port.address();
   }
 
-  private String id(Address listen) {
+  private String id() {
     if (id == null) {
       try {
-        return InetAddress.getLocalHost().getHostName() + ":" + listen.port();
+        return InetAddress.getLocalHost().getHostName() + ":" + listen().port();
       } catch (UnknownHostException e) {
         throw new ConfigException("this host's name does not resolve; name the process with --id");
       }

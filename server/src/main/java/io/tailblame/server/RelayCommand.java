@@ -1,8 +1,6 @@
 package io.tailblame.server;
 
 import io.tailblame.cluster.link.Address;
-import io.tailblame.server.config.Fleet;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -11,24 +9,22 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Reads the backends' change feeds once, and passes them on to the servers.")
 final class RelayCommand extends Daemon {
-  private static final int USUAL_PORT = 7500;
+  private static final Address USUAL = Address.loopback(7500);
 
   @Option(
       names = "--listen",
       paramLabel = "ADDRESS",
-      description =
-          "Where servers reach it. Default: its loopback address in the file, or else 127.0.0.1:"
-              + USUAL_PORT
-              + ".")
-  private @Nullable Address listen;
+      description = "Where servers reach it. Default: ${DEFAULT-VALUE}.")
+  private Address listen = USUAL;
 
   @Override
-  Address listen(Fleet fleet) {
-    return listen == null ? DefaultAddress.choose(USUAL_PORT, fleet.relays()) : listen;
+  Address listen() {
+    return listen;
   }
 
   @Override
-  Role start(Node node, Address address) {
-    return new RelayRole(node, address);
+  Role start(Node node) {
+    warnIfLeftOn(USUAL, node.fleet().relays());
+    return new RelayRole(node, listen);
   }
 }

@@ -121,7 +121,7 @@ final class ServerCommand extends Daemon {
   }
 
   @Override
-  Address listen(Fleet fleet) {
+  Address listen() {
     return listen;
   }
 
@@ -131,7 +131,7 @@ final class ServerCommand extends Daemon {
   }
 
   @Override
-  Role start(Node node, Address address) {
-    return new ServerRole(node, address, this);
+  Role start(Node node) {
+    return new ServerRole(node, this);
   }
 }

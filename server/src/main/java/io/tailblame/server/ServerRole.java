@@ -40,7 +40,7 @@ final class ServerRole implements Role {
   private final FleetMember member;
   private final RespServer resp;
 
-  ServerRole(Node node, Address listen, ServerCommand flags) {
+  ServerRole(Node node, ServerCommand flags) {
     this.node = node;
     Fleet fleet = node.fleet();
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
@@ -59,7 +59,7 @@ final class ServerRole implements Role {
         node.own(
             new RespServer(
                 node.network(),
-                listen,
+                flags.listen(),
                 engine,
                 fleet.maxConnections(),
                 clients -> status(clients).info()));

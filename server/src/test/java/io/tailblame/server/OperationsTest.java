@@ -270,25 +270,6 @@ class OperationsTest {
   }
 
   @Test
-  void aControllerAndARelayListenWhereTheFileSendsServers() throws Exception {
-    int controllerPort = freePort();
-    write(backend("a", "") + "controllers: [" + controllerPort + "]");
-    assertThat(open(new ControllerCommand(), "--id controller --http 0").address())
-        .isEqualTo(Address.loopback(controllerPort));
-
-    int relayPort = freePort();
-    write(backend("a", "") + "relays: [" + relayPort + "]");
-    assertThat(open(new RelayCommand(), "--id relay").address())
-        .isEqualTo(Address.loopback(relayPort));
-  }
-
-  private static int freePort() throws IOException {
-    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return socket.getLocalPort();
-    }
-  }
-
-  @Test
   void aFlagForPoolingIsRefusedWhereItWouldDoNothing() throws Exception {
     write(backend("a", "") + "cells: {east: []}\n");
     for (String flag : new String[] {"--cell=east", "--advertise=7300"}) {
@@ -377,11 +358,9 @@ class OperationsTest {
   }
 
   private Running start(Daemon command, String flags) {
-    return open(command, "--id node" + ++started + " --listen 0 --threads 1 " + flags);
-  }
-
-  private Running open(Daemon command, String flags) {
-    Main.configure(new CommandLine(command)).parseArgs((file() + " " + flags).strip().split(" "));
+    String common = " --id node" + ++started + " --listen 0 --threads 1 ";
+    Main.configure(new CommandLine(command))
+        .parseArgs((file() + common + flags).strip().split(" "));
     return running.own(command.open());
   }
 

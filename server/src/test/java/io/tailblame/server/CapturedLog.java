@@ -1,0 +1,25 @@
+package io.tailblame.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+
+/** What is logged until this is closed. */
+final class CapturedLog implements AutoCloseable {
+  private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+  private final PrintStream usual = System.err;
+
+  CapturedLog() {
+    System.setErr(new PrintStream(bytes, true, UTF_8));
+  }
+
+  String text() {
+    return bytes.toString(UTF_8);
+  }
+
+  @Override
+  public void close() {
+    System.setErr(usual);
+  }
+}
