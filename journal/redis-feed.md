@@ -33,7 +33,7 @@ With four servers on direct feeds, 50 keys were read five times on each, and aga
 | passed over, and not built | why |
 | --- | --- |
 | The same rule for every feed | A feed need only cover *acknowledged* writes. One replica's log could name a write that another's has yet to, while it is unacknowledged, and the copy would be stale for ever. A source must opt in, with `sameHistory`. |
-| The same rule for any two Redis epochs | During a failover a peer may still follow the old primary. An epoch's top 24 bits now name the process. |
+| The same rule for any two Redis epochs | During a failover a peer may still follow the old primary. 24 bits of an epoch now name the process. Two more mark it as Redis's, since an app may pair this source with its own feed, whose counted or timed epochs would all seem to name one process. |
 | Redis's count of commands as a common offset | `CONFIG RESETSTAT` reuses offsets, unseen by a connection that opens later. |
 | Fetching each copy again from the backend | It gives up what the pool is for. |
 

@@ -13,14 +13,18 @@ import java.util.regex.Pattern;
 final class Epochs {
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final Pattern RUN_ID = Pattern.compile("run_id:(\\w+)");
-  private static final long PROCESS_BITS = -1L << 40;
+  private static final long PROCESS_BITS = -1L << 38;
+
+  /** The top two bits. An app's own feed may count or time its epochs, and those never have it. */
+  private static final long MARK = 0b10;
 
   private final long process;
 
   /** Takes the reply to {@code INFO server}. */
   Epochs(String info) {
     Matcher runId = RUN_ID.matcher(info);
-    process = runId.find() ? Key.of(runId.group(1)).hash() : RANDOM.nextLong();
+    long name = runId.find() ? Key.of(runId.group(1)).hash() : RANDOM.nextLong();
+    process = MARK << 62 | name >>> 2;
   }
 
   long next() {
@@ -28,6 +32,6 @@ final class Epochs {
   }
 
   static boolean ofOneProcess(long epoch, long otherEpoch) {
-    return (epoch & PROCESS_BITS) == (otherEpoch & PROCESS_BITS);
+    return epoch >>> 62 == MARK && (epoch & PROCESS_BITS) == (otherEpoch & PROCESS_BITS);
   }
 }

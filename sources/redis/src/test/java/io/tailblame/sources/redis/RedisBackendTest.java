@@ -145,6 +145,14 @@ class RedisBackendTest {
     }
   }
 
+  @Test
+  void theEpochsOfAnAppsOwnFeedShareNoHistory() {
+    long startMillis = 1_800_000_000_000L;
+    assertThat(source.sameHistory(startMillis, startMillis + 1000)).isFalse();
+    assertThat(source.sameHistory(1, 2)).isFalse();
+    assertThat(source.sameHistory(-1, -2)).isFalse();
+  }
+
   private static long epochOfANewFeed(RedisBackend backend) {
     try (OpenFeed feed = backend.openFeed()) {
       return FeedReader.caughtUp(feed).position().epoch();
