@@ -32,7 +32,7 @@ The pool is most of the gain, and `pool: true` is the default, yet an operator c
 | No `--peer-listen` | On one machine a free loopback port is taken. Otherwise the log and `status` say so. |
 | `--cell` without `--peer-listen` | The same on one machine; otherwise refused, since the operator has asked for a pool. |
 | `--peer-listen 0.0.0.0:7300`, as the manual says, on Debian or Ubuntu, where the host's name is `127.0.1.1` | The first interface's address is given out. Before, every server told the others to dial themselves. |
-| `pool: true` in an edit, after a start with `pool: false` and no `--peer-listen` | On one machine the port is taken at the start whatever `pool` says, at the cost of idle links. Otherwise the log asks for a restart. |
+| `pool: true` in an edit, after a start with `pool: false` and no `--peer-listen` | The log asks for a restart. Taking a loopback port at the start whatever `pool` says was built (`ee58a39`) and taken out: it opened a port that the operator had declined. |
 
 Listening on `0.0.0.0:7300` by default would have pooled everywhere. It was not taken, because an upgrade would then open a port that serves cached values
 to a network that nobody had chosen. The address of the link to a controller would be a better guess than the first interface, but a server joins without waiting for one.

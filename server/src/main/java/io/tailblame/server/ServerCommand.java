@@ -22,7 +22,7 @@ import picocli.CommandLine.Option;
     description = "Runs a cache that apps read with any Redis client.")
 final class ServerCommand extends Daemon {
   private static final String DEFAULT_CELL = "default";
-  static final String HOW_TO_POOL =
+  private static final String HOW_TO_POOL =
       "--peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
 
   /** Each further loop adds wake-ups to every miss, and four carry far more than an app asks. */
@@ -91,7 +91,7 @@ final class ServerCommand extends Daemon {
   }
 
   private @Nullable CellSettings pooling(Fleet fleet) {
-    Address peers = peerListen == null ? defaultPeerListen(fleet) : peerListen;
+    Address peers = peerListen == null && fleet.pool() ? defaultPeerListen(fleet) : peerListen;
     if (peers == null) {
       return null;
     }
@@ -103,21 +103,27 @@ final class ServerCommand extends Daemon {
     return new CellSettings(name, peers, advertise, cells.getOrDefault(name, List.of()));
   }
 
-  /**
-   * Any port will do on one machine, and is taken even with pooling off, so that an edit can turn
-   * that on. Opening one to other machines is for the operator to choose.
-   */
   private @Nullable Address defaultPeerListen(Fleet fleet) {
-    boolean oneMachine =
-        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
-    if (fleet.hasPeers() && oneMachine && advertise == null) {
+    if (anyPortWillDo(fleet)) {
       return Address.loopback(0);
     }
-    if (fleet.pool() && (cell != null || advertise != null)) {
+    if (cell != null || advertise != null) {
       throw new ConfigException(
           "--cell and --advertise need a port for peers; give " + HOW_TO_POOL);
     }
     return null;
+  }
+
+  /** It will on one machine. Opening one to other machines is for the operator to choose. */
+  private boolean anyPortWillDo(Fleet fleet) {
+    boolean oneMachine =
+        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
+    return fleet.hasPeers() && oneMachine && advertise == null;
+  }
+
+  /** Returns what to do about a server that has no port for peers. */
+  String poolingAdvice(Fleet fleet) {
+    return anyPortWillDo(fleet) ? "restart it" : "restart it with " + HOW_TO_POOL;
   }
 
   @Override

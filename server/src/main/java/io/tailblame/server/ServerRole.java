@@ -34,6 +34,7 @@ final class ServerRole implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
 
   private final Node node;
+  private final ServerCommand flags;
   private final Engine engine;
   private final @Nullable FeedClient relays;
   private final OpenBackends backends;
@@ -42,6 +43,7 @@ final class ServerRole implements Role {
 
   ServerRole(Node node, ServerCommand flags) {
     this.node = node;
+    this.flags = flags;
     Fleet fleet = node.fleet();
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = flags.membership(node);
@@ -69,9 +71,7 @@ final class ServerRole implements Role {
 
   private void warnIfLeftOutOfPool(Fleet fleet) {
     if (fleet.pool() && member.cell() == null && node.fleet().hasPeers()) {
-      LOG.warn(
-          "This server does not pool, which costs hits: restart it with {}",
-          ServerCommand.HOW_TO_POOL);
+      LOG.warn("This server does not pool, which costs hits: {}", flags.poolingAdvice(fleet));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.tailblame.server;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -11,9 +10,7 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.net.HttpPort;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.PrintStream;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
@@ -222,7 +219,14 @@ class OperationsTest {
     String file = backend("a", "") + "controllers: [" + controller.address().port() + "]\n";
     write(file);
     start(new ServerCommand(), "");
-    awaitPeerAsk(start(new ServerCommand(), "--http 0"));
+    Running server = start(new ServerCommand(), "--http 0");
+    RawClient client = running.own(new RawClient(server.address().port()));
+    AtomicInteger next = new AtomicInteger();
+    eventually(
+        () -> {
+          client.call("GET", "a:k" + next.getAndIncrement());
+          return get(server, "/status", null).body().matches("(?s).*\"peer_asks\":[1-9].*");
+        });
     assertThat(status(controller)).doesNotContain("not pool");
 
     write(file + "cells: {east: []}\n");
@@ -231,42 +235,32 @@ class OperationsTest {
   }
 
   @Test
-  void serversOnOneMachinePoolOnceAnEditTurnsItOn() throws Exception {
+  void poolingOffOpensNoPortForPeersAndAnEditAsksForARestart() throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
     write(backend("a", ""));
-    Running controller = start(new ControllerCommand(), "");
+    Running controller = start(new ControllerCommand(), "--http 0");
     String file = backend("a", "") + "controllers: [" + controller.address().port() + "]\n";
     write(file + "pool: false");
     start(new ServerCommand(), "");
-    Running server = start(new ServerCommand(), "--http 0");
+    start(new ServerCommand(), "");
 
     write(file + "pool: true");
-    awaitPeerAsk(server);
+    eventually(() -> status(controller).contains("2 of them do not pool"));
+    eventually(() -> log.text().contains("does not pool"));
+    assertThat(log.text()).containsPattern("(?m)does not pool.*restart it$");
   }
 
   @Test
   void aServerWithNoPortForPeersSaysWhatAnEditNeedsToPool() throws Exception {
     String file = backend("a", "") + "cells: {east: []}\n";
-    ByteArrayOutputStream log = new ByteArrayOutputStream();
-    PrintStream usual = System.err;
-    running.own(() -> System.setErr(usual));
-    System.setErr(new PrintStream(log, true, UTF_8));
+    CapturedLog log = running.own(new CapturedLog());
     write(file + "pool: false");
     start(new ServerCommand(), "--cell east");
-    assertThat(log.toString(UTF_8)).doesNotContain("does not pool");
+    assertThat(log.text()).doesNotContain("does not pool");
 
     write(file + "pool: true");
-    eventually(() -> log.toString(UTF_8).contains("Applied an edit"));
-    assertThat(log.toString(UTF_8)).containsPattern("does not pool.*restart it with --peer-listen");
-  }
-
-  private void awaitPeerAsk(Running server) throws IOException {
-    RawClient client = running.own(new RawClient(server.address().port()));
-    AtomicInteger next = new AtomicInteger();
-    eventually(
-        () -> {
-          client.call("GET", "a:k" + next.getAndIncrement());
-          return get(server, "/status", null).body().matches("(?s).*\"peer_asks\":[1-9].*");
-        });
+    eventually(() -> log.text().contains("Applied an edit"));
+    assertThat(log.text()).containsPattern("does not pool.*restart it with --peer-listen");
   }
 
   @Test
