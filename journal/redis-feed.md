@@ -38,3 +38,7 @@ With four servers on direct feeds, 50 keys were read five times on each, and aga
 | Fetching each copy again from the backend | It gives up what the pool is for. |
 
 A copy of a key with a TTL is still not renewed, since a peer's answer does not carry the expiry.
+
+The rule was also tried on Redis 7.0 with a script that was not kept. Five servers shared a cell: two on direct feeds, two on a relay each, and one of 0.3.0.
+It wrote, deleted and expired 600 keys, and every few seconds paused a process, killed a feed connection, or flushed, swapped, restarted or demoted Redis.
+Four minutes at `557c467` and four at `4d7b0d8` had no stale read in 2 million each. With the comparison of times taken out, two minutes had 12,393.
