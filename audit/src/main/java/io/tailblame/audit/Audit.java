@@ -1,6 +1,5 @@
 package io.tailblame.audit;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -58,6 +57,9 @@ public final class Audit implements Callable<Integer> {
       description = "Connections to each server, up to " + MAX_READERS + ".")
   int readers = MAX_READERS;
 
+  @Option(names = "--tls", description = "Turns on TLS for every port of the fleet.")
+  boolean tls;
+
   @Option(names = "--pause-redis", description = "In place of its other faults, about every 10 s.")
   boolean pauseRedis;
 
@@ -107,8 +109,11 @@ public final class Audit implements Callable<Integer> {
     var verdict = new Verdict();
     var seeds = new SplittableRandom(seed);
 
-    var fleet = new Fleet(root, pool == Pool.ON, release, history, verdict);
-    fleet.start();
+    if (tls) {
+      Certificates.make(root);
+    }
+    var fleet = new Fleet(root, pool == Pool.ON, tls, history, verdict);
+    fleet.start(release);
     var load = new Load(fleet, history);
     load.start(seeds.split(), readers);
     if (upgradeFrom == null) {
@@ -116,15 +121,16 @@ public final class Audit implements Callable<Integer> {
     } else {
       Upgrade.run(fleet, release, history, seeds.split(), seconds);
     }
+    settle(fleet, load, history, "the faults");
+    load.start(seeds.split(), readers);
+    SecretChange.run(fleet, history, seeds.split());
+    fleet.leaks.forgetPooled();
     Faults.blackout(fleet, history, seeds.split());
     Jam.run(fleet, history, verdict, seeds.split());
     load.ease();
     Overload.run(fleet, history, seeds.split());
-    Threads.sleep(CALM_MS);
-    load.stop();
-    load.readBack();
-    fleet.leaks.checkPooled();
-    Interruptions.run(fleet, load, history, seeds.split());
+    settle(fleet, load, history, "the overloads");
+    Interruptions.run(fleet, history, seeds.split());
     Herds.run(fleet, history, seeds.split());
     load.startReading(seeds.split(), readers);
     Jam.halfMended(fleet, history, seeds.split());
@@ -132,13 +138,10 @@ public final class Audit implements Callable<Integer> {
     Fences.run(fleet, history);
     load.stop();
     Slowdowns.run(fleet, history, seeds.split());
+    Strangers.run(fleet, history);
     for (Child child : fleet.product()) {
       child.end("TERM");
-      for (Path file : tree(child.directory)) {
-        if (Files.isRegularFile(file)) {
-          fleet.leaks.inFile(file.toString(), Files.readString(file, ISO_8859_1));
-        }
-      }
+      fleet.leaks.inFiles(child.directory);
     }
     fleet.redis.end("KILL");
     fleet.postgres.child.end("QUIT");
@@ -172,6 +175,15 @@ public final class Audit implements Callable<Integer> {
       Files.delete(path);
     }
     return 0;
+  }
+
+  /** Stops the load, and sees what the faults so far have left behind. */
+  private static void settle(Fleet fleet, Load load, History history, String after)
+      throws Exception {
+    Threads.sleep(CALM_MS);
+    load.stop();
+    new ReadBack(fleet, history).run(after);
+    fleet.leaks.checkPooled();
   }
 
   private static void summarise(History history) {

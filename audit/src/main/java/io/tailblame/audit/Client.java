@@ -7,6 +7,8 @@ import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Use;
+import java.io.IOException;
+import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +17,10 @@ import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLSocketFactory;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.DefaultJedisClientConfig;
@@ -40,18 +44,24 @@ final class Client implements AutoCloseable {
 
   private final String name;
   private final int port;
-  private final String password;
+  private final Supplier<Access> access;
   private final IntSupplier starts;
   private @Nullable Connection connection;
   private int dials;
   private int startsAtDial;
 
   /** {@code starts} counts the processes that have had that port. */
-  Client(String name, int port, String password, IntSupplier starts) {
+  Client(String name, int port, Supplier<Access> access, IntSupplier starts) {
     this.starts = starts;
     this.name = name;
     this.port = port;
-    this.password = password;
+    this.access = access;
+  }
+
+  static boolean answers(int port, Supplier<Access> access, String command) {
+    try (var client = new Client("", port, access, () -> 0)) {
+      return client.call(command).isPresent();
+    }
   }
 
   /** Empty if the connection broke, or the reply was an error. */
@@ -82,7 +92,7 @@ final class Client implements AutoCloseable {
         Object reply = open.getMany(1).get(0);
         replies.add(page(read, sent, keys, reply));
       }
-    } catch (JedisConnectionException e) {
+    } catch (JedisConnectionException | JedisDataException e) {
       close();
       List<Answer> lost = List.of(new Answer(pages.get(0).get(0), Answer.LOST));
       replies.add(new Page(name, read, sent, History.now(), lost, e.toString()));
@@ -160,12 +170,29 @@ final class Client implements AutoCloseable {
     if (connection == null) {
       dials++;
       startsAtDial = started;
-      var config = DefaultJedisClientConfig.builder().password(password).timeoutMillis(TIMEOUT_MS);
+      Access now = access.get();
+      var config =
+          DefaultJedisClientConfig.builder().password(now.secret()).timeoutMillis(TIMEOUT_MS);
       config.protocol(
           ALL_DIALS.getAndIncrement() % 2 == 0 ? RedisProtocol.RESP2 : RedisProtocol.RESP3);
-      connection = new Connection(new HostAndPort("127.0.0.1", port), config.build());
+      connection =
+          now.tls()
+              ? new Connection(this::dialTls, config.build())
+              : new Connection(new HostAndPort("127.0.0.1", port), config.build());
     }
     return connection;
+  }
+
+  /** Jedis's own TLS would load the trusted certificates again for each connection. */
+  private Socket dialTls() {
+    try {
+      Socket socket = SSLSocketFactory.getDefault().createSocket("127.0.0.1", port);
+      socket.setTcpNoDelay(true);
+      socket.setSoTimeout(TIMEOUT_MS);
+      return socket;
+    } catch (IOException e) {
+      throw new JedisConnectionException(e);
+    }
   }
 
   @Override

@@ -107,7 +107,7 @@ final class Faults {
 
   private void controller() throws Exception {
     striker.rest(4, 6);
-    int index = fleet.leads(fleet.controllers.get(0)) ? 0 : 1;
+    int index = fleet.controllers.get(0).http().leads() ? 0 : 1;
     Child child = fleet.controllers.get(index).child();
     Child other = fleet.controllers.get(1 - index).child();
     switch (striker.random.nextInt(5)) {
@@ -210,7 +210,12 @@ final class Faults {
               "connections ended",
               Effect.BACKEND_DOWN,
               "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'cache'");
-      case 3 -> sql("DDL", Effect.NONE, "ALTER TABLE orders SET (fillfactor = 90)");
+      // The second clause waits for every reader's lock, and new readers wait behind it.
+      case 3 ->
+          sql(
+              "DDL",
+              Effect.NONE,
+              "ALTER TABLE orders SET (fillfactor = 90), ALTER body DROP DEFAULT");
       default ->
           sql(
               "open transaction",

@@ -4,10 +4,8 @@ import static java.util.stream.Collectors.joining;
 
 import java.io.IOException;
 import java.net.BindException;
-import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,14 +15,13 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import redis.clients.jedis.util.SafeEncoder;
@@ -40,15 +37,15 @@ final class Fleet {
   record Server(
       Child child,
       int port,
-      int httpPort,
+      HttpPort http,
       long capacityBytes,
       Link peers,
       List<Link> controllers,
       List<Link> relays) {}
 
-  record Controller(Child child, int port, int httpPort) {}
+  record Controller(Child child, int port, HttpPort http) {}
 
-  record Relay(Child child, int port) {}
+  record Relay(Child child, int port, HttpPort http) {}
 
   final List<Server> servers = new ArrayList<>();
   final List<Controller> controllers = new ArrayList<>();
@@ -57,27 +54,33 @@ final class Fleet {
   final Postgres postgres;
   final Leaks leaks;
   final boolean pool;
+  final Access oldAccess;
+  final Access newAccess;
 
-  private final String secret = UUID.randomUUID().toString();
   private final String backendPassword = UUID.randomUUID().toString();
   private final Map<Backend, HttpService> services = new EnumMap<>(Backend.class);
   private final Path root;
-  private final Release release;
   private final Verdict verdict;
   private final int redisPort;
+
+  /** What apps and scrapers have been given. */
+  private volatile Access given;
 
   /** Below any ephemeral range, so that no connection takes a dead process's port. */
   private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 40;
 
-  Fleet(Path root, boolean pool, Release release, History history, Verdict verdict)
-      throws IOException {
+  Fleet(Path root, boolean pool, boolean tls, History history, Verdict verdict) throws IOException {
     this.root = root;
     this.pool = pool;
-    this.release = release;
     this.verdict = verdict;
+    oldAccess = new Access(UUID.randomUUID().toString(), tls);
+    newAccess = new Access(UUID.randomUUID().toString(), tls);
+    given = oldAccess;
     Set<Backend> pooled = pool ? EnumSet.complementOf(EnumSet.of(Backend.ACCOUNTS)) : Set.of();
     Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys).forEach(key -> key.value(0));
-    leaks = new Leaks(List.of(secret, backendPassword), pooled, verdict);
+    leaks =
+        new Leaks(
+            List.of(oldAccess.secret(), newAccess.secret(), backendPassword), tls, pooled, verdict);
     for (Backend backend : Backend.ALL) {
       if (backend.isHttp()) {
         services.put(backend, new HttpService(backend, freePort(), history));
@@ -92,56 +95,103 @@ final class Fleet {
         List.of("--save", "", "--dir", data.toString(), "--requirepass", backendPassword));
     redis =
         new Child(
-            data, command, Map.of(), () -> answers(redisPort, backendPassword, "DBSIZE"), verdict);
+            data,
+            command,
+            Map.of(),
+            () -> Client.answers(redisPort, this::redisAccess, "DBSIZE"),
+            verdict);
     postgres = new Postgres(root.resolve("postgres"), freePort(), verdict);
   }
 
-  void start() throws IOException, InterruptedException {
+  void start(Release release) throws IOException, InterruptedException {
     redis.restart();
     postgres.start(backendPassword);
     for (int i = 0; i < 2; i++) {
       int port = freePort();
-      int http = freePort();
-      String flags = "--listen " + port + " --http " + http;
+      var http = new HttpPort(freePort(), () -> given);
+      String flags = "--listen " + port + " --http " + http.port();
       String file = file(List.of(), List.of());
-      Child child = launch("controller", i, file, flags, () -> !status(http).isEmpty());
+      Child child = newChild("controller", "controller-" + i, file, flags, http::answers);
       controllers.add(new Controller(child, port, http));
     }
     for (int i = 0; i < 2; i++) {
       int port = freePort();
-      int http = freePort();
-      String flags = "--listen " + port + " --http " + http;
-      String file = file(List.of(), List.of(new Link(port, leaks::onLink)));
-      relays.add(new Relay(launch("relay", i, file, flags, () -> !status(http).isEmpty()), port));
+      var http = new HttpPort(freePort(), () -> given);
+      String flags = "--listen " + port + " --http " + http.port();
+      String file = file(List.of(), List.of(new Link("relay-" + i, port, leaks::onLink)));
+      relays.add(
+          new Relay(newChild("relay", "relay-" + i, file, flags, http::answers), port, http));
     }
     for (int i = 0; i < SERVERS; i++) {
-      servers.add(startServer(i));
+      servers.add(newServer("server-" + i, 8 + 2L * i, file -> file, () -> given));
+    }
+    for (Child child : product()) {
+      child.use(release);
+      child.start();
     }
     for (Child child : product()) {
       child.awaitAnswer();
     }
   }
 
-  private Server startServer(int index) throws IOException {
+  /** Starts a server that is no part of the fleet, on a changed copy of its file. */
+  Server startVisitor(String name, UnaryOperator<String> change, Access access) throws IOException {
+    String seeds = addresses(servers.stream().map(Server::peers).toList());
+    UnaryOperator<String> seeded =
+        file -> change.apply("cells: {default: [" + seeds + "]}\n" + file);
+    Server visitor = newServer(name, 8, seeded, () -> access);
+    visitor.child().restart();
+    return visitor;
+  }
+
+  private Server newServer(
+      String name, long capacityMb, UnaryOperator<String> change, Supplier<Access> access)
+      throws IOException {
     int port = freePort();
     int peerPort = freePort();
-    int http = freePort();
-    var peers = new Link(peerPort, leaks.peerTap("server-" + index));
+    var http = new HttpPort(freePort(), access);
+    var peers = new Link("peers to " + name, peerPort, leaks.peerTap(name));
     List<Link> toControllers = new ArrayList<>();
     for (Controller controller : controllers) {
-      toControllers.add(new Link(controller.port(), leaks::onLink));
+      String link = name + " to " + controller.child().name;
+      toControllers.add(new Link(link, controller.port(), leaks::onLink));
     }
     List<Link> toRelays = new ArrayList<>();
     for (Relay relay : relays) {
-      toRelays.add(new Link(relay.port(), leaks::onLink));
+      toRelays.add(new Link(name + " to " + relay.child().name, relay.port(), leaks::onLink));
     }
-    long capacityMb = 8 + 2L * index;
     String flags =
         "--listen %d --http %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
-            .formatted(port, http, peerPort, peers.address(), capacityMb);
-    String file = file(toControllers, toRelays);
-    Child child = launch("server", index, file, flags, () -> answers(port, secret, "INFO"));
+            .formatted(port, http.port(), peerPort, peers.address(), capacityMb);
+    String file = change.apply(file(toControllers, toRelays));
+    Child child = newChild("server", name, file, flags, () -> Client.answers(port, access, "INFO"));
     return new Server(child, port, http, capacityMb << 20, peers, toControllers, toRelays);
+  }
+
+  void giveNewSecret() {
+    given = newAccess;
+  }
+
+  /** Those that a well fleet keeps open. */
+  List<Link> dialledLinks() {
+    List<Link> links = new ArrayList<>();
+    for (Server server : servers) {
+      links.addAll(server.controllers());
+      links.addAll(server.relays());
+      if (pool) {
+        links.add(server.peers());
+      }
+    }
+    return links;
+  }
+
+  List<HttpPort> httpPorts() {
+    return Stream.of(
+            servers.stream().map(Server::http),
+            relays.stream().map(Relay::http),
+            controllers.stream().map(Controller::http))
+        .flatMap(ports -> ports)
+        .toList();
   }
 
   List<Child> product() {
@@ -158,7 +208,8 @@ final class Fleet {
   }
 
   Client client(Server server) {
-    return new Client(server.child().name, server.port(), secret, server.child()::starts);
+    return new Client(
+        server.child().name, server.port(), server.http().access(), server.child()::starts);
   }
 
   /** Has both databases keep a record of the queries that they get from now on. */
@@ -189,35 +240,12 @@ final class Fleet {
     }
   }
 
+  private Access redisAccess() {
+    return new Access(backendPassword, false);
+  }
+
   Client redisClient() {
-    return new Client("redis", redisPort, backendPassword, redis::starts);
-  }
-
-  boolean leads(Controller controller) {
-    return status(controller.httpPort()).contains("\"LEADING\"");
-  }
-
-  /** Those above zero. Empty too if it does not answer. */
-  Map<Backend, Double> fetchBudgets(Controller controller) {
-    Map<Backend, Double> budgets = meters(controller.httpPort(), "tailblame_fleet_fetch_budget");
-    budgets.values().removeIf(budget -> budget <= 0);
-    return budgets;
-  }
-
-  /** How many of that server's lookups have found an entry too old. */
-  long expired(Server server, Backend backend) {
-    Double expired = meters(server.httpPort(), "tailblame_expired_total").get(backend);
-    return Objects.requireNonNull(expired).longValue();
-  }
-
-  private Map<Backend, Double> meters(int httpPort, String name) {
-    Map<Backend, Double> meters = new EnumMap<>(Backend.class);
-    Pattern meter = Pattern.compile(name + "\\{cache=\"(\\w+)\"} (\\S+)");
-    for (Matcher line = meter.matcher(get(httpPort, "/metrics")); line.find(); ) {
-      meters.put(
-          Backend.valueOf(line.group(1).toUpperCase(Locale.ROOT)), Double.valueOf(line.group(2)));
-    }
-    return meters;
+    return new Client("redis", redisPort, this::redisAccess, redis::starts);
   }
 
   static boolean refreshes(Child server) throws IOException {
@@ -238,17 +266,22 @@ final class Fleet {
         StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private Child launch(String role, int index, String file, String flags, BooleanSupplier answers)
+  private Child newChild(String role, String id, String file, String flags, BooleanSupplier answers)
       throws IOException {
-    String id = role + "-" + index;
     Path directory = Files.createDirectories(root.resolve(id));
     Files.writeString(directory.resolve("fleet.yaml"), file);
     var command =
         List.of("tailblame %s fleet.yaml --id %s %s".formatted(role, id, flags).split(" "));
-    var environment = Map.of("AUDIT_SECRET", secret, "AUDIT_PASSWORD", backendPassword);
+    var environment =
+        Map.of(
+            "AUDIT_SECRET",
+            oldAccess.secret(),
+            "AUDIT_NEW_SECRET",
+            newAccess.secret(),
+            "AUDIT_PASSWORD",
+            backendPassword);
     var child = new Child(directory, command, environment, answers, verdict);
-    child.use(release);
-    child.start();
+    child.use(Release.current());
     return child;
   }
 
@@ -256,6 +289,8 @@ final class Fleet {
     try (var template = Objects.requireNonNull(Fleet.class.getResourceAsStream("fleet.yaml"))) {
       String file =
           new String(template.readAllBytes(), StandardCharsets.UTF_8)
+              .replace("@secret", given.equals(oldAccess) ? "AUDIT_SECRET" : "AUDIT_NEW_SECRET")
+              .replace("@tls\n", given.tls() ? Certificates.setting(Certificates.FLEET) : "")
               .replace("@pool", Boolean.toString(pool))
               .replace("@deadline", (int) PageJudge.DEADLINE_MS + "ms")
               .replace("@max_fetches", Integer.toString(ServerJudge.MAX_FETCHES))
@@ -272,31 +307,6 @@ final class Fleet {
 
   private static String addresses(List<Link> links) {
     return links.stream().map(Link::address).collect(joining(", "));
-  }
-
-  private static boolean answers(int port, String password, String command) {
-    try (var client = new Client("", port, password, () -> 0)) {
-      return client.call(command).isPresent();
-    }
-  }
-
-  private String status(int httpPort) {
-    return get(httpPort, "/status");
-  }
-
-  /** Empty if it does not answer. */
-  private String get(int httpPort, String path) {
-    try {
-      var url = URI.create("http://127.0.0.1:" + httpPort + path).toURL();
-      var request = (HttpURLConnection) url.openConnection();
-      request.setRequestProperty("Authorization", "Bearer " + secret);
-      request.setReadTimeout(5000);
-      try (var body = request.getInputStream()) {
-        return new String(body.readAllBytes(), StandardCharsets.UTF_8);
-      }
-    } catch (IOException e) {
-      return "";
-    }
   }
 
   private int freePort() throws IOException {

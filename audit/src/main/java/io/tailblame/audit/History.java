@@ -26,6 +26,8 @@ final class History {
   final Collection<Fence> fences = new ConcurrentLinkedQueue<>();
   final Collection<Footprint> footprints = new ConcurrentLinkedQueue<>();
   final Collection<Budget> budgets = new ConcurrentLinkedQueue<>();
+  final Collection<Admission> admissions = new ConcurrentLinkedQueue<>();
+  final Collection<Relink> relinks = new ConcurrentLinkedQueue<>();
 
   static double now() {
     return (System.nanoTime() - START_NANOS) / 1e6;
@@ -149,15 +151,26 @@ final class History {
   /** A span by which those bounds had been reached, or should have been. */
   record Fence(Bounds bounds, double from, double to) {}
 
-  /** How many cached keys a server had to fetch when they were read again after over 2 s. */
+  /**
+   * What became of cached keys that one server was asked for again after over 2 s. {@code held} and
+   * {@code hits} are its own hits before and after, and {@code fetched} counts its peers' fetches
+   * too.
+   */
   record Reread(
       String server,
       Backend backend,
       String after,
       int keys,
+      long held,
       long hits,
       long fetched,
       long expired) {}
+
+  /** Whether a client or a server was given something, and whether it should have been. */
+  record Admission(String who, String to, boolean welcome, boolean admitted) {}
+
+  /** A link's connections a while after a restart, and how many had ended meanwhile. */
+  record Relink(String link, String after, int open, int closed) {}
 
   /** Fetches a second, as a controller showed them. */
   record Budget(String controller, double arrived, Map<Backend, Double> budgets) {}

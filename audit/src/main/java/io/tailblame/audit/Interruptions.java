@@ -18,16 +18,15 @@ final class Interruptions {
   private static final int AWAY_MS = 3000;
 
   private final History history;
-  private final Load load;
+  private final ReadBack readBack;
 
-  private Interruptions(History history, Load load) {
+  private Interruptions(History history, ReadBack readBack) {
     this.history = history;
-    this.load = load;
+    this.readBack = readBack;
   }
 
-  static void run(Fleet fleet, Load load, History history, SplittableRandom random)
-      throws Exception {
-    var interruptions = new Interruptions(history, load);
+  static void run(Fleet fleet, History history, SplittableRandom random) throws Exception {
+    var interruptions = new Interruptions(history, new ReadBack(fleet, history));
     var striker = new Striker(history, random);
     List<Child> relays = fleet.relays.stream().map(Relay::child).toList();
 
@@ -56,9 +55,11 @@ final class Interruptions {
   }
 
   private void across(String what, List<Backend> backends, Task interruption) throws Exception {
-    load.warm(backends);
-    interruption.run();
-    Threads.sleep(PageJudge.RECOVERY_MS);
-    history.revivals.addAll(load.reread(backends, what));
+    Task settled =
+        () -> {
+          interruption.run();
+          Threads.sleep(PageJudge.RECOVERY_MS);
+        };
+    history.revivals.addAll(readBack.across(what, backends, settled));
   }
 }

@@ -113,7 +113,7 @@ final class Jam {
             Threads.sleep(200);
             paced =
                 fleet.controllers.stream()
-                    .anyMatch(c -> fleet.fetchBudgets(c).containsKey(BACKEND));
+                    .anyMatch(c -> c.http().fetchBudgets().containsKey(BACKEND));
           }
           verdict.check(Promise.PACED, paced, () -> "no budget by %.0f".formatted(giveUp));
           Threads.sleep(PACED_MS);

@@ -8,6 +8,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -21,9 +22,14 @@ final class Link {
   /** Those in force. Any thread may add or remove one. */
   final List<Cut> cuts = new CopyOnWriteArrayList<>();
 
-  private final ServerSocket listener;
+  final String name;
 
-  Link(int targetPort, Consumer<String> tap) throws IOException {
+  private final ServerSocket listener;
+  private final AtomicInteger opened = new AtomicInteger();
+  private final AtomicInteger closed = new AtomicInteger();
+
+  Link(String name, int targetPort, Consumer<String> tap) throws IOException {
+    this.name = name;
     listener = new ServerSocket(0, 256, InetAddress.getLoopbackAddress());
     Threads.start(
         () -> {
@@ -31,7 +37,12 @@ final class Link {
             Socket near = listener.accept();
             try {
               Socket far = new Socket(InetAddress.getLoopbackAddress(), targetPort);
-              Threads.start(() -> pump(near, far, Cut::requests, tap));
+              opened.incrementAndGet();
+              Threads.start(
+                  () -> {
+                    pump(near, far, Cut::requests, tap);
+                    closed.incrementAndGet();
+                  });
               Threads.start(() -> pump(far, near, Cut::replies, tap));
             } catch (IOException targetIsDead) {
               near.close();
@@ -42,6 +53,16 @@ final class Link {
 
   String address() {
     return "127.0.0.1:" + listener.getLocalPort();
+  }
+
+  /** How many connections go through it now. */
+  int open() {
+    return opened.get() - closed.get();
+  }
+
+  /** How many have ended, of those that reached a listener. */
+  int closed() {
+    return closed.get();
   }
 
   private void pump(Socket from, Socket to, Predicate<Cut> stops, Consumer<String> tap) {

@@ -5,11 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailblame.audit.Fleet.Controller;
 import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Budget;
-import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Page;
 import io.tailblame.audit.History.Read;
-import io.tailblame.audit.History.Reread;
-import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,10 +18,9 @@ final class Load {
   static final int INFO_PERIOD_MS = 50;
   private static final int CHASE_PERIOD_MS = 100;
   private static final int BUDGET_PERIOD_MS = 500;
-  private static final int PAGE_KEYS = 50;
 
   /** Most writes go to this many of the hottest keys. */
-  private static final int WRITTEN_KEYS = 600;
+  static final int WRITTEN_KEYS = 600;
 
   /**
    * Read it after {@link #stop}. It excuses nothing, but shows a machine too busy to judge times.
@@ -35,6 +31,7 @@ final class Load {
 
   private final Fleet fleet;
   private final History history;
+  private final List<Writer> writers;
   private final List<Thread> threads = new ArrayList<>();
   private volatile boolean running = true;
   private volatile double longestRestMs;
@@ -42,12 +39,14 @@ final class Load {
   Load(Fleet fleet, History history) {
     this.fleet = fleet;
     this.history = history;
+    writers = Backend.STEADY.stream().map(backend -> new Writer(backend, fleet, history)).toList();
   }
 
+  /** It may follow {@link #stop}. */
   void start(SplittableRandom seeds, int readersPerServer) {
     List<Runnable> tasks = new ArrayList<>();
-    for (Backend backend : Backend.STEADY) {
-      var writer = new Writer(backend, fleet, history);
+    for (Writer writer : writers) {
+      Backend backend = writer.backend;
       SplittableRandom random = seeds.split();
       List<Chaser> chasers = fleet.servers.stream().map(fleet::client).map(Chaser::new).toList();
       chasers.forEach(chaser -> tasks.add(() -> chase(chaser)));
@@ -55,6 +54,7 @@ final class Load {
       SplittableRandom other = seeds.split();
       tasks.add(() -> readOwnWrites(backend, writer, other));
     }
+    running = true;
     tasks.forEach(task -> threads.add(Threads.start(task::run)));
     startReading(seeds, readersPerServer);
   }
@@ -186,73 +186,11 @@ final class Load {
 
   private void watch(Controller controller) {
     while (running) {
-      Map<Backend, Double> budgets = fleet.fetchBudgets(controller);
+      Map<Backend, Double> budgets = controller.http().fetchBudgets();
       if (!budgets.isEmpty()) {
         history.budgets.add(new Budget(controller.child().name, History.now(), budgets));
       }
       Threads.sleep(BUDGET_PERIOD_MS);
     }
-  }
-
-  /** With the load stopped and the faults over, reads the written keys back from every server. */
-  void readBack() {
-    List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
-    Threads.sleep(2000);
-    for (Backend backend : Backend.STEADY) {
-      for (int from = 1; from < Math.min(backend.keys, WRITTEN_KEYS); from += PAGE_KEYS) {
-        readEverywhere(clients, backend, from);
-      }
-    }
-    List<Backend> fed =
-        Backend.STEADY.stream().filter(backend -> backend != Backend.RATES).toList();
-    warm(fed);
-    Threads.sleep(2500);
-    history.rereads.addAll(reread(fed, "the faults"));
-    for (Key key : Key.range(Backend.MEDIA, 1, Backend.MEDIA.keys)) {
-      clients.forEach(
-          client -> history.pages.addAll(client.read(Read.FINAL, List.of(List.of(key)))));
-    }
-  }
-
-  /** Has every server cache the hottest keys of those backends. */
-  void warm(List<Backend> backends) {
-    List<Client> clients = fleet.servers.stream().map(fleet::client).toList();
-    // In turn, since pipelined misses share one fetch, and an entry read once is soon evicted.
-    for (int times = 0; times < 5; times++) {
-      backends.forEach(backend -> readEverywhere(clients, backend, 1));
-    }
-  }
-
-  /** Reads those keys again, and says what each server had to fetch. */
-  List<Reread> reread(List<Backend> backends, String what) {
-    return backends.stream()
-        .flatMap(backend -> fleet.servers.stream().map(server -> reread(server, backend, what)))
-        .toList();
-  }
-
-  private Reread reread(Server server, Backend backend, String what) {
-    try (Client client = fleet.client(server)) {
-      Use before = use(client, backend);
-      long expiredBefore = fleet.expired(server, backend);
-      readEverywhere(List.of(client), backend, 1);
-      Use after = use(client, backend);
-      return new Reread(
-          server.child().name,
-          backend,
-          what,
-          PAGE_KEYS,
-          after.hits() - before.hits(),
-          after.fetches() - before.fetches(),
-          fleet.expired(server, backend) - expiredBefore);
-    }
-  }
-
-  private void readEverywhere(List<Client> clients, Backend backend, int fromRank) {
-    List<Key> keys = Key.range(backend, fromRank, PAGE_KEYS);
-    clients.forEach(client -> history.pages.addAll(client.read(Read.FINAL, List.of(keys))));
-  }
-
-  private static Use use(Client client, Backend backend) {
-    return client.info().map(Info::uses).map(uses -> uses.get(backend.label)).orElseThrow();
   }
 }

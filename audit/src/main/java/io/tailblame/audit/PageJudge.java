@@ -44,12 +44,14 @@ final class PageJudge {
 
   private final Verdict verdict;
   private final List<Fault> faults;
+  private final Map<String, List<Fault>> faultsByTarget;
   private final Collection<Fetch> fetches;
   private final Map<Key, List<Write>> writes;
 
   private PageJudge(History history, Verdict verdict) {
     this.verdict = verdict;
     this.faults = List.copyOf(history.faults);
+    this.faultsByTarget = faults.stream().collect(groupingBy(Fault::target));
     this.fetches = history.fetches;
     this.writes =
         history.writes.stream()
@@ -138,19 +140,22 @@ final class PageJudge {
    */
   private int count(Key key, ToDoubleFunction<Write> stage, double time) {
     List<Write> ofKey = writes.getOrDefault(key, List.of());
-    int count = 0;
-    while (count < ofKey.size() && stage.applyAsDouble(ofKey.get(count)) <= time) {
-      count++;
+    int low = 0;
+    for (int high = ofKey.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (stage.applyAsDouble(ofKey.get(middle)) <= time) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
     }
-    return count;
+    return low;
   }
 
   /** Whether that server or backend had such a fault at some time in the span. */
   private boolean hit(String target, Set<Effect> effects, double from, double to) {
-    for (Fault fault : faults) {
-      if (fault.overlaps(from, to)
-          && effects.contains(fault.effect())
-          && fault.target().equals(target)) {
+    for (Fault fault : faultsByTarget.getOrDefault(target, List.of())) {
+      if (fault.overlaps(from, to) && effects.contains(fault.effect())) {
         return true;
       }
     }

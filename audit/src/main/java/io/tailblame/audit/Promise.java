@@ -30,6 +30,9 @@ enum Promise {
   POOLED("values of each pooled backend cross each server's peer link"),
   UNPOOLED("no value of an unpooled backend crosses a peer link"),
   SECRETS("no secret on a link; no secret or value in a log or state file"),
+  ENCRYPTED("with TLS, a tap sees no name and no value"),
+  ADMITTED("the right secret and TLS settings are let in, and no others"),
+  RELINKED("no link is refused while the secret is changed"),
   MEMORY("a server never takes 1.5GB beyond its cache"),
   CLEAN_EXIT("no process dies by itself, and each stops on SIGTERM");
 

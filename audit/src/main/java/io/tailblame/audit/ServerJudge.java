@@ -4,12 +4,14 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
+import io.tailblame.audit.History.Admission;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.History.Fence;
 import io.tailblame.audit.History.Fetch;
 import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
+import io.tailblame.audit.History.Relink;
 import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
@@ -43,6 +45,8 @@ final class ServerJudge {
     history.infos.forEach(judge::capacity);
     history.rereads.forEach(reread -> judge.feed(Promise.FEEDS_RETURN, reread));
     history.revivals.forEach(reread -> judge.feed(Promise.ENTRIES_KEPT, reread));
+    history.admissions.forEach(judge::admission);
+    history.relinks.forEach(judge::relink);
     history.fences.forEach(judge::fence);
     history.footprints.forEach(judge::memory);
     history.fetches.stream().filter(fetch -> fetch.key().isUnread()).forEach(judge::fetchedAhead);
@@ -79,9 +83,23 @@ final class ServerJudge {
     verdict.check(Promise.MEMORY, beyond <= BEYOND_CACHE_BYTES, footprint::toString);
   }
 
-  /** Only a feed can have kept those entries alive. A tenth may have been evicted. */
+  /**
+   * Only a feed can have kept those entries alive. A tenth may have been evicted. One that was lost
+   * counts even if a peer made up for it.
+   */
   private void feed(Promise promise, Reread reread) {
-    verdict.check(promise, reread.fetched() <= reread.keys() / 10, reread::toString);
+    long missed = Math.max(reread.held() - reread.hits(), reread.expired());
+    verdict.check(
+        promise, Math.max(missed, reread.fetched()) <= reread.keys() / 10, reread::toString);
+  }
+
+  private void admission(Admission admission) {
+    verdict.check(
+        Promise.ADMITTED, admission.admitted() == admission.welcome(), admission::toString);
+  }
+
+  private void relink(Relink relink) {
+    verdict.check(Promise.RELINKED, relink.open() > 0 && relink.closed() == 0, relink::toString);
   }
 
   /** Two policies with one counter may come in either order, but only once. */

@@ -33,7 +33,7 @@ final class Upgrade {
     for (Controller controller : fleet.controllers) {
       steps.add(
           () -> {
-            Effect effect = fleet.leads(controller) ? Effect.LEADER_DOWN : Effect.NONE;
+            Effect effect = controller.http().leads() ? Effect.LEADER_DOWN : Effect.NONE;
             replace(controller.child(), effect, 6000, striker);
           });
     }

@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 
 /** The one writer of a backend, which goes straight to it. Any thread may call it. */
 final class Writer {
-  private final Backend backend;
+  final Backend backend;
+
   private final Fleet fleet;
   private final History history;
   private final Client redis;

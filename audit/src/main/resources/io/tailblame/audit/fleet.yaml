@@ -4,7 +4,8 @@ cache: 8MB
 goal: 20ms # Low, so that there is always blame and the shares keep moving.
 deadline: @deadline
 pool: @pool
-secret: ${AUDIT_SECRET}
+secret: ${@secret}
+@tls
 controllers: [@controllers]
 relays: [@relays]
 backends:

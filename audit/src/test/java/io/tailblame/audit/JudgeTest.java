@@ -12,6 +12,7 @@ import io.tailblame.audit.History.Read;
 import io.tailblame.audit.History.Use;
 import io.tailblame.audit.History.Write;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
@@ -273,17 +274,29 @@ class JudgeTest {
 
   @Test
   void aFeedThatNeverCameBack() {
-    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 45, 5, 0));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 50, 45, 5, 5));
     assertBroken();
-    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 44, 6, 0));
+    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 45, 45, 6, 0));
+    assertBroken(Promise.FEEDS_RETURN);
+  }
+
+  @Test
+  void expiredEntriesThatPeersMakeUpFor() {
+    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 44, 44, 0, 6));
+    assertBroken(Promise.FEEDS_RETURN);
+  }
+
+  @Test
+  void droppedEntriesThatPeersMakeUpFor() {
+    history.rereads.add(new History.Reread("s", Backend.STOCK, "", 50, 50, 44, 0, 0));
     assertBroken(Promise.FEEDS_RETURN);
   }
 
   @Test
   void anInterruptionThatEmptiesACache() {
-    history.revivals.add(new History.Reread("s", Backend.CATALOG, "", 50, 45, 5, 0));
+    history.revivals.add(new History.Reread("s", Backend.CATALOG, "", 50, 50, 45, 5, 5));
     assertBroken();
-    history.revivals.add(new History.Reread("s", Backend.CATALOG, "", 50, 44, 6, 0));
+    history.revivals.add(new History.Reread("s", Backend.CATALOG, "", 50, 45, 45, 6, 0));
     assertBroken(Promise.ENTRIES_KEPT);
   }
 
@@ -363,22 +376,64 @@ class JudgeTest {
   }
 
   @Test
-  void leaks() {
-    var leaks = new Leaks(List.of("hunter2"), Set.of(Backend.CATALOG), verdict);
+  void leaks(@TempDir Path directory) throws IOException {
+    Path log = directory.resolve("log");
+    var leaks = new Leaks(List.of("hunter2"), false, Set.of(Backend.CATALOG), verdict);
     Consumer<String> tap = leaks.peerTap("s");
     tap.accept("..val!catalog:1:0:..");
     leaks.checkPooled();
-    leaks.inFile("log", "Opened backend catalog");
+    Files.writeString(log, "Opened backend catalog");
+    leaks.inFiles(directory);
     assertBroken();
     tap.accept("..val!accounts:1:0:..");
     assertBroken(Promise.UNPOOLED);
-    leaks.inFile("log", "AUTH hunter2");
+    Files.writeString(log, "AUTH hunter2");
+    leaks.inFiles(directory);
     assertBroken(Promise.UNPOOLED, Promise.SECRETS);
   }
 
   @Test
+  void plainTextUnderTls() {
+    Consumer<String> tap = new Leaks(List.of(), true, Set.of(), verdict).peerTap("s");
+    tap.accept("..val!..");
+    assertBroken();
+    tap.accept("..val!stock:1:0:..");
+    assertBroken(Promise.ENCRYPTED);
+  }
+
+  @Test
+  void aStrangerWhoIsLetIn() {
+    history.admissions.add(new History.Admission("old secret", "s", false, false));
+    assertBroken();
+    history.admissions.add(new History.Admission("old secret", "s", false, true));
+    assertBroken(Promise.ADMITTED);
+  }
+
+  @Test
+  void aMemberWhoIsRefused() {
+    history.admissions.add(new History.Admission("new secret", "s", true, true));
+    assertBroken();
+    history.admissions.add(new History.Admission("new secret", "s", true, false));
+    assertBroken(Promise.ADMITTED);
+  }
+
+  @Test
+  void aLinkThatIsDialledAndClosed() {
+    history.relinks.add(new History.Relink("peers to s", "", 3, 0));
+    assertBroken();
+    history.relinks.add(new History.Relink("peers to s", "", 2, 1));
+    assertBroken(Promise.RELINKED);
+  }
+
+  @Test
+  void aLinkThatIsNotDialledAgain() {
+    history.relinks.add(new History.Relink("s to relay", "", 0, 0));
+    assertBroken(Promise.RELINKED);
+  }
+
+  @Test
   void poolingThatIsSilentlyOff() {
-    var leaks = new Leaks(List.of(), Set.of(Backend.CATALOG), verdict);
+    var leaks = new Leaks(List.of(), false, Set.of(Backend.CATALOG), verdict);
     leaks.peerTap("s").accept("..val!catalog:1:0:..");
     leaks.checkPooled();
     assertBroken();
