@@ -42,6 +42,8 @@ final class Speed implements Memory {
   /** The 90th percentile of a normal distribution. */
   private static final double Z90 = 1.2816;
 
+  private final Support support = new Support();
+
   private double usualNanos;
 
   /** The logarithm of the usual 90th percentile over the 10th. */
@@ -135,10 +137,7 @@ final class Speed implements Memory {
     double median = fetches.quantileNanos(0.5);
     double spread = Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
     double calm = CALM * Math.exp(usualSpread / Math.sqrt(count));
-    if (usualNanos == 0 || median * calm * calm < usualNanos) {
-      usualNanos = median;
-      usualSpread = spread;
-    }
+    reviewUsual(count, median, spread, calm);
     double stretch = median / usualNanos;
     boolean looksQueued = judgeShape(count, stretch, spread);
     queueing = looksQueued && stretch > CALM * calm;
@@ -162,9 +161,33 @@ final class Speed implements Memory {
     usualSpread += (spread - usualSpread) * news;
   }
 
+  /** Starts the usual latency afresh if this window is far quicker, or outvotes it. */
+  private void reviewUsual(double count, double median, double spread, double calm) {
+    if (usualNanos == 0 || median * calm * calm < usualNanos) {
+      takeAsUsual(count, median, spread);
+    } else if (median < calm * usualNanos) {
+      support.agree(count, windowSeconds);
+    } else if (!isFailing(count) && support.isOutvotedBy(count)) {
+      takeAsUsual(count, median, spread);
+      // The queues and slowdowns behind these were judged against the wrong latency.
+      provenPerSecond = 0;
+      queuedAtPerSecond = 0;
+    }
+  }
+
+  private void takeAsUsual(double count, double median, double spread) {
+    usualNanos = median;
+    usualSpread = spread;
+    support.reset(count);
+  }
+
+  private boolean isFailing(double count) {
+    return windowFailures + windowHeldBack > 0.01 * count;
+  }
+
   /** Counts the windows in a row that look alike, and returns whether this one looks queued. */
   private boolean judgeShape(double count, double stretch, double spread) {
-    boolean failing = windowFailures + windowHeldBack > 0.01 * count;
+    boolean failing = isFailing(count);
     double tolerance = Math.max(0.25, usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(count)));
     boolean sameShape = !failing && Math.abs(spread - usualSpread) < tolerance;
     boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;

@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tailblame.attribution.LatencyScale;
 import io.tailblame.attribution.Series;
+import java.util.ArrayDeque;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class SpeedTest {
-  private final Speed speed = new Speed();
+  private Speed speed = new Speed();
   private final Random random = new Random(1);
 
   @Test
@@ -51,6 +52,43 @@ class SpeedTest {
   }
 
   @Test
+  void aFewQuickProbesDoNotMakeRealTrafficASpell() {
+    run(5, 8, 0.15, 0);
+    run(1, 500, 1, 0);
+
+    assertIsWellAt(10, 500);
+  }
+
+  @Test
+  void aBurstOfQuickAnswersIsOutvoted() {
+    run(60, 500, 1, 0);
+    run(1, 500, 0.15, 0);
+    run(120, 500, 1, 0);
+
+    assertIsWellAt(10, 500);
+  }
+
+  @Test
+  void aLongerWayToTheBackendIsNotAQueueForGood() {
+    run(120, 200, 1, 0);
+    run(7200, 200, 1, 40);
+
+    assertIsWellAt(50, 200);
+  }
+
+  @Test
+  void aSuccessorSeesTheSpellThatItStartsIn() {
+    run(30, 1000, 1, 0);
+    var numbers = new ArrayDeque<Double>();
+    speed.exchange(number -> numbers.add(number) ? number : 0);
+    speed = new Speed();
+    speed.exchange(unused -> numbers.remove());
+    run(60, 1000, 5, 0);
+
+    assertThat(speed.slowdown()).isCloseTo(5, withinPercentage(10));
+  }
+
+  @Test
   void noiseInAFewFetchesIsSeldomASpell() {
     run(30, 200, 1, 0);
     int slowSeconds = 0;
@@ -60,6 +98,14 @@ class SpeedTest {
     }
 
     assertThat(slowSeconds).isLessThan(20);
+  }
+
+  private void assertIsWellAt(double usualMillis, double perSecond) {
+    assertThat(speed.usualNanos()).isCloseTo(usualMillis * 1e6, withinPercentage(10));
+    assertThat(speed.slowdown()).isEqualTo(1);
+    assertThat(speed.isQueueing()).isFalse();
+    assertThat(speed.hasKnownCeiling()).isFalse();
+    assertThat(speed.provenPerSecond()).isCloseTo(perSecond, withinPercentage(20));
   }
 
   /** Feeds fetches whose service takes a log-normal 10 ms, slowed, after a wait in a queue. */

@@ -1,0 +1,37 @@
+package io.tailblame.allocator;
+
+/**
+ * Weighs the fetches that showed a backend's usual latency against those that have been slower
+ * since.
+ *
+ * <p>The quickest latency seen is taken as usual, and anything slower as a spell. But a few health
+ * checks or absent keys can be far quicker than real traffic, which must then outvote them. The
+ * count is not handed on in a takeover: the successor's first window stands in for it.
+ */
+final class Support {
+  /** Only about the last minute of calm counts, so a steady spell outvotes it in 100 minutes. */
+  private static final double MEMORY_SECONDS = 60;
+
+  private static final double OUTVOTED = 100;
+  private static final double OUTVOTED_AT_ONCE = 4;
+
+  private double agreeing;
+  private double slower;
+
+  /** Starts again, from a window of this many fetches. */
+  void reset(double fetches) {
+    agreeing = fetches;
+    slower = 0;
+  }
+
+  void agree(double fetches, double seconds) {
+    reset(agreeing * Average.kept(seconds, MEMORY_SECONDS) + fetches);
+  }
+
+  /** Takes a window that was slower than usual, and returns whether the usual is now outvoted. */
+  boolean isOutvotedBy(double fetches) {
+    agreeing = agreeing > 0 ? agreeing : fetches;
+    slower += fetches;
+    return fetches > OUTVOTED_AT_ONCE * agreeing || slower > OUTVOTED * agreeing;
+  }
+}
