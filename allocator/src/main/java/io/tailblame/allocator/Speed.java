@@ -1,6 +1,7 @@
 package io.tailblame.allocator;
 
 import io.tailblame.attribution.Counter;
+import io.tailblame.attribution.Support;
 import java.util.function.DoubleUnaryOperator;
 
 /**

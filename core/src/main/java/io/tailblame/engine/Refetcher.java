@@ -36,9 +36,6 @@ final class Refetcher {
   /** Lookups are measured about once a second, so each tick draws on only this part of them. */
   private static final double SPENT_EACH_TICK = 1.0 / 8;
 
-  /** A mean latency this many times the usual one is slow. */
-  private static final double SLOW = 2;
-
   /**
    * One answer this many times slower than usual may have queued, behind other servers' refetches.
    */
@@ -47,18 +44,12 @@ final class Refetcher {
   /** Refetches then rest for this many times as long as it took. */
   private static final double REST = 8;
 
-  /** A mean latency under this many times the usual one is a small change, and not a spell. */
-  private static final double SMALL_CHANGE = 1.25;
-
-  // The weight of a new mean in the usual latency. A spell takes hours to be accepted as usual.
-  private static final double NEWS_OF_SMALL_CHANGE = 0.02;
-  private static final double NEWS_OF_SPELL = 0.00002;
-
   private static final int MAX_CARRIED_FETCHES = 4;
   private static final int UNHELD_PER_HELD = 4;
   private static final int ENOUGH_FETCHES = 16;
 
   private final BackendRecorder recorder;
+  private final UsualLatency usual = new UsualLatency();
   private final Set<Key> waiting = new LinkedHashSet<>();
   private final Set<Key> unheld = new LinkedHashSet<>();
   private volatile boolean prefetching;
@@ -74,9 +65,8 @@ final class Refetcher {
   private long judgedFetches;
   private long judgedMicros;
   private long judgedFailures;
-  private double lastMeanMicros;
+  private long unjudgedTicks;
   private volatile long restUntilNanos = Long.MIN_VALUE;
-  private volatile double usualMicros = Double.MAX_VALUE;
   private volatile boolean slow;
 
   Refetcher(BackendRecorder recorder) {
@@ -118,7 +108,7 @@ final class Refetcher {
 
   /** Notes how long any fetch took. A backend known to be slow has its small ration instead. */
   void answered(long tookNanos, long nowNanos) {
-    if (!slow && tookNanos > QUEUED * 1000 * usualMicros) {
+    if (!slow && tookNanos > QUEUED * 1000 * usual.micros()) {
       restUntilNanos = nowNanos + (long) (REST * tookNanos);
     }
   }
@@ -159,6 +149,7 @@ final class Refetcher {
   }
 
   private void judgeSpeed(long deadlineNanos) {
+    unjudgedTicks++;
     long fetches = recorder.total(Counter.FETCHES_ENDED) - judgedFetches;
     if (fetches < ENOUGH_FETCHES) {
       return;
@@ -169,24 +160,13 @@ final class Refetcher {
     judgedMicros += micros;
     judgedFailures += failures;
     double mean = micros / (double) fetches;
-    slow = failures > 0 || mean > SLOW * usualMicros;
+    slow = failures > 0 || usual.isSlow(mean);
     boolean brief = 1000 * mean < Pacer.BRIEF * deadlineNanos;
     rationPerLookup = !slow ? PER_LOOKUP_WHEN_WELL : brief ? 0 : PER_LOOKUP_WHEN_SLOW;
     if (failures == 0) {
-      learnUsual(mean);
+      usual.learn(mean, fetches, unjudgedTicks * (Engine.TICK_NANOS / 1e9));
     }
-  }
-
-  /** It takes two quick means in a row to lower it at once, or one lucky one would for hours. */
-  private void learnUsual(double meanMicros) {
-    double twiceMicros = Math.max(meanMicros, lastMeanMicros);
-    lastMeanMicros = meanMicros;
-    if (twiceMicros * SLOW < usualMicros) {
-      usualMicros = twiceMicros;
-    } else {
-      double news = meanMicros < SMALL_CHANGE * usualMicros ? NEWS_OF_SMALL_CHANGE : NEWS_OF_SPELL;
-      usualMicros = (1 - news) * usualMicros + news * meanMicros;
-    }
+    unjudgedTicks = 0;
   }
 
   private boolean anyWaits() {

@@ -110,6 +110,23 @@ class RefetchTest {
   }
 
   @Test
+  void aFewQuickProbesDoNotMakeRealTrafficLookSlow() {
+    Server server = cell.start("a", settings -> settings);
+    time.pass(SECOND);
+    server.send(origin, Stream.of(KEYS).limit(20).map(key -> "probe" + key).toArray(String[]::new));
+    time.pass(SECOND);
+    server.fetchReplies.delay(10 * MS, 0);
+    IntStream.range(0, 20).forEach(unused -> readAll(server));
+    server.engine.measure();
+    server.send(origin, Stream.of(KEYS).map(key -> "other" + key).toArray(String[]::new));
+    time.pass(300 * MS);
+    writeAll();
+    time.pass(5 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(320);
+  }
+
+  @Test
   void oneAnswerThatMayHaveQueuedBringsARest() {
     Server server = warm(true);
     server.fetchReplies.delay(200 * MS, 0);
