@@ -25,16 +25,23 @@ asked for a backend's name with a hash of its dataset, and decline any other.
 
 ## Pooling that silently did not happen
 
-The pool is most of the gain, and `pool: true` is the default, yet an operator could get none in three ways and be told nothing.
+The pool is most of the gain, and `pool: true` is the default, yet an operator could get none in four ways and be told nothing.
 
 | how | now |
 | --- | --- |
 | No `--peer-listen` | On one machine a free loopback port is taken. Otherwise the log and `status` say so. |
 | `--cell` without `--peer-listen` | The same on one machine; otherwise refused, since the operator has asked for a pool. |
 | `--peer-listen 0.0.0.0:7300`, as the manual says, on Debian or Ubuntu, where the host's name is `127.0.1.1` | The first interface's address is given out. Before, every server told the others to dial themselves. |
+| `pool: true` in an edit, after a start with `pool: false` and no `--peer-listen` | The log asks for a restart. Taking a loopback port at the start whatever `pool` says was built (`ee58a39`) and taken out: it opened a port that the operator had declined. |
 
 Listening on `0.0.0.0:7300` by default would have pooled everywhere. It was not taken, because an upgrade would then open a port that serves cached values
 to a network that nobody had chosen. The address of the link to a controller would be a better guess than the first interface, but a server joins without waiting for one.
+
+## A controller on a port that nobody dials
+
+With `controllers: [7410]` and no flag, a controller listens on 7400 and warns, and so does a relay. Taking the file's first loopback address was built (`f5e6553`)
+and taken out. The file says where servers dial, which may be a tunnel or proxy that leads to 7400. With that on its own machine, a controller that had run under 0.3.0
+could not start, and at a tunnel's far end it would move away unnoticed. The warning now also covers a file that lists the usual port only off loopback.
 
 ## Changing the secret
 

@@ -65,11 +65,14 @@ abstract class Daemon implements Callable<Integer> {
     return null;
   }
 
-  /** Warns if it is to listen at its usual address, and the file sends servers to other ports. */
+  /**
+   * Warns if it is to listen at its usual address, and the file sends servers elsewhere. It does
+   * not follow them, since a tunnel or proxy may lead from there to here.
+   */
   void warnIfLeftOn(Address usual, List<Address> listed) {
     if (listen().equals(usual)
         && !listed.isEmpty()
-        && listed.stream().noneMatch(address -> address.port() == usual.port())) {
+        && listed.stream().noneMatch(at -> at.onLoopback() && at.port() == usual.port())) {
       LoggerFactory.getLogger(Daemon.class)
           .warn("Servers dial {}, but this listens on {}: give --listen", listed, usual);
     }

@@ -12,8 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Option;
@@ -23,10 +21,9 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     description = "Runs a cache that apps read with any Redis client.")
 final class ServerCommand extends Daemon {
-  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
   private static final String DEFAULT_CELL = "default";
   private static final String HOW_TO_POOL =
-      "give --peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
+      "--peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
 
   /** Each further loop adds wake-ups to every miss, and four carry far more than an app asks. */
   private static final int MAX_DEFAULT_THREADS = 4;
@@ -106,23 +103,27 @@ final class ServerCommand extends Daemon {
     return new CellSettings(name, peers, advertise, cells.getOrDefault(name, List.of()));
   }
 
-  /**
-   * Any port will do on one machine. Opening one to other machines is for the operator to choose.
-   */
   private @Nullable Address defaultPeerListen(Fleet fleet) {
-    boolean hasPeers = !fleet.controllers().isEmpty() || !fleet.cells().isEmpty();
-    boolean oneMachine =
-        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
-    if (hasPeers && oneMachine && advertise == null) {
+    if (anyPortWillDo(fleet)) {
       return Address.loopback(0);
     }
     if (cell != null || advertise != null) {
-      throw new ConfigException("--cell and --advertise need a port for peers; " + HOW_TO_POOL);
-    }
-    if (hasPeers) {
-      LOG.warn("This server does not pool, which costs hits: {}", HOW_TO_POOL);
+      throw new ConfigException(
+          "--cell and --advertise need a port for peers; give " + HOW_TO_POOL);
     }
     return null;
+  }
+
+  /** It will on one machine. Opening one to other machines is for the operator to choose. */
+  private boolean anyPortWillDo(Fleet fleet) {
+    boolean oneMachine =
+        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
+    return fleet.hasPeers() && oneMachine && advertise == null;
+  }
+
+  /** Returns what to do about a server that has no port for peers. */
+  String poolingAdvice(Fleet fleet) {
+    return anyPortWillDo(fleet) ? "restart it" : "restart it with " + HOW_TO_POOL;
   }
 
   @Override

@@ -34,6 +34,7 @@ final class ServerRole implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(ServerRole.class);
 
   private final Node node;
+  private final ServerCommand flags;
   private final Engine engine;
   private final @Nullable FeedClient relays;
   private final OpenBackends backends;
@@ -42,6 +43,7 @@ final class ServerRole implements Role {
 
   ServerRole(Node node, ServerCommand flags) {
     this.node = node;
+    this.flags = flags;
     Fleet fleet = node.fleet();
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = flags.membership(node);
@@ -64,6 +66,13 @@ final class ServerRole implements Role {
                 fleet.maxConnections(),
                 clients -> status(clients).info()));
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
+    warnIfLeftOutOfPool(fleet);
+  }
+
+  private void warnIfLeftOutOfPool(Fleet fleet) {
+    if (fleet.pool() && member.cell() == null && node.fleet().hasPeers()) {
+      LOG.warn("This server does not pool, which costs hits: {}", flags.poolingAdvice(fleet));
+    }
   }
 
   private void open(Plan plan, Wiring wiring) {
@@ -102,6 +111,7 @@ final class ServerRole implements Role {
       BackendConfig config = Objects.requireNonNull(fleet.backends().get(backend.name()));
       engine.changeBackend(config.settings(was.source()).withFeed(was.feed()));
     }
+    warnIfLeftOutOfPool(fleet);
   }
 
   @Override

@@ -235,6 +235,35 @@ class OperationsTest {
   }
 
   @Test
+  void poolingOffOpensNoPortForPeersAndAnEditAsksForARestart() throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "--http 0");
+    String file = backend("a", "") + "controllers: [" + controller.address().port() + "]\n";
+    write(file + "pool: false");
+    start(new ServerCommand(), "");
+    start(new ServerCommand(), "");
+
+    write(file + "pool: true");
+    eventually(() -> status(controller).contains("2 of them do not pool"));
+    eventually(() -> log.text().contains("does not pool"));
+    assertThat(log.text()).containsPattern("(?m)does not pool.*restart it$");
+  }
+
+  @Test
+  void aServerWithNoPortForPeersSaysWhatAnEditNeedsToPool() throws Exception {
+    String file = backend("a", "") + "cells: {east: []}\n";
+    CapturedLog log = running.own(new CapturedLog());
+    write(file + "pool: false");
+    start(new ServerCommand(), "--cell east");
+    assertThat(log.text()).doesNotContain("does not pool");
+
+    write(file + "pool: true");
+    eventually(() -> log.text().contains("Applied an edit"));
+    assertThat(log.text()).containsPattern("does not pool.*restart it with --peer-listen");
+  }
+
+  @Test
   void aFlagForPoolingIsRefusedWhereItWouldDoNothing() throws Exception {
     write(backend("a", "") + "cells: {east: []}\n");
     for (String flag : new String[] {"--cell=east", "--advertise=7300"}) {
