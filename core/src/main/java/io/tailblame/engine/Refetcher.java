@@ -68,8 +68,6 @@ final class Refetcher {
   private long unjudgedTicks;
   private volatile long restUntilNanos = Long.MIN_VALUE;
   private volatile boolean slow;
-  private boolean mayPrefetch = true;
-  private long judgedFailedLookups;
 
   Refetcher(BackendRecorder recorder) {
     this.recorder = recorder;
@@ -123,7 +121,7 @@ final class Refetcher {
   }
 
   private synchronized @Nullable Key takeOldest(Predicate<Key> wanted) {
-    while (ration >= 1 && (mayPrefetch ? anyWaits() : !waiting.isEmpty())) {
+    while (ration >= 1 && anyWaits()) {
       Key key = removeOldest(waiting.isEmpty() ? unheld : waiting);
       if (wanted.test(key)) {
         ration--;
