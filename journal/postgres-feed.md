@@ -24,9 +24,12 @@ for this case serves the old row.
 A permanent slot would keep entries across a relay's restart, but a dead relay would fill the disk. A temporary one goes
 with its connection. A paused relay keeps its connection, so the session sets its own `wal_sender_timeout`, and
 `idle_session_timeout` and `lock_timeout` for the states before streaming. The price is that the only relay's restart
-empties that backend's cache. Two relays avoid it, since offsets are LSNs and the epoch is a hash of the postmaster's
+empties that backend's cache. Two relays avoid it, since offsets count as LSNs do and the epoch is made of hashes of the postmaster's
 start time and the schema. The system identifier would have been wrong for that: a restored backup has the same one, and
 reuses LSNs.
+
+Until 0.4.0 a new primary's feed renewed rows that open connections had read from the old one. The hole and its fix are
+[the same as for Redis](redis-feed.md#a-feed-and-a-fetch-on-two-primaries), with the start time as the process's name.
 
 ## Locks that a stalled process kept
 

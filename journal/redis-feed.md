@@ -42,3 +42,18 @@ A copy of a key with a TTL is still not renewed, since a peer's answer does not 
 The rule was also tried on Redis 7.0 with a script that was not kept. Five servers shared a cell: two on direct feeds, two on a relay each, and one of 0.3.0.
 It wrote, deleted and expired 600 keys, and every few seconds paused a process, killed a feed connection, or flushed, swapped, restarted or demoted Redis.
 Four minutes at `557c467` and four at `4d7b0d8` had no stale read in 2 million each. With the comparison of times taken out, two minutes had 12,393.
+
+## A feed and a fetch on two primaries
+
+Until 0.4.0, a name could move to a new primary while the old one still ran. A feed that reconnected followed the new one, and renewed for good what open
+connections read from the old one, even after that was stopped. It was found by reading. At `9195c82`, with two Redis processes behind a forwarder, a server
+still gave the old value 7 s after the old one was killed, with a direct feed and through a relay. `FailoverTest` shows it for Redis and for PostgreSQL.
+
+Each fetch connection now learns its process as it opens. If the feed's position names another, the value is served but not renewed, and the connection is replaced.
+Two processes have the same 24 bits once in 16 million.
+
+| passed over | why |
+| --- | --- |
+| Failing such a fetch | The feed may be the one that is behind: Redis has restarted and the relay is down. Lookups must then work as with no feed. For the same reason a connection is kept for 5 s, not replaced at each fetch. |
+| Reconnecting at each new epoch, with no names | A server's cached DNS answer can lead back to the old primary, while a relay has moved. |
+| Knowing our feeds by the epoch's two-bit mark | An app's own feed with a random epoch has it one time in four, and would never renew. The offset's top byte marks them instead. |

@@ -18,17 +18,22 @@ record Commit(int xid, long endLsn, List<Key> keys, boolean everything, boolean 
   /** A commit record is over 24 bytes long, so it has an offset to spare for each of 16 pieces. */
   static final int MAX_KEYS = 16 * KEYS_PER_OFFSET;
 
-  /** A feed's answer can end only between offsets, so a large transaction takes several. */
-  void publish(ChangeLog log, long epoch) {
+  /**
+   * A feed's answer can end only between offsets, so a large transaction takes several.
+   *
+   * @param origin the position of LSN 0
+   */
+  void publish(ChangeLog log, Position origin) {
+    long endOffset = origin.offset() + endLsn;
     if (everything) {
-      log.restartAt(new Position(epoch, endLsn));
+      log.restartAt(new Position(origin.epoch(), endOffset));
       return;
     }
     int pieces = Math.max(1, (keys.size() + KEYS_PER_OFFSET - 1) / KEYS_PER_OFFSET);
     for (int piece = 0; piece < pieces; piece++) {
       int from = piece * KEYS_PER_OFFSET;
       log.append(
-          endLsn - (pieces - 1 - piece),
+          endOffset - (pieces - 1 - piece),
           keys.subList(from, Math.min(keys.size(), from + KEYS_PER_OFFSET)));
     }
   }

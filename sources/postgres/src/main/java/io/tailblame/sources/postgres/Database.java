@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.ServerRun;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -77,6 +78,12 @@ final class Database {
     if (rows(connection, "SELECT pg_is_in_recovery()::text").get(0).get(0).equals("true")) {
       throw new Refusal("this PostgreSQL is a standby, which may lag; use the primary");
     }
+  }
+
+  static ServerRun run(Connection connection) throws SQLException {
+    String sql =
+        "SELECT extract(epoch FROM pg_postmaster_start_time())::text || current_database()";
+    return new ServerRun('p', rows(connection, sql).get(0).get(0));
   }
 
   static void execute(Connection connection, String sql) throws SQLException {

@@ -1,11 +1,13 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Value;
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.ServerRun;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -48,6 +50,7 @@ final class QueryLink implements FetchThreads.Link {
 
   private final Allowance allowance;
   private final Connection connection;
+  private final ServerRun run;
   private final QueryShape shape;
   private final PreparedStatement statement;
   private int statementTimeoutMillis;
@@ -57,6 +60,7 @@ final class QueryLink implements FetchThreads.Link {
     this.connection = connection;
     this.allowance = allowance;
     Database.requirePrimary(connection);
+    run = Database.run(connection);
     Database.execute(connection, "SET default_transaction_read_only = on");
     shape = QueryShape.of(connection, query);
     // PostgreSQL would plan each small batch afresh, which costs about as much as running it. That
@@ -160,14 +164,15 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   /** Returns the keys whose values did not fit. */
-  private static List<Wanted> answer(List<Wanted> wanted, Map<String, Row> rows) {
+  private List<Wanted> answer(List<Wanted> wanted, Map<String, Row> rows) {
     List<Wanted> withheld = new ArrayList<>();
     for (Wanted each : wanted) {
       Row row = rows.get(each.key());
+      boolean renewable = !straysFrom(each.item().batch().notBefore());
       if (row == null) {
-        each.item().answer(Value.NOT_FOUND);
+        each.item().answer(Value.NOT_FOUND, renewable);
       } else if (row.value() != null) {
-        each.item().answer(row.value());
+        each.item().answer(row.value(), renewable);
       } else if (row.sizeBytes() > Value.MAX_BYTES) {
         each.item().fail(Job.TOO_LARGE);
       } else {
@@ -222,6 +227,11 @@ final class QueryLink implements FetchThreads.Link {
       return new Row(key, Value.NOT_FOUND, 0);
     }
     return new Row(key, bytes == null ? null : Value.wrap(bytes), sizeBytes);
+  }
+
+  @Override
+  public boolean straysFrom(@Nullable Position feed) {
+    return run.isForeign(feed);
   }
 
   @Override

@@ -30,8 +30,8 @@ import org.postgresql.replication.PGReplicationStream;
  * disk. A commit can be streamed before queries see it, so it is published only once they do.
  *
  * <p>The slot is temporary, and the server ends a connection that stalls in any state, so no dead
- * or paused reader keeps the log from being recycled. Offsets are LSNs, and the epoch names the
- * server's run and the schema, so the positions of two readers can be compared.
+ * or paused reader keeps the log from being recycled. Offsets count as LSNs do, and the epoch names
+ * the server's run and the schema, so the positions of two readers can be compared.
  */
 final class Replication implements Follower.Session {
   private static final String STALL_LIMITS =
@@ -42,9 +42,6 @@ final class Replication implements Follower.Session {
       "SET synchronous_commit = local; SET statement_timeout = '10s';"
           + " SET default_transaction_isolation = 'read committed';"
           + " SET plan_cache_mode = force_generic_plan";
-
-  private static final String SERVER_RUN =
-      "extract(epoch FROM pg_postmaster_start_time())::text || current_database()";
 
   private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
   private static final int MAX_HELD_KEYS = 2 * Commit.MAX_KEYS;
@@ -57,7 +54,8 @@ final class Replication implements Follower.Session {
   private @Nullable Connection replication;
   private @Nullable Reading reading;
 
-  private record Reading(Schema schema, long epoch, PgOutput decoder, PGReplicationStream stream) {}
+  private record Reading(
+      Schema schema, Position origin, PgOutput decoder, PGReplicationStream stream) {}
 
   Replication(Database database, Watch watch, ChangeLog log) {
     this.database = database;
@@ -71,11 +69,12 @@ final class Replication implements Follower.Session {
       control = database.connect();
       Database.execute(control, CONTROL_SETTINGS);
       Schema schema = Schema.inspect(control, watch);
-      String run = ask("SELECT " + SERVER_RUN);
+      long history = Key.of(schema.fingerprint() + new TreeMap<>(schema.keyColumns())).hash();
+      Position origin = Database.run(control).position(history, 0);
 
       replication = database.connectForReplication();
       Database.execute(replication, STALL_LIMITS);
-      if (!Database.rows(replication, "SELECT " + SERVER_RUN).get(0).get(0).equals(run)) {
+      if (Database.run(replication).isForeign(origin)) {
         throw new Refusal("two connections to this URL reached different servers");
       }
       LogSequenceNumber start = createSlot(replication);
@@ -92,13 +91,12 @@ final class Replication implements Follower.Session {
               .withSlotOption("messages", true)
               .withStatusInterval(1, SECONDS)
               .start();
-      long epoch = Key.of(run + schema.fingerprint() + new TreeMap<>(schema.keyColumns())).hash();
-      reading = new Reading(schema, epoch, new PgOutput(schema.keyColumns(), slot), stream);
+      reading = new Reading(schema, origin, new PgOutput(schema.keyColumns(), slot), stream);
 
       // A commit from just before the slot's start is not streamed, and may not be visible yet.
       long newer = Long.parseLong(ask("SELECT pg_current_xact_id()::text"));
       awaitSnapshot(snapshot -> snapshot.xmin() > newer, stream);
-      log.restartAt(new Position(epoch, start.asLong()));
+      log.restartAt(new Position(origin.epoch(), origin.offset() + start.asLong()));
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
@@ -169,7 +167,7 @@ final class Replication implements Follower.Session {
           snapshot -> changes.stream().allMatch(commit -> snapshot.sees(commit.xid())),
           current.stream());
     }
-    commits.forEach(commit -> commit.publish(log, current.epoch()));
+    commits.forEach(commit -> commit.publish(log, current.origin()));
     LogSequenceNumber end = LogSequenceNumber.valueOf(commits.get(commits.size() - 1).endLsn());
     current.stream().setFlushedLSN(end);
     current.stream().setAppliedLSN(end);

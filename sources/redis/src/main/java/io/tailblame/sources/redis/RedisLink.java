@@ -4,15 +4,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.ServerRun;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.JedisClientConfig;
@@ -36,12 +39,20 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   private final byte[] prefix;
   private final Allowance allowance;
+  private final ServerRun run;
   private boolean expectingValues;
 
   RedisLink(HostAndPort address, JedisClientConfig config, byte[] prefix, Allowance allowance) {
     super(address, config);
     this.prefix = prefix;
     this.allowance = allowance;
+    try {
+      sendCommand(Command.INFO, "server");
+      run = RunId.in(getMany(1).get(0)); // A user that only fetches may be refused.
+    } catch (JedisException e) {
+      close();
+      throw e;
+    }
   }
 
   @Override
@@ -88,9 +99,11 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     }
   }
 
-  private static void answer(Item item, Value value, Object ttlReply) {
+  private void answer(Item item, Value value, Object ttlReply) {
     if (ttlReply instanceof JedisDataException error) {
       item.fail("Redis answered: " + error.getMessage());
+    } else if (straysFrom(item.batch().notBefore())) {
+      item.answer(value, false);
     } else if (ttlReply instanceof Long millis && millis >= 0) {
       item.batch().answerExpiring(item.index(), value, MILLISECONDS.toNanos(millis));
     } else {
@@ -157,6 +170,11 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     }
     in.readNullCrLf();
     return buffer;
+  }
+
+  @Override
+  public boolean straysFrom(@Nullable Position feed) {
+    return run.isForeign(feed);
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.tailblame.sources.redis;
 import io.tailblame.source.Batch;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.ServerRun;
 
 /** Fetches from Redis, and knows which of its feeds' epochs run side by side. Thread-safe. */
 final class RedisSource implements OpenSource {
@@ -25,7 +26,7 @@ final class RedisSource implements OpenSource {
   /** A round of {@link Tracking} covers every write that Redis had run before it began. */
   @Override
   public boolean sameHistory(long epoch, long otherEpoch) {
-    return Epochs.ofOneProcess(epoch, otherEpoch);
+    return ServerRun.shared(epoch, otherEpoch);
   }
 
   @Override

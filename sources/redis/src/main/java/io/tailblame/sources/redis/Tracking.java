@@ -5,9 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
-import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.ServerRun;
+import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -30,6 +31,7 @@ import redis.clients.jedis.PushConsumerContext;
  * which must fall in a later turn. Redis keeps no history, so each connection is a new epoch.
  */
 final class Tracking implements Follower.Session {
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final byte[] INVALIDATE = "invalidate".getBytes(UTF_8);
 
   /** Counts of the commands that can replace values with no invalidation. */
@@ -43,7 +45,7 @@ final class Tracking implements Follower.Session {
   private final byte[] prefix;
   private final ChangeLog log;
   private @Nullable Connection connection;
-  private @Nullable Epochs epochs;
+  private @Nullable ServerRun run;
   private List<String> silentWrites = List.of();
   private long commands;
 
@@ -62,7 +64,7 @@ final class Tracking implements Follower.Session {
             addPushConsumer(Tracking.this::onPush);
           }
         };
-    epochs = new Epochs(info("server"));
+    run = RunId.in(send(Command.INFO, "server"));
     startAfresh();
     // Redis limits its buffer for a subscriber, but would let an ordinary client's grow for as
     // long as this process were paused. Nothing is published on the channel.
@@ -75,7 +77,7 @@ final class Tracking implements Follower.Session {
 
   @Override
   public void catchUp() throws Refusal {
-    String info = info("stats", "commandstats");
+    String info = new String((byte[]) send(Command.INFO, "stats", "commandstats"), UTF_8);
     Role.requirePrimary(send(Command.HELLO));
     Matcher total = ALL_COMMANDS.matcher(info);
     if (!total.find() || !info.contains("cmdstat_")) {
@@ -90,10 +92,6 @@ final class Tracking implements Follower.Session {
     }
     silentWrites = silentNow;
     commands = commandsNow;
-  }
-
-  private String info(String... sections) {
-    return new String((byte[]) send(Command.INFO, sections), UTF_8);
   }
 
   private Object send(Command command, String... arguments) {
@@ -119,7 +117,7 @@ final class Tracking implements Follower.Session {
   }
 
   private void startAfresh() {
-    log.restartAt(new Position(requireNonNull(epochs).next(), 0));
+    log.restartAt(requireNonNull(run).position(RANDOM.nextLong(), 0));
   }
 
   @Override

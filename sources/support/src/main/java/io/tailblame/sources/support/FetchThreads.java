@@ -3,6 +3,7 @@ package io.tailblame.sources.support;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.source.Batch;
+import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
@@ -26,6 +27,10 @@ public final class FetchThreads implements OpenSource {
   private static final int MAX_WAITING_BATCHES = 4096;
   private static final int ENOUGH_KEYS = 128;
   private static final long TRUSTED_IDLE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A feed may be the one that is behind, for long, so a link that strays is given this time. */
+  private static final long LEAST_LINK_LIFE_NANOS = MILLISECONDS.toNanos(5000);
+
   private static final long UNTRIED = Long.MIN_VALUE;
 
   /** One connection, used by one thread at a time. */
@@ -36,6 +41,9 @@ public final class FetchThreads implements OpenSource {
      */
     void fetch(Job job) throws Exception;
 
+    /** Returns whether this feed follows another process, and so cannot renew what is read here. */
+    boolean straysFrom(@Nullable Position feed);
+
     /** Asks whether the backend is still there, and waits a bounded time. */
     boolean alive();
 
@@ -45,7 +53,7 @@ public final class FetchThreads implements OpenSource {
 
   private record Waiting(Batch batch, long sinceNanos) {}
 
-  private record Idle(Link link, long sinceNanos) {}
+  private record Idle(Link link, long openedNanos, long sinceNanos) {}
 
   private final String dataset;
   private final Callable<Link> connector;
@@ -56,6 +64,7 @@ public final class FetchThreads implements OpenSource {
   private int working;
   private boolean closed;
   private volatile long lastBreakNanos = -1;
+  private volatile @Nullable Position feed;
 
   /** Connects only as needed, so a backend that is down does not stop a server from starting. */
   public FetchThreads(String threadName, String dataset, int maxLinks, Callable<Link> connector) {
@@ -88,9 +97,9 @@ public final class FetchThreads implements OpenSource {
     threads.execute(
         () -> {
           try {
-            Link link = connector.call();
-            if (!keep(new Idle(link, UNTRIED))) {
-              link.close();
+            Idle spare = connect();
+            if (!keep(spare)) {
+              spare.link().close();
             }
           } catch (Exception ignored) {
             // The first fetch will meet the same failure, and report it.
@@ -102,6 +111,7 @@ public final class FetchThreads implements OpenSource {
 
   @Override
   public void fetch(Batch batch) {
+    feed = batch.notBefore();
     String refusal = null;
     synchronized (this) {
       if (closed) {
@@ -151,13 +161,14 @@ public final class FetchThreads implements OpenSource {
 
   /** Gets a connection before it takes a job, which an open one may serve in the meantime. */
   private void serve() {
-    Link link;
+    Idle borrowed;
     try {
-      link = borrow();
+      borrowed = borrow();
     } catch (Exception e) {
       nextJob().failAll(Refusal.reasonFor(e));
       return;
     }
+    Link link = borrowed.link();
     Job job = nextJob();
     boolean reusable = false;
     try {
@@ -170,7 +181,7 @@ public final class FetchThreads implements OpenSource {
     } catch (Exception e) {
       job.lose(Refusal.reasonFor(e));
     } finally {
-      if (!reusable || !keep(new Idle(link, Clock.SYSTEM.nanos()))) {
+      if (!reusable || !keep(new Idle(link, borrowed.openedNanos(), Clock.SYSTEM.nanos()))) {
         lastBreakNanos = Clock.SYSTEM.nanos();
         link.close();
       }
@@ -194,16 +205,26 @@ public final class FetchThreads implements OpenSource {
     return job;
   }
 
-  /** A fetch sent on a dead connection counts as lost, so one in doubt is tested first. */
-  private Link borrow() throws Exception {
+  /**
+   * A fetch sent on a dead connection counts as lost, so one in doubt is tested first. One that
+   * strays from the feed may have been left on an old primary, and is replaced.
+   */
+  private Idle borrow() throws Exception {
     for (Idle spare = takeIdle(); spare != null; spare = takeIdle()) {
-      long trustedSince = Math.max(lastBreakNanos, Clock.SYSTEM.nanos() - TRUSTED_IDLE_NANOS);
-      if (spare.sinceNanos() > trustedSince || spare.link().alive()) {
-        return spare.link();
+      long now = Clock.SYSTEM.nanos();
+      long trustedSince = Math.max(lastBreakNanos, now - TRUSTED_IDLE_NANOS);
+      boolean leftBehind =
+          spare.link().straysFrom(feed) && now - spare.openedNanos() > LEAST_LINK_LIFE_NANOS;
+      if (!leftBehind && (spare.sinceNanos() > trustedSince || spare.link().alive())) {
+        return spare;
       }
       spare.link().close();
     }
-    return connector.call();
+    return connect();
+  }
+
+  private Idle connect() throws Exception {
+    return new Idle(connector.call(), Clock.SYSTEM.nanos(), UNTRIED);
   }
 
   private synchronized @Nullable Idle takeIdle() {

@@ -4,6 +4,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Value;
+import io.tailblame.source.Position;
 import io.tailblame.sources.testkit.Outcomes;
 import java.io.IOException;
 import java.time.Duration;
@@ -13,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +43,11 @@ class FetchThreadsTest {
         }
         item.answer(Value.wrap(item.key().toBytes()));
       }
+    }
+
+    @Override
+    public boolean straysFrom(@Nullable Position feed) {
+      return false;
     }
 
     @Override

@@ -1,0 +1,63 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A name moves to a new primary while the old one still runs. */
+class FailoverTest {
+  @AutoClose private final ScratchPostgres old = new ScratchPostgres();
+  @AutoClose private final ScratchPostgres promoted = new ScratchPostgres();
+  @AutoClose private final Forwarder name = new Forwarder(old);
+  @AutoClose private final OpenFeed feed = Shop.reset(promoted).openFeed();
+  @AutoClose private final OpenSource source;
+
+  FailoverTest() throws IOException {
+    Shop.reset(old);
+    promoted.sql("UPDATE p SET v = 'new'");
+    source =
+        PostgresBackend.at("jdbc:postgresql://127.0.0.1:" + name.port() + "/postgres")
+            .user(ScratchPostgres.USER)
+            .query(Shop.QUERY)
+            .connections(1)
+            .openSource();
+  }
+
+  @Test
+  void theNewPrimarysFeedRenewsNothingFromTheOldOne() {
+    promoted.sql("INSERT INTO p VALUES (4, 'new')");
+    try (TestCache cache = new TestCache(source, feed)) {
+      cache.awaitCached(Map.of());
+      assertThat(List.of(cache.get("1"), cache.get("4")))
+          .containsExactly("old", Outcomes.NOT_FOUND);
+      name.moveTo(promoted);
+      old.kill();
+      letTheBoundPass();
+      assertThat(List.of(cache.get("1"), cache.get("4"))).containsOnly("new");
+      cache.awaitRenewal("1");
+    }
+  }
+
+  @Test
+  void fetchesFollowTheFeedToTheNewPrimary() {
+    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+    name.moveTo(promoted);
+    Position position = requireNonNull(FeedReader.caughtUp(feed).position());
+    eventually().until(() -> Outcomes.of("1").after(position).from(source), List.of("new")::equals);
+  }
+}

@@ -1,0 +1,82 @@
+package io.tailblame.sources.redis;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchRedis;
+import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.params.SetParams;
+
+/** A name moves to a new primary while the old one still runs. */
+class FailoverTest {
+  @AutoClose private final ScratchRedis old = holding("old");
+  @AutoClose private final ScratchRedis promoted = holding("new");
+  @AutoClose private final Forwarder name = new Forwarder(old);
+  private final RedisBackend backend = RedisBackend.at("redis://127.0.0.1:" + name.port());
+  @AutoClose private final OpenSource source = backend.connections(1).openSource();
+
+  FailoverTest() throws IOException {}
+
+  private static ScratchRedis holding(String value) {
+    ScratchRedis server = new ScratchRedis();
+    try (Jedis redis = new Jedis("127.0.0.1", server.port())) {
+      redis.set("a", value);
+      redis.set("expiring", value, SetParams.setParams().ex(3600));
+    }
+    return server;
+  }
+
+  @Test
+  void theNewPrimarysFeedRenewsNothingFromTheOldOne() {
+    // The name has moved for the feed alone, as it may for a relay.
+    try (OpenFeed feed = RedisBackend.at(promoted.url()).openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      cache.awaitCached(Map.of());
+      assertThat(List.of(cache.get("a"), cache.get("expiring"))).containsOnly("old");
+      name.moveTo(promoted);
+      old.kill();
+      letTheBoundPass();
+      assertThat(List.of(cache.get("a"), cache.get("expiring"))).containsOnly("new");
+      cache.awaitRenewal("a");
+    }
+  }
+
+  @Test
+  void fetchesFollowTheFeedToTheNewPrimary() {
+    assertThat(Outcomes.of("a").from(source)).containsExactly("old");
+    name.moveTo(promoted);
+    try (OpenFeed feed = backend.openFeed()) {
+      Position position = requireNonNull(FeedReader.caughtUp(feed).position());
+      eventually()
+          .until(() -> Outcomes.of("a").after(position).from(source), List.of("new")::equals);
+    }
+  }
+
+  @Test
+  void anAppsOwnFeedRenewsWhateverItsEpochAndNeedsNoInfo() {
+    try (Jedis redis = new Jedis("127.0.0.1", old.port())) {
+      redis.aclSetUser("cache", "on", ">secret", "~*", "+mget", "+pttl", "+ping");
+    }
+    try (OpenSource limited = backend.user("cache").password("secret").openSource()) {
+      for (long epoch : new SplittableRandom(1).longs(100).toArray()) {
+        assertThat(Outcomes.of("a").after(new Position(epoch, 7)).from(limited))
+            .containsExactly("old");
+      }
+    }
+  }
+}
