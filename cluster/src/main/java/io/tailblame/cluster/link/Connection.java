@@ -53,7 +53,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
   private boolean broken;
   private int handshakeBeats;
 
-  /** Takes over a channel that is not yet active. */
+  /** Takes over a channel that is not yet active, and that already has any TLS handler. */
   Connection(
       Channel channel,
       Protocol protocol,
@@ -68,15 +68,6 @@ final class Connection extends ByteToMessageDecoder implements Link {
     this.handshake = new Handshake(protocol, name, security, dialling, this::sendHandshake);
     int queueBytes = 2 * protocol.maxFrameBytes();
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(queueBytes, queueBytes));
-    Tls tls = security.tls();
-    if (tls != null) {
-      channel
-          .pipeline()
-          .addLast(
-              dialling
-                  ? tls.newClientHandler(channel.alloc())
-                  : tls.newServerHandler(channel.alloc()));
-    }
     channel.pipeline().addLast(new FlushConsolidationHandler(MAX_FRAMES_A_FLUSH, true), this);
   }
 

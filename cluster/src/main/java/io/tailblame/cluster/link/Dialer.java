@@ -123,6 +123,7 @@ public final class Dialer implements AutoCloseable {
               new ChannelInitializer<>() {
                 @Override
                 protected void initChannel(Channel channel) {
+                  network.security().secureDialled(channel);
                   connection =
                       new Connection(channel, protocol, name, network.security(), true, handler);
                 }

@@ -59,6 +59,13 @@ public final class Network implements AutoCloseable {
   private final ExecutorService dnsThreads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("tailblame-dns", true));
 
+  /**
+   * A TLS handshake takes milliseconds, so a crowd of new clients would hold a loop past its pages'
+   * deadlines. They queue for this one thread instead, which the first of them starts.
+   */
+  private final ExecutorService handshakes =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-tls", true));
+
   /** Starts event loops on daemon threads, with epoll where there is one. */
   public Network(Security security, int threads) {
     this(security, threads, InetAddress::getAllByName);
@@ -92,7 +99,8 @@ public final class Network implements AutoCloseable {
   }
 
   /**
-   * Listens on {@link #loops()}, and gives each connection to {@code setUp} on its own loop.
+   * Listens on {@link #loops()}, with TLS if that is on, and gives each connection to {@code setUp}
+   * on its own loop.
    *
    * @throws IllegalArgumentException if the address is not loopback and there is no secret
    * @throws UncheckedIOException if the port is taken
@@ -113,6 +121,7 @@ public final class Network implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel child) {
+                    security.secureAccepted(child, handshakes);
                     setUp.accept(child);
                   }
                 })
@@ -174,5 +183,6 @@ public final class Network implements AutoCloseable {
     loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     upkeep.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     dnsThreads.shutdownNow();
+    handshakes.shutdownNow();
   }
 }

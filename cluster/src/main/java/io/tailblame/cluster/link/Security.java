@@ -2,10 +2,12 @@ package io.tailblame.cluster.link;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.channel.Channel;
 import java.net.InetSocketAddress;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
@@ -78,8 +80,18 @@ public final class Security {
     return new Security(secrets, tls);
   }
 
-  public @Nullable Tls tls() {
-    return tls;
+  /** Starts an accepted connection's pipeline with TLS, if that is on. */
+  void secureAccepted(Channel channel, Executor handshakes) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), handshakes));
+    }
+  }
+
+  /** Does so for a dialled one. Those are few, and so need not queue behind a crowd of clients. */
+  void secureDialled(Channel channel) {
+    if (tls != null) {
+      channel.pipeline().addLast(tls.newClientHandler(channel.alloc()));
+    }
   }
 
   public boolean hasSecret() {

@@ -1,6 +1,7 @@
 package io.tailblame.cluster.link;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslContext;
@@ -9,6 +10,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
 
 /**
@@ -19,6 +21,9 @@ import javax.net.ssl.SSLException;
  * certificate alone is not enough to sit in the middle.
  */
 public final class Tls {
+  /** While a handshake waits its turn, Netty would keep all that the other end cares to send. */
+  private static final int MAX_UNREAD_BYTES = 128 << 10;
+
   private final SslContext listening;
   private final SslContext dialling;
 
@@ -93,9 +98,17 @@ public final class Tls {
     }
   }
 
-  /** Returns the handler to put first on an accepted connection. */
-  public SslHandler newServerHandler(ByteBufAllocator allocator) {
-    return listening.newHandler(allocator);
+  /** Returns a handler that leaves the arithmetic of its handshake to {@code handshakes}. */
+  SslHandler newServerHandler(ByteBufAllocator allocator, Executor handshakes) {
+    return new SslHandler(listening.newEngine(allocator), handshakes) {
+      @Override
+      public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+        super.channelRead(context, bytes);
+        if (actualReadableBytes() > MAX_UNREAD_BYTES) {
+          throw new SSLException("too much was sent in the middle of a TLS handshake");
+        }
+      }
+    };
   }
 
   SslHandler newClientHandler(ByteBufAllocator allocator) {

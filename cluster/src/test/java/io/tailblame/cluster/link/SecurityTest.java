@@ -2,23 +2,39 @@ package io.tailblame.cluster.link;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.ImmediateExecutor;
 import io.tailblame.cluster.Await;
 import io.tailblame.cluster.Fuzz;
 import io.tailblame.cluster.Tap;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import javax.net.ssl.SNIMatcher;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.StandardConstants;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +61,11 @@ class SecurityTest {
     final Connection connection;
 
     End(Protocol protocol, Security security, boolean dialling) {
+      if (dialling) {
+        security.secureDialled(channel);
+      } else {
+        security.secureAccepted(channel, ImmediateExecutor.INSTANCE);
+      }
       connection = new Connection(channel, protocol, "end", security, dialling, inbox);
       try {
         channel.register();
@@ -172,6 +193,56 @@ class SecurityTest {
       assertThat(new String(exchange(network, address, listening), ISO_8859_1))
           .doesNotContain("a value", "TBLM");
     }
+  }
+
+  @Test
+  void aPortShakesHandsOffItsLoopOnAThreadThatEndsWithTheNetwork() throws Exception {
+    CompletableFuture<Thread> shaking = new CompletableFuture<>();
+    Consumer<Channel> watch =
+        child -> {
+          SSLEngine engine = requireNonNull(child.pipeline().get(SslHandler.class)).engine();
+          SSLParameters parameters = engine.getSSLParameters();
+          parameters.setSNIMatchers(
+              List.of(
+                  new SNIMatcher(StandardConstants.SNI_HOST_NAME) {
+                    @Override
+                    public boolean matches(SNIServerName name) {
+                      shaking.complete(Thread.currentThread());
+                      return true;
+                    }
+                  }));
+          engine.setSSLParameters(parameters);
+        };
+    try (Network network = new Network(FLEET.withTls(ours.trusting(ours)), 1)) {
+      Address address = network.bind(Address.loopback(0), watch).address();
+      try (Socket client = new Socket(address.host(), address.port())) {
+        client.getOutputStream().write(clientHello());
+
+        assertThat(network.loops().next().inEventLoop(shaking.get(30, SECONDS))).isFalse();
+      }
+    }
+    Thread thread = shaking.get();
+    Await.until("the thread ends", () -> !thread.isAlive());
+  }
+
+  @Test
+  void keepsLittleForAHandshakeThatWaitsItsTurn() throws Exception {
+    EmbeddedChannel accepted = new EmbeddedChannel();
+    FLEET.withTls(ours.trusting(ours)).secureAccepted(accepted, neverRun -> {});
+    accepted.writeInbound(Unpooled.wrappedBuffer(clientHello(), new byte[64 << 10]));
+
+    assertThatThrownBy(() -> accepted.writeInbound(Unpooled.wrappedBuffer(new byte[1 << 20])))
+        .isInstanceOf(SSLException.class)
+        .hasMessageContaining("too much");
+    accepted.pipeline().firstContext().close().sync();
+  }
+
+  private static byte[] clientHello() throws Exception {
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine("cache.test", 1);
+    engine.setUseClientMode(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    return Arrays.copyOf(hello.array(), hello.position());
   }
 
   /** Sends one frame through a tap, and returns all that the dialler put on the wire. */

@@ -12,7 +12,6 @@ import io.netty.channel.unix.RawUnixChannelOption;
 import io.netty.util.concurrent.ImmediateEventExecutor;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Tls;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -42,16 +41,12 @@ public final class Port {
    * Starts to listen. {@code setUp} is given each connection, on its event loop, and their number.
    */
   public Port(Network network, Address address, ObjIntConsumer<Channel> setUp) {
-    Tls tls = network.security().tls();
     this.bound =
         network.bind(
             address,
             child -> {
               accepted.add(child);
               child.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-              if (tls != null) {
-                child.pipeline().addLast(tls.newServerHandler(child.alloc()));
-              }
               setUp.accept(child, accepted.size());
             });
     if (((InetSocketAddress) bound.channel().localAddress()).getAddress().isLoopbackAddress()) {
