@@ -132,3 +132,27 @@ by `TCP_INFO`, rounded against the server. The allowance for a healed server's b
 Before these mends, on the same machines, four of the six bad runs were repeated. They had 1 late page and 65 forgiven, against the campaign's
 2,019. These machines were less busy than the campaign's, so a clean campaign alone would prove little, which is why the runs on fewer cores matter more.
 Seed 10 on 4 cores that other builds shared had 5,693 late pages and 16,617 forgiven.
+
+## A crowd of TLS clients
+
+The audit found late pages when 500 TLS clients connected at once to a server on one core. Each handshake took milliseconds of the loop,
+ahead of its timers. Since c8b7a77 every listening port queues that work for one thread. Dialled links still do their own, so that a feed
+does not wait behind clients. Netty keeps all that a connection sends while it is in the queue, so that is capped at 128 KB.
+
+A server that had run for 6 s on one core of a shared machine, over loopback, with a P-256 key and a deadline of 500 ms. Forty connections asked
+for a page at a time, half of them from a hung backend, while new clients connected over 1 s. Each figure is a run.
+
+| new clients | build | late pages on the forty | longest, ms | slowest new connection, s | new connections lost |
+| --- | --- | --- | --- | --- | --- |
+| 500, no TLS | before | 0 | 478 | 0.03 | 0 |
+| 500 | before | 98, 126, 122 | 3,302, 4,385, 2,937 | 5.3, 5.1, 4.2 | 0 |
+| 500 | after | 0, 0, 0 | 468, 489, 464 | 6.2, 5.5, 4.4 | 0 |
+| 1,500 | before | 89, 160 | 5,193, 5,204 | 12.8, 13.1 | 0 |
+| 1,500 | after | 0, 0, 1, 27, 2, 12, 0 | 467 to 753 | 10 | 92 to 585 |
+
+The first run of each row, and the second with 500, watched the forty for 6 s, and the rest for 16 s. Four earlier runs lost their output.
+
+So three times the crowd is more than one core takes. Netty closes a connection whose handshake is not done in 10 s, and those that used to wait
+unaccepted now wait on that clock. A few pages are still late. Of the three late spells that were timed, two came as those connections were closed,
+and one as they were accepted. Their stalls were not measured. New connections' first pages also looked late with 1,500, but in those
+sampled the client's own core was busy for all of the time.
