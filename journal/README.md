@@ -6,6 +6,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | area | file | the question |
 | --- | --- | --- |
 | The score | [allocation](allocation.md) | What is a byte worth to each backend? |
+| | [foresight](foresight.md) | How much better could any allocator do? |
+| | [usual latency](usual-latency.md) | Why did the allocator do worse on real processes? |
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
 | | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |

@@ -83,7 +83,7 @@ no size cures. The geometric mean over all 32 is 0.83, and
 one scenario (seed 10) is more than 20% worse than the best baseline. There a second offender needs most of the cache while the
 first still holds its headroom.
 
-Larkspur is bound the same way: see [refetching](refetch.md).
+Larkspur is bound the same way: see [refetching](refetch.md). [Foresight](foresight.md) gives a closer limit.
 
 ## Wrong guesses
 
@@ -138,7 +138,7 @@ far worse over the whole run (40 / 27), rides that one spell out. At `25a606e`, 
 
 Either change cures the one scenario and puts the other behind RobinHood, and the generated ones cannot tell them apart, so we left it. What differs is
 that the spells of `long-spells` come on over three minutes, and those of the blind ones faster than the cache can refill. Scaling the discount by
-that ratio is the next thing to try.
+that ratio [failed too](foresight.md#a-discount-that-follows-the-onset-of-spells).
 
 **That a floor is granted as donors give way.** Donors give way only when something is filled, so a new floor for a backend with little to hold stayed at
 half its size for good. Granting it at once broke the limit on a donor's loss, and so did lowering donors' guarantees whenever a floor waits: the slack
