@@ -14,7 +14,7 @@ discounted over one turnover. Run it there with `TAILBLAME_JAVA_OPTS=-Doracle=1`
 It is no proof of an optimum. Its horizon matters little, though, and where space is plentiful it comes close to the 16 GB cache.
 
 Handing it the truth piece by piece shows which piece is worth having. These are 28 hard scenarios from seeds 60000 and 80000 on, picked because the
-policies differ in them, so the ratios flatter every row. One seed each; slow pages over the best baseline's.
+policies differ in them, so the ratios flatter every row. One seed each; slow pages over the best baseline's. The windows also count `generated-80046`, which is not hard.
 
 | the allocator knows | median | geometric mean | windows over goal |
 | --- | --- | --- | --- |
@@ -26,12 +26,13 @@ policies differ in them, so the ratios flatter every row. One seed each; slow pa
 | the same, with 2.5 times | 0.33 | 0.25 | 15.8% |
 
 We had expected ceilings to be the missing knowledge, and had thought of letting operators state them. They buy nothing on average, though they do cure the worst
-loss (`generated-80046`, from 23 times the best baseline to 1.1). The whole gain is in knowing who will never slow down, and so needs no headroom. A run
+loss (`generated-80046`, from 23 times the best baseline to 1.1). The gain is in knowing who will slow down and by how much, more than when. A run
 of under a quarter of an hour cannot teach that.
 
 ## What we tried to close the gap
 
-Each is a property in the same commit, except the last, which is in `7d48578`. The set is the same. The first eight after "product" were run on top of it.
+Each is a property in the same commit, except the last, which is in `7d48578`. The set is the same. The eight after "product" were run on top of it. Those on costs, and the rows above
+that know more, ran with the last change.
 
 | change | geometric mean | windows |
 | --- | --- | --- |
@@ -50,16 +51,16 @@ Each is a property in the same commit, except the last, which is in `7d48578`. T
 | Costs to the power 0.7, and 1.4 | 0.575, 0.497 | 22.1%, 21.2% |
 | No prefetching at a backend that is slow or failing | only on the 40 below: 0.998 of no change | the same |
 
-The best mix reached 0.481 here. So we ran three candidates on forty other scenarios (70000 on), against the unchanged allocator:
+The best mix reached 0.481 here. So we ran three candidates, each with the last change too, on forty other scenarios (70000 on):
 
-| | its slow pages over the unchanged one's | windows, against 25.9% |
+| | slow pages over the unchanged allocator's | windows, against 25.9% |
 | --- | --- | --- |
-| product | 0.995 ± 0.006 | 25.6% |
-| product, with past harm, a wider and lower guess, and the present | 0.992 ± 0.009 | 25.7% |
-| product, with past harm and a lower guess | 1.013 ± 0.015 | 25.6% |
+| product | 0.993 ± 0.006 | 25.6% |
+| product, with past harm, a wider and lower guess, and the present | 0.991 ± 0.008 | 25.7% |
+| product, with past harm and a lower guess | 1.011 ± 0.013 | 25.6% |
 
 The gains were fitting. We shipped none of them. "Product" may be worth a third of a point of windows, but needs a new saved format. We had named it as the
-cure for `generated-80046`, and it took that only from 23 to 17. A lower guess cures that one, and loses others by as much.
+cure for `generated-80046`, and it took that only from 23 to 17. A lower guess cures that one, and is worse on the whole.
 
 ## A discount that follows the onset of spells
 
@@ -72,8 +73,8 @@ those of `long-spells` (0.3 against 0.4). Measured against each backend's own re
 | scaled by the onset | 0.8 / 0.09, 1.7 / 0.31 | 0 / 0.013 | 0 / 0.068 | 13.9 / 2.43 |
 
 But `larkspur-quick` has spells as sudden, and owes its whole gain to the discount. Its donors happen to have headroom and the blind ones do not, and
-nothing shows that until one of them slows down. It is a bet, and it stays. We were also wrong to blame it for crowded/16: trust there is whole, so there is no
-discount, and most of the slow pages are of backends that are still filling.
+nothing shows that until one of them slows down. It is a bet, and it stays. We were also wrong to blame it for crowded/16: trust there is whole or nearly so, which
+leaves no discount.
 
 That 0.068 did lead to [a real bug](usual-latency.md).
 
