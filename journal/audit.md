@@ -100,7 +100,7 @@ lookup timed out early then. Three lookups timed out on a cold fleet. Three wait
 [8f282f8](pool.md). The same two seeds had more violations after that fix, on other machines that judged a quarter to a third fewer reads.
 The two commits were not compared on one machine.
 
-There were two findings at 8f282f8, and the second is open.
+There were two findings at 8f282f8. The second was [explained later](#what-it-found-in-040).
 
 - **`STANDS_BY`, seed 303 off.** controller-1 was unheard from 32.1 to 38.1 s, server-2 was dead, and server-0 was cut from both controllers until 34.6 s.
   controller-0 led from 34.2 s. controller-1 stood by at 34.5 s, led again at 34.8 s, and stood by at 38.4 s, when server-3 had its policy 18.
@@ -108,6 +108,87 @@ There were two findings at 8f282f8, and the second is open.
   6ca19aa [mends it](controllers.md#a-leader-that-can-hear-but-is-not-heard), and the seed was then clean.
 - **`FEEDS_RETURN`, seed 41 on, 4 cores.** Of 50 keys on a direct Redis feed, 23 hit and 19 had expired, so eviction does not explain this one.
   The line counts only the server's own fetches, here 6. With pooling it overlooks misses that a peer answers.
+
+### The results of 0.3.0
+
+The first and last tables are at 8f282f8, each run on a virtual machine of 8 AMD EPYC cores. An upgrade is from 0.2.0 (947764d).
+
+| seed | pool | other | cores busy | faults | reads judged | failed lookups | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 18 | on | `--seconds 200` | 47% | 305 | 10,149,050 | 639,028 | none |
+| 27 | on | `--pause-redis` | 52% | 211 | 7,398,993 | 459,515 | none |
+| 41 | on | | 49% | 204 | 8,890,448 | 409,584 | none |
+| 52 | on | upgrade | 54% | 71 | 11,743,315 | 372,737 | none |
+| 53 | on | | 54% | 202 | 7,665,531 | 557,431 | none |
+| 301 | on | | 57% | 191 | 6,625,521 | 404,162 | none |
+| 302 | on | | 55% | 188 | 7,063,030 | 554,301 | none |
+| 303 | off | | 47% | 199 | 9,798,172 | 339,303 | `STANDS_BY`: 1 |
+
+None of the five promises was broken, in 69 million reads under 1,571 faults. Every run paced a backend and shed pages, and no
+server took over 1,351 MB. `NO_REFRESH` had cases in 2 runs. Every other line had some in each run; three of them need the pool on.
+
+That one violation was a controller that no server heard taking the lead for a moment, which 6ca19aa [mends](controllers.md#a-leader-that-can-hear-but-is-not-heard).
+At 6ca19aa, the last change to the product, no line was broken. These are all its runs, made side by side on 8 cores each of one 32-core machine:
+
+| seed | pool | faults | reads judged | failed lookups | violations |
+| --- | --- | --- | --- | --- | --- |
+| 41 | on | 201 | 7,937,170 | 534,982 | none |
+| 303 | off | 199 | 10,061,477 | 533,526 | none |
+| 401 | on | 201 | 7,652,210 | 368,143 | none |
+| 402 | off | 194 | 10,316,666 | 594,499 | none |
+
+Missed: with half the cores that the audit needs, both runs had failed lookups, and one had late pages. These ran under `taskset -c 0-3`. No read was wrong or stale.
+
+| seed | pool | cores busy | faults | reads judged | violations |
+| --- | --- | --- | --- | --- | --- |
+| 18, `--seconds 200` | on | 79% | 261 | 4,821,228 | `CONTAINED`: 39 |
+| 41 | on | 74% | 174 | 4,618,381 | `DEADLINE`: 21, `CONTAINED`: 17, `FEEDS_RETURN`: 1 |
+
+- The late pages that were printed came in the surge or in a volley of large values, and took up to 0.61 s in the volley and 0.63 s in the surge.
+  Seven pages of other backends had timeouts in that volley.
+- Twelve pages had lookups that timed out or were shed within 4.2 s of each other, as the load began on a cold fleet. The last three were on a
+  stalling server, while another server was cut off from its peers one way.
+- Two pages timed out at PostgreSQL, while another server was paused and a DDL statement ran. The cause was not known then.
+- After the faults, one server found 19 of a Redis backend's 50 hot keys expired, and fetched 6 where 5 are allowed. The cause was not known then.
+
+At e1e7acc, seed 41 on 4 cores also had lookups wait 0.38 s for a home that was cut off during its fetch. A server whose timers run late
+cannot tell that a peer is silent, so it sat out two waits of 200 ms. Since 8f282f8 the second is half as long if nothing replies. These runs
+neither confirm nor refute that mend: the failure was seen only once, and a stalling server may fail a lookup from 250 ms on.
+
+## What it found in 0.4.0
+
+The promises were listed again, and five holes in the audit were closed. Two of them had hidden faults of the product.
+
+| hole | now | what that showed |
+| --- | --- | --- |
+| `FEEDS_RETURN` counted only a server's own fetches, so a miss that a peer answered passed. | It also counts expired entries, lost hits and the peers' fetches. So does `ENTRIES_KEPT`. | Copies from Redis were [never renewed](redis-feed.md#copies-that-were-never-renewed). With a direct feed, 11 to 37 of 50 had expired in 24 cases of 24. After 1690ca3, none had in 300 cases of all backends. |
+| Nothing ran under TLS. | `--tls`, and `ENCRYPTED`. | The surge's 500 handshakes [held up pages](deadlines.md#a-crowd-of-tls-clients) on open connections, for up to 1.4 s. After c8b7a77 the same three seeds had no late page. |
+| Nothing changed the secret, or came with a wrong one. | `RELINKED` and `ADMITTED`. | Nothing. |
+| The feeds were judged only after the blackout, whose restarts would mend one that never came back. | They are judged before it too. | Nothing more. |
+| The DDL took no lock that stops a read. | It takes one. | Nothing. It seldom meets a server that is paused in a query, which was [found otherwise](postgres-feed.md#locks-that-a-stalled-process-kept). |
+
+The two findings on 4 cores that 0.3.0 left open did not recur in their seeds, though a seed does not fix the timing.
+
+- The 19 expired keys are the first row above. Why 6 of that server's misses went to Redis and not to their homes is not known.
+- The two timeouts at PostgreSQL were not due to the DDL, which began 0.35 s after them. A restarted controller had revived a lapsed
+  fetch budget of 0.88 for that backend, which 6915257 mends. That the budget held those two pages is likely, but the record cannot prove it.
+
+To try the new lines, one run left out the first step of the change of secret, and kept the old secret in the last. It broke `RELINKED` 27 times and `ADMITTED`
+22 times. It had no TLS, and each of its 20 links from a server showed text that `ENCRYPTED` looks for.
+
+These are all the runs before f72281b, on virtual machines of 8 AMD EPYC cores. The audit changed meanwhile.
+
+| product | runs that kept every line | runs that did not |
+| --- | --- | --- |
+| a5be596 | 502 off | 501 on and upgrade 505 on: `FEEDS_RETURN` 10 and `ADMITTED` 1 each. 506 on, with the planted mistakes: also `FEEDS_RETURN` 11. |
+| a5be596, `--tls` | | 504 off: `DEADLINE` 111. 507 on (20 s): `DEADLINE` 131, `FEEDS_RETURN` 10. |
+| 557c467 | 501 on, 502 off, 508 on, upgrade 505 on | 503 on, `--tls`: `DEADLINE` 90. |
+| c8b7a77, `--tls` | 503 on, 504 off, 507 on (20 s) | |
+
+- The two `ADMITTED` were the audit's mistake. The newcomer had no peer hit, but it asked for keys that a new epoch had just taken from their homes. The members now read them first.
+- Three more `--tls` runs at a5be596 gave no verdict. The machines of 503 on and 504 off were shut down before they had finished, and a second 503 on
+  was stopped at 20 minutes, while it was judging. The judge now searches a key's writes by halves.
+- Up to 4 of 50 keys stopped hitting with none expired or fetched, where 5 are allowed. They were probably evicted.
 
 ## The results of 0.2.0
 

@@ -190,3 +190,34 @@ three unpooled runs had 3 to 8. On machines whose speed varies twofold, that sho
 
 At 495d667, five runs of `larkspur-quick` on 8 servers had 57 to 295 late pages each. Those that were listed came in the first
 window, when cold JVMs met the full load. After a restart of the whole fleet, p99 was 913 ms in the first window back.
+
+## The campaigns of 0.3.0
+
+The runs on 4 cores went two to a machine of 8, and those on 2 went four. At 6ca19aa, `scripts/chaos 21 26` also had no violation, in 57 million reads under 931 faults.
+
+| pooling off and on | `scripts/chaos 1 20` | `chaos-overload.yaml`, seeds 1 to 5 | `taskset -c 0-3 scripts/chaos 1 4` | the same on 2 cores |
+| --- | --- | --- | --- | --- |
+| commit | 8f282f8 | e1e7acc | e1e7acc | e1e7acc |
+| runs, and cores for each | 40, 8 | 10, 8 | 8, 4 | 8, 2 |
+| checked reads | 186 million | 38 million | 38 million | 33 million |
+| faults | 3,158 | 750 | 598 | 598 |
+| `past_deadline` | 0 | 0 | 7 pages, in 1 run | 2,951 pages, in all 8 |
+| the other five violations | 0 | 0 | 0 | 0 |
+| the longest page, with a deadline of 500 ms | 598 ms | 476 ms | 616 ms | 3,159 ms |
+| the longest that a replaced value was still served | 1,965 ms | 1,965 ms | 1,968 ms | 1,962 ms |
+
+## 0.3.0 against 0.4.0 on 4 cores
+
+Four pooled runs on one busy machine had 0, 10, 1 and 0 late pages on the new code, and four of 0.3.0, run at another time, had none. So the two took turns on
+eight machines of 4 AMD EPYC cores, two for each seed and in opposite orders. Each run was that of `scripts/chaos` with pooling on.
+
+| seed | late pages at a5be596 (0.3.0) | at a501ba0, on the same machine |
+| --- | --- | --- |
+| 1 | 3, 13 | 0, 8 |
+| 1 | 30, 10 | 31, 28 |
+| 2 | 426, 322 | 322, 133 |
+| 2 | 19, 29 | 37, 89 |
+| 3 and 4 | none in 8 runs | none in 8 runs |
+| all | 852, in 8 runs of 16 | 648, in 7 runs of 16 |
+
+The machine and the seed decide far more than the commit. The driver fell behind in 13 runs of each, and there was no other violation in 146 million reads.
