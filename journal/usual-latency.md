@@ -47,7 +47,20 @@ It now uses the same count.
 
 ## Result
 
-To come.
+The same run with the fix had the simulator's beliefs: a usual latency of 10 to 12 ms for `reviews`, 14% of the cache at 160 s in both worlds, and no backend queueing.
+No scored window was over the goal by the end of the peak, where we stopped it. Four new tests fail on 0.3.0.
+
+We then ran both releases alternately on another machine, with `--pool off --duration 4m`:
+
+| windows over goal / slow pages | seed 11 | seed 12 | seed 13 |
+| --- | --- | --- | --- |
+| 0.3.0 | 10.4% / 3.1% | 0 / 0.042% | 0 / 0.044% |
+| `a3deeec` | 0 / 0.045% | 0 / 0.043% | 0 / 0.043% |
+
+That is no proof of a gain. Two of the old runs were clearly not hit. The third also lost up to 23% of its processor time to the host, and we had not recorded its beliefs,
+so we cannot say which did the harm. Nor do we know that the 0.063% that started this was the same bug.
+
+The fix moves simulated scores only in the third digit.
 
 ## What we should have done
 
