@@ -176,6 +176,11 @@ The two findings on 4 cores that 0.3.0 left open did not recur in their seeds, t
 To try the new lines, one run left out the first step of the change of secret, and kept the old secret in the last. It broke `RELINKED` 27 times and `ADMITTED`
 22 times. It had no TLS, and each of its 20 links from a server showed text that `ENCRYPTED` looks for.
 
+The part of `ADMITTED` that denies a stranger a peer's values did not break in that run, though it should have. The homes were probably cold, as below.
+The mistake was not planted again, so that part has never been seen to fail. `ENCRYPTED` has failed only in a unit test.
+
+One thing is now judged less harshly. An error reply while connecting used to end the audit. It now counts as a lost page, which is excused while that server is down.
+
 These are all the runs before f72281b, on virtual machines of 8 AMD EPYC cores. The audit changed meanwhile.
 
 | product | runs that kept every line | runs that did not |

@@ -56,6 +56,8 @@ in the fleet file and the handshake, and at `e1e7acc` with four more (4261, 4271
 The `Authorization` header was added later, and a million cases with each of seeds 1, 2 and 3 found nothing. Its one bug was in good input: a bearer token
 was read as Latin-1, so `curl` could not give a secret with a letter outside ASCII.
 
+At `f72281b`, a million cases of every fuzzer with seed 61 found nothing.
+
 The fuzzer has no feedback from coverage, so it finds little that is more than a few edits from its samples.
 
 Before the run, the fleet file and scenarios had no fuzzer, and the Redis protocol's always used the same seeds and had no caps.
