@@ -33,7 +33,7 @@ final class Speed implements Memory {
 
   private static final double CREEP = 1.1;
 
-  /** The usual latency falls quickly, follows noise slowly, and takes hours to accept a spell. */
+  /** Until it is outvoted, the usual latency falls quickly and drifts only slowly up. */
   private static final double FAST_MEMORY_SECONDS = 2;
 
   private static final double CALM_MEMORY_SECONDS = 60;
