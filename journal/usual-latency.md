@@ -42,7 +42,7 @@ as many in a row. Windows with failures do not count, so an overload never becom
 The two mistakes are not alike. A usual that is too high costs one spell's insight, and falls when the spell ends. One that is too low cost hours.
 That is also why the count is not saved for a successor, which leaves the learned state in its first format.
 
-Each server keeps its own usual latency, to ration [refetches](refetch.md). It had the same fault, with a milder effect: no refetches for about two hours.
+Each server keeps its own usual latency, to ration [refetches](refetch.md). It had the same fault, with a milder effect: by its constants, no refetches for about two hours.
 It now uses the same count.
 
 ## Result
