@@ -1,7 +1,7 @@
 package io.tailblame;
 
 import io.tailblame.engine.Engine;
-import io.tailblame.store.ArenaStore;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.time.SystemScheduler;
 import java.security.SecureRandom;
 import java.util.Optional;

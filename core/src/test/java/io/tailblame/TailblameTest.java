@@ -6,10 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.entry;
 
-import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.source.ChangeLog;
 import java.io.IOException;
 import java.time.Duration;

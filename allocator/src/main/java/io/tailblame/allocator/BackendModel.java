@@ -1,7 +1,7 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Series;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
 

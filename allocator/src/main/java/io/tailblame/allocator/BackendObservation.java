@@ -1,7 +1,7 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Series;
 
 /** One backend's part of an {@link Observation}. Immutable once that is made. */
 public final class BackendObservation {

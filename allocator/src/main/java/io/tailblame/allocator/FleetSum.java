@@ -1,10 +1,10 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.BackendMeasurements;
-import io.tailblame.attribution.Counts;
-import io.tailblame.attribution.LatencyScale;
-import io.tailblame.attribution.Measurements;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Counts;
+import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.internal.stats.Measurements;
+import io.tailblame.internal.stats.Series;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

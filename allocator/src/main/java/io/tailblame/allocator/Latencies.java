@@ -1,6 +1,6 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.LatencyScale;
+import io.tailblame.internal.stats.LatencyScale;
 import java.util.Arrays;
 
 /** Events a second by latency, taken as evenly spread within each bucket. Immutable. */

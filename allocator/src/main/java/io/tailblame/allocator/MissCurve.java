@@ -1,8 +1,8 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.HeatScale;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.HeatScale;
+import io.tailblame.internal.stats.Series;
 import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 

@@ -1,6 +1,6 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Counter;
+import io.tailblame.internal.stats.Counter;
 import java.util.function.DoubleUnaryOperator;
 
 /**

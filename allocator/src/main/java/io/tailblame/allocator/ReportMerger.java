@@ -1,6 +1,6 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Measurements;
+import io.tailblame.internal.stats.Measurements;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.Support;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Support;
 import java.util.function.DoubleUnaryOperator;
 
 /**

@@ -1,6 +1,6 @@
 package io.tailblame.allocator;
 
-import io.tailblame.attribution.Counter;
+import io.tailblame.internal.stats.Counter;
 
 /**
  * Finds one backend's fetch budget: how many fetches each server may have in flight.

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.Measurements;
-import io.tailblame.attribution.PageTrace;
-import io.tailblame.attribution.Recorder;
-import io.tailblame.store.ArenaStore;
-import io.tailblame.store.Store;
-import io.tailblame.store.Tier;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Measurements;
+import io.tailblame.internal.stats.PageTrace;
+import io.tailblame.internal.stats.Recorder;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
 import org.junit.jupiter.api.Test;
 
 class ReportMergerTest {

@@ -3,8 +3,8 @@ package io.tailblame.allocator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import io.tailblame.attribution.LatencyScale;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.internal.stats.Series;
 import java.util.ArrayDeque;
 import java.util.Random;
 import org.junit.jupiter.api.Test;

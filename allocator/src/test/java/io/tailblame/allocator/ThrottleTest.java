@@ -4,9 +4,9 @@ import static io.tailblame.allocator.ToyFleet.MS;
 import static io.tailblame.allocator.ToyFleet.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.LatencyScale;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.internal.stats.Series;
 import io.tailblame.policy.Allocation;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -2,10 +2,10 @@ package io.tailblame.allocator;
 
 import static java.util.Comparator.comparingDouble;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.HeatScale;
-import io.tailblame.attribution.LatencyScale;
-import io.tailblame.attribution.Series;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.HeatScale;
+import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.internal.stats.Series;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;

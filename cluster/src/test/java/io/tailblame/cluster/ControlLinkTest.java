@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.tailblame.attribution.Recorder;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Link;
+import io.tailblame.internal.stats.Recorder;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.Policy;
-import io.tailblame.store.ArenaStore;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

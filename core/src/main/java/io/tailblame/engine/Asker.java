@@ -2,13 +2,13 @@ package io.tailblame.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.attribution.Counter;
 import io.tailblame.engine.PeerMessage.Ask;
 import io.tailblame.engine.PeerMessage.Found;
 import io.tailblame.engine.PeerMessage.Ping;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.engine.PeerMessage.Wanted;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayList;
 import java.util.Collection;

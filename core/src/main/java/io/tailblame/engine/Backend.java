@@ -1,12 +1,12 @@
 package io.tailblame.engine;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.source.ChangeFeed;
-import io.tailblame.store.Partition;
-import io.tailblame.store.Store;
-import io.tailblame.store.Tier;
 import io.tailblame.time.Scheduler;
 import java.util.Arrays;
 import java.util.Objects;

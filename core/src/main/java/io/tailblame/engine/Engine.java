@@ -2,14 +2,14 @@ package io.tailblame.engine;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Measurements;
-import io.tailblame.attribution.Recorder;
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Measurements;
+import io.tailblame.internal.stats.Recorder;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.Share;
-import io.tailblame.store.Partition;
-import io.tailblame.store.Store;
 import io.tailblame.time.Scheduler;
 import java.util.Collection;
 import java.util.LinkedHashMap;

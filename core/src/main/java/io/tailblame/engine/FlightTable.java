@@ -1,10 +1,10 @@
 package io.tailblame.engine;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
 import io.tailblame.engine.Flight.Fetch;
 import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,14 +1,14 @@
 package io.tailblame.engine;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
-import io.tailblame.store.Partition;
-import io.tailblame.store.Tier;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package io.tailblame.engine;
 
-import io.tailblame.attribution.PageTrace;
+import io.tailblame.internal.stats.PageTrace;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,7 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Value;
-import io.tailblame.store.Partition;
+import io.tailblame.internal.store.Partition;
 
 /**
  * What a read of one key found: its entry's stamp, with the feed's state from just before.

@@ -1,8 +1,8 @@
 package io.tailblame.engine;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Counter;
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Clock;
 import java.util.Iterator;
 import java.util.LinkedHashSet;

@@ -2,12 +2,12 @@ package io.tailblame.engine;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.PageTrace;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
-import io.tailblame.store.Tier;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.PageTrace;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;

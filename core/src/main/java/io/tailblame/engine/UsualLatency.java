@@ -1,6 +1,6 @@
 package io.tailblame.engine;
 
-import io.tailblame.attribution.Support;
+import io.tailblame.internal.stats.Support;
 
 /**
  * A backend's mean latency when well, as one server sees it. Its {@link Refetcher} guards all but

@@ -2,16 +2,16 @@ package io.tailblame.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.Recorder;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Recorder;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.store.ArenaStore;
-import io.tailblame.store.Partition;
-import io.tailblame.store.Tier;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

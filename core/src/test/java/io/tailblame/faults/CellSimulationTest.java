@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
@@ -13,7 +14,6 @@ import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
-import io.tailblame.store.Usage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

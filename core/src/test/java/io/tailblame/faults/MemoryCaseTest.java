@@ -10,7 +10,7 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
-import io.tailblame.store.ArenaStore;
+import io.tailblame.internal.store.ArenaStore;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;

@@ -16,13 +16,12 @@ import org.junit.jupiter.api.Test;
 class ArchitectureTest {
   private static final String[] CORE = {
     "io.tailblame",
-    "io.tailblame.attribution",
     "io.tailblame.data",
     "io.tailblame.engine",
+    "io.tailblame.internal..",
     "io.tailblame.metrics",
     "io.tailblame.policy",
     "io.tailblame.source",
-    "io.tailblame.store",
     "io.tailblame.time"
   };
   private static final String ALLOCATOR = "io.tailblame.allocator..";
@@ -87,8 +86,7 @@ class ArchitectureTest {
         .that(
             resideInAnyPackage(
                 "io.tailblame.engine",
-                "io.tailblame.store",
-                "io.tailblame.attribution",
+                "io.tailblame.internal..",
                 "io.tailblame.cluster.control",
                 ALLOCATOR))
         .should()

@@ -1,11 +1,11 @@
 package io.tailblame.cluster.control;
 
 import io.netty.buffer.ByteBuf;
-import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.control.Report.Echo;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Wire;
+import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;

@@ -1,6 +1,6 @@
 package io.tailblame.cluster.control;
 
-import io.tailblame.attribution.Measurements;
+import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.List;

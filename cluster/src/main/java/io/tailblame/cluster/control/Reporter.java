@@ -3,8 +3,8 @@ package io.tailblame.cluster.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.LinkedHashMap;

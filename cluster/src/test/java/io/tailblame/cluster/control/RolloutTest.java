@@ -2,8 +2,8 @@ package io.tailblame.cluster.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.attribution.Counts;
-import io.tailblame.attribution.Measurements;
+import io.tailblame.internal.stats.Counts;
+import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.Map;

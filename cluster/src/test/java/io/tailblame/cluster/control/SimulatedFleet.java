@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.BackendRule;
-import io.tailblame.attribution.Counts;
-import io.tailblame.attribution.Measurements;
 import io.tailblame.cluster.VirtualTime;
+import io.tailblame.internal.stats.Counts;
+import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;

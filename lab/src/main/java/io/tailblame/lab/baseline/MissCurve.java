@@ -2,6 +2,10 @@ package io.tailblame.lab.baseline;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.traffic.Keyspace;
@@ -10,10 +14,6 @@ import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.lab.traffic.WriteGenerator;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
-import io.tailblame.store.ArenaStore;
-import io.tailblame.store.Partition;
-import io.tailblame.store.Store;
-import io.tailblame.store.Tier;
 import java.util.Arrays;
 import java.util.Map;
 

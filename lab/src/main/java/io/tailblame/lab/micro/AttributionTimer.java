@@ -1,10 +1,10 @@
 package io.tailblame.lab.micro;
 
-import io.tailblame.attribution.BackendRecorder;
-import io.tailblame.attribution.PageTrace;
-import io.tailblame.attribution.Recorder;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.PageTrace;
+import io.tailblame.internal.stats.Recorder;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.lab.micro.Contender.Session;
-import io.tailblame.store.Tier;
 import java.util.Arrays;
 import java.util.concurrent.atomic.LongAdder;
 

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy.Eviction;
 import io.tailblame.data.Key;
-import io.tailblame.store.Usage;
+import io.tailblame.internal.store.Usage;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;

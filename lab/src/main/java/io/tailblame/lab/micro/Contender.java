@@ -1,6 +1,6 @@
 package io.tailblame.lab.micro;
 
-import io.tailblame.store.Usage;
+import io.tailblame.internal.store.Usage;
 
 /**
  * A read-through cache of {@link Values} whose backends answer at once. An id picks its backend.

@@ -1,12 +1,12 @@
 package io.tailblame.lab.micro;
 
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.lab.baseline.CaffeineStore;
 import io.tailblame.lab.baseline.LruStore;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Units;
-import io.tailblame.store.ArenaStore;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.tailblame.lab.micro;
 
 import com.sun.management.GarbageCollectionNotificationInfo;
+import io.tailblame.internal.store.Usage;
 import io.tailblame.lab.micro.Contender.Session;
-import io.tailblame.store.Usage;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.management.ManagementFactory;

@@ -2,11 +2,11 @@ package io.tailblame.lab.micro;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.lab.baseline.Tokens;
 import io.tailblame.lab.traffic.Keyspace;
-import io.tailblame.store.Partition;
-import io.tailblame.store.Store;
-import io.tailblame.store.Tier;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.stream.IntStream;

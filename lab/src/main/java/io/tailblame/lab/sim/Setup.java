@@ -1,7 +1,7 @@
 package io.tailblame.lab.sim;
 
 import io.tailblame.allocator.AllocatorSettings;
-import io.tailblame.store.Store;
+import io.tailblame.internal.store.Store;
 import java.util.function.LongFunction;
 
 /**

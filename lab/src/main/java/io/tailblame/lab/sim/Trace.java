@@ -1,6 +1,6 @@
 package io.tailblame.lab.sim;
 
-import io.tailblame.store.Usage;
+import io.tailblame.internal.store.Usage;
 import java.io.PrintWriter;
 import java.util.Arrays;
 import java.util.List;

@@ -1,10 +1,10 @@
 package io.tailblame.server.status;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tailblame.attribution.BackendMeasurements;
-import io.tailblame.attribution.Counter;
-import io.tailblame.attribution.Measurements;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.resp.Clients;

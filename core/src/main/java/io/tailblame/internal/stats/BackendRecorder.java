@@ -1,0 +1,129 @@
+package io.tailblame.internal.stats;
+
+import io.tailblame.internal.store.Tier;
+import io.tailblame.internal.store.Usage;
+import java.util.List;
+
+/** Counts what happens to one backend, apart from pages' lookups. Any thread may call it. */
+public final class BackendRecorder {
+  /** How long a value can be served when no feed renews it: its lease, less a lookup's deadline. */
+  private static final long UNRENEWED_NANOS = 1_500_000_000L;
+
+  /** A backend that holds little still remembers enough to tell what a fair share would do. */
+  private static final int LEAST_SPAN_DIVISOR = 16;
+
+  final String name;
+
+  /** Its place in the recorder's tables, which a later backend may take over. */
+  final int slot;
+
+  final KeySample homeKeys;
+  final KeySample copyKeys;
+
+  private final Recorder recorder;
+  private final long opening;
+  private final StripedCounts counters = new StripedCounts(Counter.values().length);
+  private final StripedCounts blocked = new StripedCounts(LatencyScale.BUCKETS);
+  private final StripedCounts alsoBlocked = new StripedCounts(LatencyScale.BUCKETS);
+  private final StripedCounts fetchLatency = new StripedCounts(LatencyScale.BUCKETS);
+  private volatile long feedAgeNanos = -1;
+
+  /** Guarded by the recorder. */
+  private long expiredAtNanos;
+
+  BackendRecorder(Recorder recorder, String name, int slot, long opening, long salt) {
+    this.recorder = recorder;
+    this.name = name;
+    this.slot = slot;
+    this.opening = opening;
+    this.homeKeys = new KeySample(salt);
+    this.copyKeys = new KeySample(salt);
+  }
+
+  /** Notes that a peer asked this server, as home. The size is negative for a miss. */
+  public void peerLookup(long keyHash, int hitSizeBytes) {
+    count(Counter.HOME_LOOKUPS);
+    if (hitSizeBytes >= 0) {
+      count(Counter.HOME_HITS);
+    }
+
+    homeKeys.use(keyHash, hitSizeBytes);
+  }
+
+  /** Notes that a value arrived, whether or not the store kept it. */
+  public void filled(long keyHash, Tier tier, int sizeBytes) {
+    add(Counter.FILLED_BYTES, sizeBytes);
+    (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
+  }
+
+  /** Notes that the feed named a key. */
+  public void changed(long keyHash) {
+    homeKeys.changed(keyHash);
+    copyKeys.changed(keyHash);
+  }
+
+  public void fetchStarted(int keys) {
+    add(Counter.FETCHES, keys);
+  }
+
+  /** Notes the end of one key's fetch. */
+  public void fetchEnded(long latencyNanos, boolean failed) {
+    count(Counter.FETCHES_ENDED);
+    if (failed) {
+      count(Counter.FETCH_FAILURES);
+    } else {
+      add(Counter.FETCH_MICROS, latencyNanos / 1000);
+      fetchLatency.add(LatencyScale.bucket(latencyNanos), 1);
+    }
+  }
+
+  /** Counts an event that no other method of this class or of {@link PageTrace} reports. */
+  public void count(Counter counter) {
+    add(counter, 1);
+  }
+
+  /** Sets the age of the feed's last evidence. A negative one says that there is no feed. */
+  public void feedAge(long nanos) {
+    feedAgeNanos = nanos;
+  }
+
+  /** Leaves this backend out of later measurements. */
+  public void close() {
+    recorder.close(this);
+  }
+
+  void add(Counter counter, long amount) {
+    counters.add(counter.index(), amount);
+  }
+
+  /** Returns a count. Those of pages' lookups are as of the last measurement. */
+  public long total(Counter counter) {
+    return counters.sum(counter.index());
+  }
+
+  void heldUp(long nanos, boolean longest) {
+
+    (longest ? blocked : alsoBlocked).add(LatencyScale.bucket(nanos), 1);
+  }
+
+  BackendMeasurements measure(Usage usage, long capacityBytes, long nowNanos) {
+    long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
+    homeKeys.ageEvery(Math.max(leastBytes, usage.heldBytes() - usage.copyBytes()));
+    copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
+    List<Counts> series =
+        List.of(
+            blocked.sums(),
+            alsoBlocked.sums(),
+            fetchLatency.sums(),
+            homeKeys.usesByHeat(),
+            copyKeys.usesByHeat(),
+            homeKeys.bytesByHeat(),
+            copyKeys.bytesByHeat());
+    if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= UNRENEWED_NANOS) {
+      expiredAtNanos = nowNanos;
+      homeKeys.expireAll();
+      copyKeys.expireAll();
+    }
+    return new BackendMeasurements(opening, counters.sums(), series, usage, feedAgeNanos);
+  }
+}

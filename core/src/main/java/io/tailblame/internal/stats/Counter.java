@@ -1,0 +1,68 @@
+package io.tailblame.internal.stats;
+
+/** The events that are counted for each backend. Their order is part of the report format. */
+public enum Counter {
+  /** Lookups by this server's own pages. */
+  LOOKUPS,
+
+  /** Lookups answered from this server's memory. */
+  HITS,
+
+  /** Lookups of a key whose home is another server. */
+  COPY_LOOKUPS,
+
+  /** Lookups that peers sent to this server, as home. */
+  HOME_LOOKUPS,
+
+  /** Those of {@link #HOME_LOOKUPS} that were answered from memory. */
+  HOME_HITS,
+
+  /** Keys asked of the backend, in the background too. */
+  FETCHES,
+
+  /** Fetches that were answered or failed. */
+  FETCHES_ENDED,
+
+  FETCH_FAILURES,
+
+  /** The time taken by fetches that did not fail. */
+  FETCH_MICROS,
+
+  /** Bytes of values that arrived, from the backend or a peer. */
+  FILLED_BYTES,
+
+  /** Misses that waited for a peer alone. */
+  HOPS,
+
+  /** The time taken by {@link #HOPS}. */
+  HOP_MICROS,
+
+  /** Fetches made in the background, of a hot key that changed. */
+  REFRESHES,
+
+  /** Lookups that found an entry past its lease. */
+  EXPIRED,
+
+  /** Keys that this server asked their home for. */
+  PEER_ASKS,
+
+  /** Those of {@link #PEER_ASKS} that the home answered from memory. */
+  PEER_HITS,
+
+  /** Keys fetched directly because their home was silent, or the cell too busy to ask. */
+  PEER_BYPASSES,
+
+  FAILED_LOOKUPS,
+
+  /** Times that a gap in the feed discarded every entry. */
+  FEED_RESETS,
+
+  /** Those of {@link #REFRESHES} that no lookup prompted, and that only use idle time. */
+  REFETCHES;
+
+  /** Returns its place in a report. */
+  @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
+  public int index() {
+    return ordinal();
+  }
+}

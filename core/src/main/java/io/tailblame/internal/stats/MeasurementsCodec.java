@@ -1,0 +1,162 @@
+package io.tailblame.internal.stats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.internal.store.Usage;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The bytes of {@link Measurements}: a format version, then every field in order as an unsigned
+ * LEB128 number. A row of counts is its first index, its length and its values.
+ */
+final class MeasurementsCodec {
+  private static final int VERSION = 1;
+  private static final int COUNTERS = Counter.values().length;
+  private static final List<Series> SERIES = List.of(Series.values());
+  static final int MAX_NUMBER_BYTES = 9;
+
+  private ByteBuffer buffer;
+
+  private MeasurementsCodec(ByteBuffer buffer) {
+    this.buffer = buffer;
+  }
+
+  static byte[] encode(Measurements all) {
+    var out = new MeasurementsCodec(ByteBuffer.allocate(512 * (1 + all.backends().size())));
+    out.put(VERSION).put(all.nanos()).put(all.capacityBytes()).put(all.pages());
+    out.put(all.failedPages()).put(all.blockedByPeers()).put(all.blockedOutside());
+    out.put(all.backends().size());
+    all.backends().forEach(out::put);
+    byte[] bytes = new byte[out.buffer.flip().remaining()];
+    out.buffer.get(bytes);
+    return bytes;
+  }
+
+  static Measurements decode(byte[] bytes) {
+    try {
+      return new MeasurementsCodec(ByteBuffer.wrap(bytes)).measurements();
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("the measurements are cut short", e);
+    }
+  }
+
+  private void put(String name, BackendMeasurements backend) {
+    byte[] text = name.getBytes(UTF_8);
+    put(text.length).reserve(text.length).put(text);
+    put(backend.opening()).put(backend.counters());
+    backend.series().forEach(this::put);
+    Usage usage = backend.usage();
+    put(usage.targetBytes()).put(usage.heldBytes()).put(usage.copyBytes());
+    put(usage.liveBytes()).put(usage.entries()).put(usage.evictions());
+    put(backend.feedAgeNanos() < 0 ? 0 : Math.min(backend.feedAgeNanos(), Long.MAX_VALUE - 1) + 1);
+  }
+
+  private MeasurementsCodec put(Counts counts) {
+    put(counts.from()).put(counts.to() - counts.from());
+    reserve(counts.packed().length).put(counts.packed());
+    return this;
+  }
+
+  private MeasurementsCodec put(long number) {
+    put(reserve(MAX_NUMBER_BYTES), number);
+    return this;
+  }
+
+  static void put(ByteBuffer out, long number) {
+    long rest = Math.max(0, number);
+    for (; rest > 0x7f; rest >>>= 7) {
+      out.put((byte) (rest | 0x80));
+    }
+    out.put((byte) rest);
+  }
+
+  private ByteBuffer reserve(int bytes) {
+    if (buffer.remaining() < bytes) {
+      buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes).put(buffer.flip());
+    }
+    return buffer;
+  }
+
+  private Measurements measurements() {
+    long version = number();
+    if (version != VERSION) {
+      throw new IllegalArgumentException(
+          "the measurements are in format " + version + ", and this build reads " + VERSION);
+    }
+    var all =
+        new Measurements(
+            number(),
+            number(),
+            counts(LatencyScale.BUCKETS),
+            number(),
+            counts(LatencyScale.BUCKETS),
+            counts(LatencyScale.BUCKETS),
+            backends());
+    if (buffer.hasRemaining()) {
+      throw new IllegalArgumentException(buffer.remaining() + " bytes follow the measurements");
+    }
+    return all;
+  }
+
+  private Map<String, BackendMeasurements> backends() {
+    Map<String, BackendMeasurements> backends = new HashMap<>();
+    for (int left = atMost(Measurements.MAX_BACKENDS); left > 0; left--) {
+      byte[] name = new byte[atMost(Measurements.MAX_NAME_BYTES)];
+      buffer.get(name);
+      if (backends.put(new String(name, UTF_8), backend()) != null) {
+        throw new IllegalArgumentException("the measurements name a backend twice");
+      }
+    }
+    return backends;
+  }
+
+  private BackendMeasurements backend() {
+    long opening = number();
+    Counts counters = counts(COUNTERS);
+    List<Counts> series = new ArrayList<>(SERIES.size());
+    for (Series which : SERIES) {
+      series.add(counts(which.length()));
+    }
+    var usage = new Usage(number(), number(), number(), number(), number(), number());
+    return new BackendMeasurements(opening, counters, series, usage, number() - 1);
+  }
+
+  private Counts counts(int length) {
+    int from = atMost(length);
+    int to = from + atMost(length - from);
+    int start = buffer.position();
+    for (int i = from; i < to; i++) {
+      number();
+    }
+    return from == to
+        ? Counts.NONE
+        : new Counts(from, to, Arrays.copyOfRange(buffer.array(), start, buffer.position()));
+  }
+
+  private int atMost(int limit) {
+    long number = number();
+    if (number > limit) {
+      throw new IllegalArgumentException(
+          "the measurements hold a length of " + number + " where the limit is " + limit);
+    }
+    return (int) number;
+  }
+
+  private long number() {
+    long number = 0;
+    for (int shift = 0; shift < 7 * MAX_NUMBER_BYTES; shift += 7) {
+      byte next = buffer.get();
+      number |= (next & 0x7fL) << shift;
+      if (next >= 0) {
+        return number;
+      }
+    }
+    throw new IllegalArgumentException("the measurements hold a number over 63 bits");
+  }
+}

@@ -1,0 +1,136 @@
+package io.tailblame.internal.stats;
+
+import io.tailblame.internal.store.Tier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one page and, as it ends, blames whatever held it up the longest: a backend, the peers,
+ * or something outside the cache, which is all the time that no miss explains.
+ *
+ * <p>A page is a chain of rounds, each of which waits for its slowest miss. That wait is charged to
+ * the one who caused it, and the largest total takes the blame. Every other backend is recorded
+ * with the time that it would have cost the page anyway.
+ *
+ * <p>One thread at a time. A lookup writes only to this object, and allocates nothing.
+ */
+public final class PageTrace {
+  private static final long LOOKUP = 1;
+  private static final long HIT = 1L << Stripe.FIELD_BITS;
+  private static final long COPY = 1L << (2 * Stripe.FIELD_BITS);
+
+  /** The page's waits for one backend, or for peers if there is none. */
+  private static final class Wait {
+    final @Nullable BackendRecorder backend;
+    final @Nullable Wait next;
+    long roundNanos;
+    long totalNanos;
+    long blockingNanos;
+
+    Wait(@Nullable BackendRecorder backend, @Nullable Wait next) {
+      this.backend = backend;
+      this.next = next;
+    }
+  }
+
+  private final Recorder recorder;
+  private long[] lookups;
+  private @Nullable Wait waits;
+  private long outsideNanos;
+
+  PageTrace(Recorder recorder, int slots) {
+    this.recorder = recorder;
+    this.lookups = new long[slots];
+  }
+
+  /** Notes a lookup in this server's memory. The size is negative for a miss. */
+  public void lookup(BackendRecorder backend, long keyHash, Tier tier, int hitSizeBytes) {
+    int slot = backend.slot;
+    if (slot >= lookups.length || (lookups[slot] & Stripe.NEARLY_FULL) != 0) {
+      recorder.stripe().addLookups(lookups);
+      lookups = new long[Math.max(lookups.length, slot + 1)];
+    }
+    boolean home = tier == Tier.HOME;
+    lookups[slot] += LOOKUP + (hitSizeBytes < 0 ? 0 : HIT) + (home ? 0 : COPY);
+    (home ? backend.homeKeys : backend.copyKeys).use(keyHash, hitSizeBytes);
+  }
+
+  /**
+   * Notes that a miss ended, this long after its round began.
+   *
+   * @param onPeer whether the time went to a peer and not to the backend
+   */
+  public void waited(BackendRecorder backend, long waitNanos, boolean onPeer) {
+    if (onPeer) {
+      backend.count(Counter.HOPS);
+      backend.add(Counter.HOP_MICROS, waitNanos / 1000);
+    }
+    BackendRecorder cause = onPeer ? null : backend;
+    Wait wait = waits;
+    while (wait != null && wait.backend != cause) {
+      wait = wait.next;
+    }
+    if (wait == null) {
+      wait = new Wait(cause, waits);
+      waits = wait;
+    }
+    wait.roundNanos = Math.max(wait.roundNanos, waitNanos);
+  }
+
+  /** Notes time that the page lost outside the cache, such as in a queue before it began. */
+  public void waitedOutside(long nanos) {
+    outsideNanos += nanos;
+  }
+
+  /** Ends a group of lookups that ran side by side. */
+  public void endRound() {
+    Wait slowest = waits;
+    if (slowest == null) {
+      return;
+    }
+    for (Wait wait = slowest.next; wait != null; wait = wait.next) {
+      slowest = wait.roundNanos > slowest.roundNanos ? wait : slowest;
+    }
+    slowest.blockingNanos += slowest.roundNanos;
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      wait.totalNanos += wait.roundNanos;
+      wait.roundNanos = 0;
+    }
+  }
+
+  /** Records the page. Call it once. */
+  public void finish(long latencyNanos, boolean failed) {
+    recorder.stripe().addPage(lookups, LatencyScale.bucket(latencyNanos));
+    if (failed) {
+      recorder.failedPages.increment();
+    }
+    if (waits != null || outsideNanos > 0) {
+      blame(latencyNanos);
+    }
+  }
+
+  private void blame(long latencyNanos) {
+    endRound();
+    long unexplainedNanos = latencyNanos;
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      unexplainedNanos -= wait.blockingNanos;
+    }
+    Wait culprit = null;
+    long mostNanos = Math.max(outsideNanos, unexplainedNanos) - 1;
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      if (wait.blockingNanos > mostNanos) {
+        culprit = wait;
+        mostNanos = wait.blockingNanos;
+      }
+    }
+    if (culprit == null) {
+      recorder.blockedOutside.add(LatencyScale.bucket(latencyNanos), 1);
+    } else if (culprit.backend == null) {
+      recorder.blockedByPeers.add(LatencyScale.bucket(latencyNanos), 1);
+    }
+    for (Wait wait = waits; wait != null; wait = wait.next) {
+      if (wait.backend != null) {
+        wait.backend.heldUp(wait == culprit ? latencyNanos : wait.totalNanos, wait == culprit);
+      }
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.tailblame.internal.stats;
+
+import java.util.Arrays;
+
+/**
+ * The counts that every page adds to, kept apart for each of a few groups of threads so that pages
+ * that only hit share no cache line. A page takes this lock once, as it ends.
+ */
+final class Stripe {
+  /** A page packs three counts for each backend into one long, in fields of this many bits. */
+  static final int FIELD_BITS = 21;
+
+  /** A packed count with this bit must be passed on. Lookups are the largest of the three. */
+  static final long NEARLY_FULL = 1L << (FIELD_BITS - 1);
+
+  private static final long FIELD_MASK = (1L << FIELD_BITS) - 1;
+  private static final Counter[] FIELDS = {Counter.LOOKUPS, Counter.HITS, Counter.COPY_LOOKUPS};
+
+  private final long[] pages = new long[LatencyScale.BUCKETS];
+
+  /** The latest counts, still packed, so that a page touches a third of the memory. */
+  private long[] recent = new long[0];
+
+  private long[] lookups = new long[0];
+
+  synchronized void addPage(long[] packed, int latencyBucket) {
+    pages[latencyBucket]++;
+    addLookups(packed);
+  }
+
+  /** Takes counts that are no more than {@link #NEARLY_FULL}. */
+  synchronized void addLookups(long[] packed) {
+    if (recent.length < packed.length) {
+      recent = Arrays.copyOf(recent, packed.length);
+      lookups = Arrays.copyOf(lookups, 3 * packed.length);
+    }
+    long[] sums = recent;
+    long any = 0;
+    for (int slot = 0; slot < packed.length; slot++) {
+      sums[slot] += packed[slot];
+      any |= sums[slot];
+    }
+    for (int slot = 0; (any & NEARLY_FULL) != 0 && slot < sums.length; slot++) {
+      unpack(slot);
+    }
+  }
+
+  private void unpack(int slot) {
+    for (int field = 0; field < 3; field++) {
+      lookups[3 * slot + field] += (recent[slot] >>> (field * FIELD_BITS)) & FIELD_MASK;
+    }
+    recent[slot] = 0;
+  }
+
+  synchronized void movePagesTo(long[] totals) {
+    Arrays.setAll(totals, bucket -> totals[bucket] + pages[bucket]);
+    Arrays.fill(pages, 0);
+  }
+
+  synchronized void moveLookupsTo(BackendRecorder backend) {
+    if (backend.slot >= recent.length) {
+      return;
+    }
+    unpack(backend.slot);
+    int first = 3 * backend.slot;
+    for (int field = 0; field < 3; field++) {
+      backend.add(FIELDS[field], lookups[first + field]);
+      lookups[first + field] = 0;
+    }
+  }
+}

@@ -1,0 +1,38 @@
+package io.tailblame.internal.stats;
+
+/**
+ * Weighs the fetches that showed a backend's usual latency against those that have been slower
+ * since.
+ *
+ * <p>The quickest latency seen is taken as usual, and anything slower as a spell. But a few health
+ * checks or absent keys can be far quicker than real traffic, which must then outvote them. For a
+ * latency that was inherited, the first window stands in for the count. Not thread-safe.
+ */
+public final class Support {
+  /** Only about the last minute of calm counts, so a steady spell outvotes it in 100 minutes. */
+  private static final double MEMORY_SECONDS = 60;
+
+  private static final double OUTVOTED = 100;
+  private static final double OUTVOTED_AT_ONCE = 4;
+
+  private double agreeing;
+  private double slower;
+
+  /** Starts again, from a window of this many fetches. */
+  public void reset(double fetches) {
+    agreeing = fetches;
+    slower = 0;
+  }
+
+  /** Takes a window that was at about the usual latency. */
+  public void agree(double fetches, double seconds) {
+    reset(agreeing * Math.exp(-seconds / MEMORY_SECONDS) + fetches);
+  }
+
+  /** Takes a window that was slower than usual, and returns whether the usual is now outvoted. */
+  public boolean isOutvotedBy(double fetches) {
+    agreeing = agreeing > 0 ? agreeing : fetches;
+    slower += fetches;
+    return fetches > OUTVOTED_AT_ONCE * agreeing || slower > OUTVOTED * agreeing;
+  }
+}

@@ -1,0 +1,215 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.internal.store.Table.Outcome;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Reader}). Writers
+ * take this object's lock for one entry at a time, and never hold two partitions' locks: one that
+ * needs another backend's space lets go of its own first.
+ */
+final class ArenaPartition implements Partition {
+  private static final int WRITES_PER_UPKEEP = 32;
+
+  /** A write gives up after this many evictions, as when other writers keep taking the space. */
+  private static final int MAX_ATTEMPTS = 100_000;
+
+  final String backend;
+  final Index index;
+  final Slabs slabs;
+
+  private final Ledger ledger;
+  private final Upkeep upkeep;
+  private final boolean standIns;
+  private final Account[] accounts = {new Account(this, Tier.HOME), new Account(this, Tier.COPY)};
+  private final Table table;
+  private final Reader reader;
+
+  private boolean closed;
+
+  ArenaPartition(String backend, Memory memory, Ledger ledger, Upkeep upkeep, boolean standIns) {
+    this.backend = backend;
+    this.ledger = ledger;
+    this.upkeep = upkeep;
+    this.standIns = standIns;
+    this.table = new Table(memory, ledger, accounts, standIns, upkeep::rounds);
+    this.index = table.index;
+    this.slabs = table.slabs;
+    this.reader = new Reader(index, slabs);
+  }
+
+  private static int number(Tier tier) {
+    return tier == Tier.HOME ? 0 : 1;
+  }
+
+  @Override
+  public long read(Key key, ValueSink sink) {
+    return reader.read(key, sink);
+  }
+
+  @Override
+  public void write(Key key, Value value, long stamp, Tier tier) {
+    if (standIns && key.length() + value.bytes().length > Slab.MAX_STAND_IN_BYTES) {
+      throw new IllegalArgumentException(
+          "a sizes-only store keeps at most %d bytes of key and token, not %d"
+              .formatted(Slab.MAX_STAND_IN_BYTES, key.length() + value.bytes().length));
+    }
+    Account account = accounts[number(tier)];
+    int valueBytes = Slab.sizeBytes(value, standIns);
+    int wantedBytes = Slab.HEADER_BYTES + key.length() + valueBytes;
+    if (valueBytes > Slab.MAX_VALUE_BYTES
+        || key.length() > Key.MAX_BYTES
+        || wantedBytes > (ledger.isHard() ? account.targetBytes : ledger.capacityBytes()) / 2) {
+      remove(key);
+      return;
+    }
+    int sizeClass = SizeClass.of(wantedBytes);
+    int entryBytes = SizeClass.bytes(sizeClass);
+    float price = ledger.price(account, entryBytes);
+    Outcome outcome;
+    boolean batchEnded;
+    synchronized (this) {
+      if (closed) {
+        return;
+      }
+      table.resize();
+      table.ranking.sweep();
+      outcome = table.offer(key, value, stamp, number(tier), sizeClass, price);
+      batchEnded = table.countWrite() % WRITES_PER_UPKEEP == 0;
+    }
+    long freedBytes = 0;
+    for (int attempt = 0; outcome == Outcome.NO_SPACE; attempt++) {
+      int bytes = attempt < MAX_ATTEMPTS ? evictFor(account) : 0;
+      freedBytes += bytes;
+      synchronized (this) {
+        if (closed || bytes == 0) {
+          remove(key);
+          return;
+        }
+        table.resize();
+        outcome = table.offer(key, value, stamp, number(tier), sizeClass, 0);
+      }
+    }
+    while (outcome == Outcome.STORED && freedBytes <= entryBytes && ledger.isOverdrawn(account)) {
+      int bytes = evictFor(account);
+      if (bytes == 0) {
+        break;
+      }
+      freedBytes += bytes;
+    }
+    if (batchEnded) {
+      upkeep.advance(WRITES_PER_UPKEEP);
+    }
+  }
+
+  /** Evicts one entry for the sake of {@code writer} and returns its size, or 0 if none may go. */
+  private int evictFor(Account writer) {
+    Account donor = ledger.donor(writer);
+    int bytes = donor.partition.evict(donor.tier);
+    if (bytes == 0 && !ledger.isHard()) {
+      for (Account any : ledger.accounts()) {
+        bytes = bytes > 0 ? bytes : any.partition.evict(any.tier);
+      }
+    }
+    return bytes;
+  }
+
+  private synchronized int evict(Tier tier) {
+    if (closed) {
+      return 0;
+    }
+    int bytes = table.evict(number(tier));
+    table.resize();
+    return bytes;
+  }
+
+  /** Evicts until it is within a hard limit, letting other writers in after each entry. */
+  void cutToLimit() {
+    for (Account account : accounts) {
+      boolean progress = true;
+      while (progress && ledger.isHard() && account.heldBytes > account.targetBytes) {
+        progress = evict(account.tier) > 0 || resize();
+      }
+    }
+    boolean progress = true;
+    while (progress && heldBytes() > ledger.limitBytes(accounts[0])) {
+      progress = evict(Tier.COPY) > 0 || resize();
+    }
+  }
+
+  private synchronized boolean resize() {
+    return !closed && table.resize();
+  }
+
+  /** Ages some keys and looks again at what would be evicted next, whether or not it has writes. */
+  synchronized void tend() {
+    if (!closed) {
+      table.resize();
+      table.ranking.sweep();
+      table.pickVictim(0);
+      table.pickVictim(1);
+    }
+  }
+
+  @Override
+  public synchronized void restamp(Key key, LongUnaryOperator change) {
+    long position = find(key);
+    if (position != Index.NONE) {
+      long slot = index.get(position);
+      Slab slab = slabs.of(slot);
+      slab.setStamp(Slot.ordinal(slot), change.applyAsLong(slab.stamp(Slot.ordinal(slot))));
+    }
+  }
+
+  @Override
+  public synchronized void remove(Key key) {
+    long position = find(key);
+    if (position != Index.NONE) {
+      table.remove(position);
+      table.resize();
+    }
+  }
+
+  private long find(Key key) {
+    return index.buckets() == 0 ? Index.NONE : index.find(key);
+  }
+
+  @Override
+  public synchronized void close() {
+    if (!closed) {
+      closed = true;
+      table.clear();
+      ledger.close(this);
+    }
+  }
+
+  Account[] accounts() {
+    return accounts;
+  }
+
+  int buckets() {
+    return index.buckets();
+  }
+
+  long heldBytes() {
+    return accounts[0].heldBytes + accounts[1].heldBytes;
+  }
+
+  long targetBytes() {
+    return accounts[0].targetBytes + accounts[1].targetBytes;
+  }
+
+  /** The caller must hold the ledger's lock. */
+  Usage usage() {
+    return new Usage(
+        targetBytes(),
+        heldBytes(),
+        accounts[1].heldBytes,
+        slabs.liveBytes(),
+        slabs.entries(),
+        table.evictions());
+  }
+}

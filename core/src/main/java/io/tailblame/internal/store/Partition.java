@@ -1,0 +1,37 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import java.util.function.LongUnaryOperator;
+
+/**
+ * One backend's entries. An entry is a key, a value and a stamp: a non-negative number whose
+ * meaning is the caller's. A key has at most one entry, whatever its tier, and keys are compared
+ * whole. Any thread may call any method, and a read sees every change that returned before it
+ * began.
+ */
+public interface Partition {
+  /** What {@link #read} returns when there is no entry. */
+  long ABSENT = -1;
+
+  /**
+   * Copies the key's value into {@code sink} and returns its stamp, or returns {@link #ABSENT}. It
+   * counts as a use of the key, for eviction, and does not wait for writers.
+   */
+  long read(Key key, ValueSink sink);
+
+  /**
+   * Offers an entry. Any older entry for the key is gone afterwards, even if the store declines
+   * this one as too large or not worth its space.
+   */
+  void write(Key key, Value value, long stamp, Tier tier);
+
+  /** Replaces the stamp of the key's entry, if it has one. This is not a use of the key. */
+  void restamp(Key key, LongUnaryOperator change);
+
+  void remove(Key key);
+
+  /** Gives the space back. Later writes are ignored, and no other partition sees these entries. */
+  void close();
+}

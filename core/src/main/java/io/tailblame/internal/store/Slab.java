@@ -1,0 +1,138 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+
+/**
+ * The entries of one backend, tier and size class, packed with no gaps: the last entry moves into
+ * the place of one that goes. So any entry can be evicted at the cost of one copy, and there is no
+ * garbage to collect. An entry may span segments. It is laid out as
+ *
+ * <pre>
+ * stamp 8 B | key length 11 bits, value size 21 bits | key | value
+ * </pre>
+ *
+ * <p>A slab of stand-ins is charged the same, but keeps a length byte and a token for the value.
+ *
+ * <p>Only the holder of the partition's lock may change it. Other threads may read any ordinal, and
+ * must then check with the {@link Index} that what they read was not moving.
+ */
+final class Slab extends Region {
+  static final int HEADER_BYTES = 12;
+  static final int MAX_VALUE_BYTES = 2_000_000;
+
+  private static final int STAND_IN_STRIDE_BYTES = 48;
+  static final int MAX_STAND_IN_BYTES = STAND_IN_STRIDE_BYTES - HEADER_BYTES - 1;
+
+  private static final int SIZE_BITS = 21;
+  private static final int NOT_FOUND = (1 << SIZE_BITS) - 1;
+
+  /** What each entry counts against capacity. */
+  final int entryBytes;
+
+  /** What it really takes, which differs only for a stand-in. */
+  final int strideBytes;
+
+  private final boolean standIns;
+  private int count;
+
+  Slab(Memory memory, int sizeClass, boolean standIns) {
+    super(memory);
+    this.entryBytes = SizeClass.bytes(sizeClass);
+    this.strideBytes = standIns ? STAND_IN_STRIDE_BYTES : entryBytes;
+    this.standIns = standIns;
+  }
+
+  static int sizeBytes(Value value, boolean standIns) {
+    return standIns ? value.sizeBytes() : value.bytes().length;
+  }
+
+  int count() {
+    return count;
+  }
+
+  /** Returns the new entry's ordinal. */
+  int append(Key key, Value value, long stamp) {
+    long start = start(count);
+    setLength(start + strideBytes);
+    byte[] bytes = value.bytes();
+    int size = value.found() ? sizeBytes(value, standIns) : NOT_FOUND;
+    memory.setWord(address(start), stamp);
+    long lengths = address(start + Long.BYTES);
+    memory.chunk(lengths).putInt(memory.offset(lengths), key.length() << SIZE_BITS | size);
+    put(start + HEADER_BYTES, key.array(), key.offset(), key.length());
+    long valueStart = start + HEADER_BYTES + key.length();
+    if (standIns) {
+      long tokenLength = address(valueStart++);
+      memory.chunk(tokenLength).put(memory.offset(tokenLength), (byte) bytes.length);
+    }
+    put(valueStart, bytes, 0, bytes.length);
+    return count++;
+  }
+
+  void copyLastTo(int ordinal) {
+    copy(start(count - 1), start(ordinal), strideBytes);
+  }
+
+  void truncate(int newCount) {
+    count = newCount;
+    setLength(start(count));
+  }
+
+  boolean hasKey(int ordinal, Key key) {
+    long start = start(ordinal);
+    return lengths(start) >>> SIZE_BITS == key.length()
+        && matches(start + HEADER_BYTES, key.array(), key.offset(), key.length());
+  }
+
+  /** Gives the value to {@code sink}, and returns the stamp. */
+  long read(int ordinal, int keyLength, ValueSink sink) {
+    long start = start(ordinal);
+    int size = lengths(start) & NOT_FOUND;
+    long valueStart = start + HEADER_BYTES + keyLength;
+    if (size > entryBytes) { // NOT_FOUND, or a torn read that the caller will discard.
+      sink.notFound();
+    } else {
+      int length = size;
+      if (standIns) {
+        long tokenLength = address(valueStart++);
+        length = Byte.toUnsignedInt(memory.chunk(tokenLength).get(memory.offset(tokenLength)));
+      }
+      sink.begin(length, size);
+      appendTo(sink, valueStart, length);
+    }
+    return stamp(ordinal);
+  }
+
+  long stamp(int ordinal) {
+    return memory.word(address(start(ordinal)));
+  }
+
+  void setStamp(int ordinal, long stamp) {
+    memory.setWord(address(start(ordinal)), stamp);
+  }
+
+  long keyHash(int ordinal, byte[] scratch) {
+    long start = start(ordinal);
+    int length = lengths(start) >>> SIZE_BITS;
+    get(start + HEADER_BYTES, scratch, length);
+    return Key.wrap(scratch, 0, length).hash();
+  }
+
+  /** Returns the size of the entry's key and value. */
+  int liveBytes(int ordinal) {
+    int lengths = lengths(start(ordinal));
+    int size = lengths & NOT_FOUND;
+    return (lengths >>> SIZE_BITS) + (size == NOT_FOUND ? 0 : size);
+  }
+
+  long start(int ordinal) {
+    return (long) ordinal * strideBytes;
+  }
+
+  private int lengths(long start) {
+    long address = address(start + Long.BYTES);
+    return memory.chunk(address).getInt(memory.offset(address));
+  }
+}

@@ -1,0 +1,131 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * All the slabs of one partition, and what they are charged. The partition's lock guards it, but
+ * for {@link #find}.
+ */
+final class Slabs {
+  private final @Nullable Slab[] slabs = new Slab[Slot.SLABS];
+  private final byte[] keyScratch = new byte[Key.MAX_BYTES];
+  private final long[] entriesByTier = new long[2];
+  private final Memory memory;
+  private final Ledger ledger;
+  private final Account[] accounts;
+  private final boolean standIns;
+  private long liveBytes;
+
+  Slabs(Memory memory, Ledger ledger, Account[] accounts, boolean standIns) {
+    this.memory = memory;
+    this.ledger = ledger;
+    this.accounts = accounts;
+    this.standIns = standIns;
+  }
+
+  /** Returns the slab that {@code slot} names. A ghost has none, and nor may a stale slot. */
+  @Nullable Slab find(long slot) {
+    return slabs[Slot.slab(slot)];
+  }
+
+  @SuppressWarnings("NullAway") // Under the lock, a live slot's slab exists.
+  Slab of(long liveSlot) {
+    return find(liveSlot);
+  }
+
+  boolean hasKey(long slot, Key key) {
+    Slab slab = find(slot);
+    return slab != null && slab.hasKey(Slot.ordinal(slot), key);
+  }
+
+  /** Returns the hash of the key of a live slot, or what the index needs of a ghost's. */
+  long keyHash(long slot) {
+    return Slot.isLive(slot)
+        ? of(slot).keyHash(Slot.ordinal(slot), keyScratch)
+        : Slot.ghostHash(slot);
+  }
+
+  /** Adds an entry and returns its slot, or returns an empty one if there is no space. */
+  long append(Key key, Value value, long stamp, int tier, int sizeClass, int history) {
+    int id = Slot.slab(tier, sizeClass);
+    Slab slab = slabs[id];
+    if (slab == null) {
+      slab = new Slab(memory, sizeClass, standIns);
+      slabs[id] = slab;
+    }
+    long bytes = (long) slab.count() * slab.entryBytes;
+    if (slab.count() == Slot.MAX_ORDINAL
+        || !ledger.tryGrow(accounts[tier], bytes, bytes + slab.entryBytes)) {
+      return Slot.EMPTY;
+    }
+    int ordinal = slab.append(key, value, stamp);
+    entriesByTier[tier]++;
+    liveBytes += key.length() + Slab.sizeBytes(value, standIns);
+    return Slot.of(key.hash(), id, ordinal, history);
+  }
+
+  /** Loads what {@link #free} will need of an entry and of the one that will take its place. */
+  void warmToFree(long slot) {
+    Warmer.warmKeys(memory, this, new long[] {slot, Slot.withOrdinal(slot, of(slot).count() - 1)});
+  }
+
+  /** Frees the entry of a slot that {@code index} no longer holds. */
+  void free(long slot, Index index) {
+    Slab slab = of(slot);
+    int ordinal = Slot.ordinal(slot);
+    int last = slab.count() - 1;
+    liveBytes -= slab.liveBytes(ordinal);
+    if (ordinal != last) {
+      long position = index.locate(slab.keyHash(last, keyScratch), Slot.slab(slot), last);
+      slab.copyLastTo(ordinal);
+      index.replace(position, Slot.withOrdinal(index.get(position), ordinal));
+    }
+    truncate(slab, Slot.tier(slot), last);
+  }
+
+  void clear() {
+    for (int id = 0; id < slabs.length; id++) {
+      Slab slab = slabs[id];
+      if (slab != null) {
+        truncate(slab, id / SizeClass.COUNT, 0);
+      }
+    }
+    liveBytes = 0;
+  }
+
+  private void truncate(Slab slab, int tier, int count) {
+    long before = slab.count();
+    slab.truncate(count);
+    ledger.shrink(accounts[tier], before * slab.entryBytes, (long) count * slab.entryBytes);
+    entriesByTier[tier] -= before - count;
+  }
+
+  /** Returns the position in {@code index} of a random entry of a tier that has some. */
+  long randomPosition(int tier, SplittableRandom random, Index index) {
+    long skip = random.nextLong(entriesByTier[tier]);
+    for (int id = Slot.slab(tier, 0); ; id++) {
+      Slab slab = slabs[id];
+      if (slab != null) {
+        if (skip < slab.count()) {
+          return index.locate(slab.keyHash((int) skip, keyScratch), id, (int) skip);
+        }
+        skip -= slab.count();
+      }
+    }
+  }
+
+  long entries(int tier) {
+    return entriesByTier[tier];
+  }
+
+  long entries() {
+    return entriesByTier[0] + entriesByTier[1];
+  }
+
+  long liveBytes() {
+    return liveBytes;
+  }
+}

@@ -1,0 +1,28 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.policy.Allocation;
+import java.util.Map;
+
+/**
+ * A fixed capacity, split among backends. Neither the targets nor the bytes held ever sum to more
+ * than that capacity. Any thread may call any method.
+ */
+public interface Store {
+  long capacityBytes();
+
+  /** Returns an empty partition for a backend that has no open one. */
+  Partition open(String backend);
+
+  /** Replaces the split, which starts as {@link Allocation#SHARED}. It also binds later opens. */
+  void allocate(Allocation allocation);
+
+  /**
+   * Hints that the first {@code count} keys are about to be read, each from the partition of this
+   * store at the same index, so that their waits for memory can overlap. It changes no result.
+   */
+  default void warm(Partition[] partitions, Key[] keys, int count) {}
+
+  /** Returns what each open partition holds, all at one instant. */
+  Map<String, Usage> usage();
+}

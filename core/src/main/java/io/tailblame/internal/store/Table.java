@@ -1,0 +1,273 @@
+package io.tailblame.internal.store;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import java.util.function.DoubleSupplier;
+
+/**
+ * The writer's side of one partition: it keeps index and slabs in step as entries come and go, and
+ * keeps the index at the right size. The partition's lock guards it.
+ */
+final class Table {
+  private static final double MAX_LOAD = 0.86;
+
+  /** The index is halved when it needs less than this much of its size. */
+  private static final double SHRINK_BELOW = 0.47;
+
+  private static final int SMALLEST_INDEX_PARTS = 4096;
+  private static final int MAX_SMALLEST_INDEX_BYTES = 2 << 10;
+  private static final int RESIZE_STEPS = 8;
+
+  /** The longest chain of slots that are moved to make room in a bucket. */
+  private static final int MAX_MOVES = 2;
+
+  final Slabs slabs;
+  final Index index;
+  final Ranking ranking;
+
+  private final Ledger ledger;
+  private final Account[] accounts;
+  private final long[] victimPositions = {Index.NONE, Index.NONE};
+  private final long[] victimSlots = new long[2];
+  private int targetBuckets;
+  private long evictions;
+  private int writes;
+
+  Table(Memory memory, Ledger ledger, Account[] accounts, boolean standIns, DoubleSupplier rounds) {
+    this.ledger = ledger;
+    this.accounts = accounts;
+    this.slabs = new Slabs(memory, ledger, accounts, standIns);
+    this.index = new Index(memory, slabs);
+    this.ranking = new Ranking(index, slabs, rounds);
+  }
+
+  /** What became of an offer. */
+  enum Outcome {
+    STORED,
+    DECLINED,
+    NO_SPACE
+  }
+
+  /** Stores an entry if its key has one already, or if it is worth more than {@code price}. */
+  Outcome offer(Key key, Value value, long stamp, int tier, int sizeClass, float price) {
+    if (index.buckets() == 0) {
+      return Outcome.NO_SPACE;
+    }
+    long hash = key.hash();
+    long live = index.find(key);
+    long known = live != Index.NONE ? live : index.findGhost(hash);
+    int history = known == Index.NONE ? History.FIRST_USE : Slot.history(index.get(known));
+    if (live == Index.NONE && ranking.worth(tier, sizeClass, history) < price) {
+      if (known == Index.NONE) {
+        overwrite(ranking.vacancy(index.firstBucket(hash)), Slot.ghost(hash, tier, history));
+      }
+      return Outcome.DECLINED;
+    }
+    long position = known != Index.NONE ? known : makeVacancy(hash);
+    long slot = slabs.append(key, value, stamp, tier, sizeClass, history);
+    if (slot == Slot.EMPTY) {
+      return Outcome.NO_SPACE;
+    }
+    if (live != Index.NONE) {
+      long old = index.get(live);
+      index.replace(live, slot);
+      slabs.free(old, index);
+    } else if (known != Index.NONE) {
+      index.set(known, slot);
+    } else {
+      overwrite(position, slot);
+    }
+    if (victimPositions[tier] == Index.NONE) {
+      pickVictim(tier);
+    }
+    return Outcome.STORED;
+  }
+
+  private void overwrite(long vacancy, long slot) {
+    if (vacancy != Index.NONE) {
+      ranking.forget(index.get(vacancy));
+      index.set(vacancy, slot);
+    }
+  }
+
+  /** Returns a position for a new key that holds no live slot, evicting if it has to. */
+  private long makeVacancy(long hash) {
+    long first = index.firstBucket(hash);
+    long second = index.secondBucket(hash);
+    long position = ranking.vacancy(first);
+    if (position == Index.NONE) {
+      position = ranking.vacancy(second);
+    }
+    return position != Index.NONE ? position : vacate(first, second);
+  }
+
+  /** Moves or evicts a live slot out of two buckets, and returns its position. */
+  private long vacate(long one, long other) {
+    for (int moves = 1; moves <= MAX_MOVES; moves++) {
+      for (long bucket : new long[] {one, other}) {
+        long position = displace(bucket, moves, one, other);
+        if (position != Index.NONE) {
+          return position;
+        }
+      }
+    }
+    long position = ranking.leastLive(one);
+    evictions++;
+    remove(position);
+    return position;
+  }
+
+  /** Empties a live slot by a chain of moves to keys' other buckets that avoids two of them. */
+  private long displace(long bucket, int moves, long avoid, long alsoAvoid) {
+    for (long position = bucket; position < bucket + Index.BUCKET_BYTES; position += Long.BYTES) {
+      long slot = index.get(position);
+      if (Slot.isLive(slot)) {
+        long hash = slabs.keyHash(slot);
+        long first = index.firstBucket(hash);
+        long elsewhere = first == bucket ? index.secondBucket(hash) : first;
+        if (elsewhere != bucket && elsewhere != avoid && elsewhere != alsoAvoid) {
+          long vacancy =
+              moves == 1
+                  ? ranking.vacancy(elsewhere)
+                  : displace(elsewhere, moves - 1, avoid, alsoAvoid);
+          if (vacancy != Index.NONE) {
+            ranking.forget(index.get(vacancy));
+            index.move(position, vacancy);
+            return position;
+          }
+        }
+      }
+    }
+    return Index.NONE;
+  }
+
+  /** Frees a live slot's entry, and leaves a ghost if there is a place for one. */
+  void remove(long position) {
+    long slot = index.get(position);
+    slabs.warmToFree(slot);
+    long hash = slabs.keyHash(slot);
+    long ghost = Slot.ghost(hash, Slot.tier(slot), Slot.history(slot));
+    index.replace(position, ghost);
+    long first = index.firstBucket(hash);
+    if ((position & -Index.BUCKET_BYTES) != first) {
+      index.set(position, Slot.EMPTY);
+      overwrite(ranking.vacancy(first), ghost);
+    }
+    slabs.free(slot, index);
+  }
+
+  /** Evicts an entry of little worth and returns its size, or 0 if the tier has none. */
+  int evict(int tier) {
+    long position = victimPositions[tier];
+    if (position == Index.NONE
+        || position >= Index.start(index.buckets())
+        || index.get(position) != victimSlots[tier]) {
+      position = pickVictim(tier);
+    }
+    int bytes = 0;
+    if (position != Index.NONE) {
+      bytes = SizeClass.bytes(Slot.sizeClass(victimSlots[tier]));
+      evictions++;
+      remove(position);
+      pickVictim(tier);
+    }
+    return bytes;
+  }
+
+  /** Chooses the tier's next victim, and makes its worth known. */
+  long pickVictim(int tier) {
+    long position = ranking.pickVictim(tier);
+    victimPositions[tier] = position;
+    victimSlots[tier] = position == Index.NONE ? Slot.EMPTY : index.get(position);
+    accounts[tier].victimWorth =
+        position == Index.NONE ? Float.POSITIVE_INFINITY : ranking.worth(victimSlots[tier]);
+    return position;
+  }
+
+  /** Takes a few steps toward the right size of index, and returns whether it took any. */
+  boolean resize() {
+    double needed = Math.min(neededBytes() / Index.BUCKET_BYTES, Index.MAX_BUCKETS);
+    if (needed > targetBuckets) {
+      targetBuckets = Math.max(1, 2 * targetBuckets);
+    } else if (needed < SHRINK_BELOW * targetBuckets && halvingWouldLast(needed)) {
+      targetBuckets /= 2;
+    }
+    int before = index.buckets();
+    if (before < targetBuckets) {
+      index.warmToSplit(RESIZE_STEPS);
+    }
+    for (int step = 0; step < RESIZE_STEPS && index.buckets() != targetBuckets; step++) {
+      long bytes = Index.start(index.buckets());
+      if (index.buckets() > targetBuckets) {
+        merge();
+        ledger.shrink(accounts[0], bytes, bytes - Index.BUCKET_BYTES);
+      } else if (ledger.tryGrow(accounts[0], bytes, bytes + Index.BUCKET_BYTES)) {
+        index.split();
+      }
+    }
+    return index.buckets() != before;
+  }
+
+  /** Tiny entries could fill the space that halving frees, and make the index double again. */
+  private boolean halvingWouldLast(double neededBuckets) {
+    double heldBytes = (double) accounts[0].heldBytes + accounts[1].heldBytes;
+    double freedBytes = Index.start(Math.min(targetBuckets, index.buckets())) / 2.0;
+    return neededBuckets * heldBytes <= SHRINK_BELOW * targetBuckets * (heldBytes - freedBytes);
+  }
+
+  private double neededBytes() {
+    long entries = slabs.entries();
+    // Even with no entries it needs ghosts, or no key could prove its worth.
+    long limitBytes = ledger.limitBytes(accounts[0]);
+    double smallest =
+        limitBytes < 1L << index.memory.segmentShift
+            ? 0
+            : Math.min(MAX_SMALLEST_INDEX_BYTES, (double) limitBytes / SMALLEST_INDEX_PARTS);
+    double least = Math.max(entries * Long.BYTES / MAX_LOAD, smallest);
+    return least == 0 ? 0 : Math.max(least, Index.BUCKET_BYTES);
+  }
+
+  /** Folds the last bucket into the one that it was split from. */
+  private void merge() {
+    int buckets = index.buckets() - 1;
+    long last = Index.start(buckets);
+    if (buckets > 0) {
+      long parent = index.lastBucketsParent();
+      while (liveSlots(parent) + liveSlots(last) > Index.BUCKET_SLOTS) {
+        vacate(parent, last);
+      }
+      for (long position = last; position < last + Index.BUCKET_BYTES; position += Long.BYTES) {
+        long slot = index.get(position);
+        long vacancy = ranking.vacancy(parent);
+        if (Slot.isLive(slot) || (vacancy != Index.NONE && index.get(vacancy) == Slot.EMPTY)) {
+          overwrite(vacancy, slot);
+        }
+      }
+    }
+    index.truncate(buckets);
+  }
+
+  private int liveSlots(long bucket) {
+    int count = 0;
+    for (int i = 0; i < Index.BUCKET_BYTES; i += Long.BYTES) {
+      count += Slot.isLive(index.get(bucket + i)) ? 1 : 0;
+    }
+    return count;
+  }
+
+  void clear() {
+    long indexBytes = Index.start(index.buckets());
+    index.clear();
+    ledger.shrink(accounts[0], indexBytes, 0);
+    slabs.clear();
+  }
+
+  /** Returns the writes so far. The count is here to be off the cache lines that readers need. */
+  int countWrite() {
+    return ++writes;
+  }
+
+  long evictions() {
+    return evictions;
+  }
+}

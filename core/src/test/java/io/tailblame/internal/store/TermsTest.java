@@ -1,0 +1,107 @@
+package io.tailblame.internal.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Allocation.Mode;
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Two backends with the same traffic compete for space by the cost of a miss, within bounds. */
+class TermsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final HeapSink sink = new HeapSink();
+  private final Store store = ArenaStore.sizesOnly(4 << 20);
+  private final Partition a = store.open("a");
+  private final Partition b = store.open("b");
+
+  @Test
+  void spaceFollowsTheCostOfAMissWhateverTheShares() {
+    assertThat(percentOfA(terms(0, 100, 1), terms(0, 100, 1))).isBetween(42.0, 58.0);
+    assertThat(percentOfA(terms(0, 100, 1), terms(0, 100, 0.1f))).isBetween(70.0, 90.0);
+    assertThat(percentOfA(terms(0, 100, 0.1f), terms(0, 100, 1))).isBetween(10.0, 30.0);
+  }
+
+  @Test
+  void noCostTakesWhatIsGuaranteed() {
+    assertThat(percentOfA(terms(30, 100, Terms.LEAST_COST), terms(0, 100, 1)))
+        .isBetween(29.0, 31.0);
+  }
+
+  @Test
+  void noCostBuysSpacePastTheCeilingButIdleSpaceIsLent() {
+    allocate(terms(0, 20, 1), terms(0, 100, Terms.LEAST_COST));
+    for (int i = 0; i < 50_000; i++) {
+      use(a, Tier.HOME);
+    }
+    assertThat(heldPercent()).isGreaterThan(98);
+
+    assertThat(percentOfA(terms(0, 20, 1), terms(0, 100, Terms.LEAST_COST))).isBetween(19.0, 21.0);
+  }
+
+  @Test
+  void copiesPastTheirPartPushOutNoHomeEntry() {
+    Share withCopies = new Share(500_000, 100_000, true, false, terms(10, 60, Terms.LEAST_COST));
+    store.allocate(new Allocation(Mode.LENDING, Map.of("a", withCopies)));
+    for (int i = 0; i < 500; i++) {
+      a.write(Key.of("home" + i), Value.standIn(new byte[8], 2000), 0, Tier.HOME);
+    }
+    for (int i = 0; i < 100_000; i++) {
+      use(a, Tier.COPY);
+    }
+
+    assertThat(store.usage().get("a").copyBytes()).isGreaterThan(store.capacityBytes() / 2);
+    assertThat(IntStream.range(0, 500))
+        .allMatch(i -> a.read(Key.of("home" + i), sink) != Partition.ABSENT);
+  }
+
+  @Test
+  void copiesThatOutlivePoolingCompeteAsHomesDo() {
+    allocate(terms(0, 100, 1), terms(0, 100, 1));
+    for (int i = 0; i < 100_000; i++) {
+      use(a, Tier.COPY);
+      use(b, Tier.HOME);
+    }
+
+    assertThat(heldPercent()).isBetween(42.0, 58.0);
+  }
+
+  private static Terms terms(int leastPercent, int mostPercent, float cost) {
+    return new Terms(leastPercent * 10_000, mostPercent * 10_000, cost);
+  }
+
+  private void allocate(Terms forA, Terms forB) {
+    Share shareA = new Share(Share.WHOLE / 2, 0, false, false, forA);
+    Share shareB = new Share(Share.WHOLE / 2, 0, false, false, forB);
+    store.allocate(new Allocation(Mode.LENDING, Map.of("a", shareA, "b", shareB)));
+  }
+
+  private double percentOfA(Terms forA, Terms forB) {
+    allocate(forA, forB);
+    for (int i = 0; i < 100_000; i++) {
+      use(a, Tier.HOME);
+      use(b, Tier.HOME);
+    }
+    Samples.assertWithinCapacity(store);
+    return heldPercent();
+  }
+
+  private double heldPercent() {
+    return 100.0 * store.usage().get("a").heldBytes() / store.capacityBytes();
+  }
+
+  /** Reads a key by Zipf's law, and writes it on a miss. */
+  private void use(Partition partition, Tier tier) {
+    Key key = Key.of(Long.toString((long) Math.pow(50_000, random.nextDouble())));
+    if (partition.read(key, sink) == Partition.ABSENT) {
+      partition.write(key, Value.standIn(new byte[8], 2000), 0, tier);
+    }
+  }
+}
