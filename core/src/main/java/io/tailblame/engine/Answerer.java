@@ -7,6 +7,9 @@ import io.tailblame.engine.PeerMessage.Declined;
 import io.tailblame.engine.PeerMessage.Found;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Reading;
 import java.util.ArrayList;
 import java.util.List;
 

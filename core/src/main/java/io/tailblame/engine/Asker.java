@@ -8,6 +8,8 @@ import io.tailblame.engine.PeerMessage.Ping;
 import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.engine.PeerMessage.Result;
 import io.tailblame.engine.PeerMessage.Wanted;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayList;

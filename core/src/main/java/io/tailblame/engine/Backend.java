@@ -1,6 +1,12 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.FeedFollower;
+import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;

@@ -3,6 +3,8 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.HeapSink;
+import io.tailblame.internal.freshness.FeedState;
+import io.tailblame.internal.freshness.Reading;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,5 +1,6 @@
 package io.tailblame.engine;
 
+import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;

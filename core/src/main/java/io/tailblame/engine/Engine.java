@@ -3,6 +3,8 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.Recorder;

@@ -3,6 +3,8 @@ package io.tailblame.engine;
 import io.tailblame.data.Key;
 import io.tailblame.engine.Flight.Fetch;
 import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Clock;

@@ -2,6 +2,7 @@ package io.tailblame.engine;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.time.Tasks;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,8 @@
 package io.tailblame.engine;
 
 import io.tailblame.engine.PeerMessage.Found;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -5,6 +5,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;

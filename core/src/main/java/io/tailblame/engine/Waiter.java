@@ -1,6 +1,7 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Evidenced;
 import org.jspecify.annotations.Nullable;
 
 /** Someone who needs a key's value: a lookup on this server, or a peer. */

@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Readers take no lock. They read the feed's state first and the entry second, so whoever sees a
  * newer state also sees the entries that it changed. Any thread may call any method.
  */
-final class Freshness {
+public final class Freshness {
   /** Changed entries are found this many at a time, so that their waits for memory overlap. */
   private static final int KEYS_A_STEP = 32;
 
@@ -36,7 +36,7 @@ final class Freshness {
   private final Partition partition;
   private final Consumer<Key[]> warm;
   private final BackendRecorder recorder;
-  private final Refetcher refetcher;
+  private final EntryListener listener;
   private final Clock clock;
   private final RecentKeys changedAtOffset = new RecentKeys();
   private final RecentKeys changedAtNanos = new RecentKeys();
@@ -47,27 +47,27 @@ final class Freshness {
   private volatile long lastDropNanos = Long.MIN_VALUE;
 
   /** Takes what to tell of keys that are about to be looked for in the partition. */
-  Freshness(
+  public Freshness(
       Source source,
       Partition partition,
       Consumer<Key[]> warm,
       BackendRecorder recorder,
-      Refetcher refetcher,
+      EntryListener listener,
       Clock clock) {
     this.source = source;
-    this.refetcher = refetcher;
+    this.listener = listener;
     this.warm = warm;
     this.partition = partition;
     this.recorder = recorder;
     this.clock = clock;
   }
 
-  FeedState feed() {
+  public FeedState feed() {
     return feed;
   }
 
   /** Reads the key's entry, and copies its value, however old, into {@code sink}. */
-  Reading read(Key key, ValueSink sink) {
+  public Reading read(Key key, ValueSink sink) {
     FeedState before = feed;
     return new Reading(before, partition.read(key, sink));
   }
@@ -77,12 +77,12 @@ final class Freshness {
    *
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
-  synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
+  public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
     long stamp = Lease.stamp(arrival.evidenceNanos(), missedNoChange(key, arrival) ? spanNanos : 0);
     Evidenced best = feed.vouchFor(arrival.value(), stamp).noOlderThan(arrival.evidenceNanos());
     if (best.evidenceNanos() >= droppedAtNanos.latest(key)) {
       partition.write(key, arrival.value(), stamp, tier);
-      refetcher.forget(key);
+      listener.settled(key);
       recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     }
     return best;
@@ -149,10 +149,10 @@ final class Freshness {
     partition.restamp(
         key,
         stamp -> {
-          refetcher.changed(key);
+          listener.changed(key);
           return Lease.stamp(before.evidenceFor(stamp), 0);
         });
-    refetcher.named(key);
+    listener.named(key);
     recorder.changed(key.hash());
   }
 
@@ -172,16 +172,16 @@ final class Freshness {
   }
 
   /** Removes the key's entry, and bars any value whose evidence is from before now. */
-  synchronized void drop(Key key) {
+  public synchronized void drop(Key key) {
     long nowNanos = clock.nanos();
     droppedAtNanos.mark(key, nowNanos);
     lastDropNanos = nowNanos;
     partition.remove(key);
-    refetcher.forget(key);
+    listener.settled(key);
   }
 
   /** Raises the oldest evidence that a miss will take to when its key was last dropped. */
-  long oldestAfterDrops(Key key, long oldestNanos) {
+  public long oldestAfterDrops(Key key, long oldestNanos) {
     if (lastDropNanos <= oldestNanos) {
       return oldestNanos;
     }

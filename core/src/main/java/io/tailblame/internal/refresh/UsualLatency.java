@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.refresh;
 
 import io.tailblame.internal.stats.Support;
 

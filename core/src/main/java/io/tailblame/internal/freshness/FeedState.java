@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Value;
 import io.tailblame.source.Position;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param position the changes up to here have been applied
  * @param evidenceNanos every write acknowledged before this instant is at or before the position
  */
-record FeedState(
+public record FeedState(
     @Nullable Position first, long firstNanos, @Nullable Position position, long evidenceNanos) {
   static final FeedState NONE = new FeedState(null, Long.MAX_VALUE, null, Lease.NO_EVIDENCE);
 

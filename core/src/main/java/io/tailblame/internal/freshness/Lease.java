@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -13,18 +13,18 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * and how far past that a feed may renew it (7 bits, as a small floating-point number). Both round
  * down, which errs on the safe side.
  */
-final class Lease {
+public final class Lease {
   /** What a clock that runs half a percent slow loses in 2 s. */
   static final long DRIFT_NANOS = MILLISECONDS.toNanos(10);
 
   /** The promised 2 s, less that. */
-  static final long NANOS = MILLISECONDS.toNanos(2000) - DRIFT_NANOS;
+  public static final long NANOS = MILLISECONDS.toNanos(2000) - DRIFT_NANOS;
 
   /** Evidence that is too old for any lookup. */
-  static final long NO_EVIDENCE = -2 * NANOS;
+  public static final long NO_EVIDENCE = -2 * NANOS;
 
   /** A renewal span for a value whose every change is announced. */
-  static final long FOREVER = Long.MAX_VALUE;
+  public static final long FOREVER = Long.MAX_VALUE;
 
   private static final int EVIDENCE_SHIFT = 4;
   private static final int SPAN_BITS = 7;
@@ -39,7 +39,7 @@ final class Lease {
     return steps << SPAN_BITS | spanCode(spanNanos);
   }
 
-  static long evidenceNanos(long stamp) {
+  public static long evidenceNanos(long stamp) {
     return (stamp >>> SPAN_BITS << EVIDENCE_SHIFT) + NO_EVIDENCE;
   }
 

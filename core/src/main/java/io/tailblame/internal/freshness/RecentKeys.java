@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
 import java.util.Arrays;

@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,7 +33,7 @@ class FreshnessTest {
           interruptedAtTheLastChange(),
           keys -> {},
           recorder,
-          new Refetcher(recorder),
+          new EntryListener() {},
           () -> 0);
 
   @Test

@@ -1,6 +1,7 @@
-package io.tailblame.engine;
+package io.tailblame.internal.refresh;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.EntryListener;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Clock;
@@ -18,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  * misses. Those go last, and only a few for each changed entry: if few of the keys that change are
  * ones that this server has read, it is not likely to read the others.
  *
- * <p>Some of these fetches are never used, so there are two brakes. The {@link FlightTable} takes a
- * key only when it has nothing in flight. And they are rationed by the lookups that the recorder
- * has measured: generously while the backend answers at its usual speed, and sparingly while it
- * does not. A refetch can hide a wait but never saves the backend work, so there are none while it
- * is slow and its answers still cost a page little: the danger then is its queue. Any thread may
- * call any method. This lock is taken last.
+ * <p>Some of these fetches are never used, so there are two brakes. The engine takes a key only
+ * when it has nothing in flight. And they are rationed by the lookups that the recorder has
+ * measured: generously while the backend answers at its usual speed, and sparingly while it does
+ * not. A refetch can hide a wait but never saves the backend work, so there are none while it is
+ * slow and its answers still cost a page little: the danger then is its queue. Any thread may call
+ * any method. This lock is taken last.
  */
-final class Refetcher {
+public final class Refetcher implements EntryListener {
   private static final int MAX_WAITING = 1024;
   private static final double PER_LOOKUP_WHEN_WELL = 0.5;
   private static final double PER_LOOKUP_WHEN_SLOW = 0.02;
@@ -44,6 +45,10 @@ final class Refetcher {
   /** Refetches then rest for this many times as long as it took. */
   private static final double REST = 8;
 
+  /** An answer within this share of the deadline costs a page little. */
+  private static final double BRIEF = 0.1;
+
+  private static final double TICK_SECONDS = 0.25;
   private static final int MAX_CARRIED_FETCHES = 4;
   private static final int UNHELD_PER_HELD = 4;
   private static final int ENOUGH_FETCHES = 16;
@@ -69,19 +74,21 @@ final class Refetcher {
   private volatile long restUntilNanos = Long.MIN_VALUE;
   private volatile boolean slow;
 
-  Refetcher(BackendRecorder recorder) {
+  public Refetcher(BackendRecorder recorder) {
     this.recorder = recorder;
   }
 
   /** Notes that a key's entry has changed. When too many wait, the oldest is passed over. */
-  synchronized void changed(Key key) {
+  @Override
+  public synchronized void changed(Key key) {
     unheldAllowed = Math.min(MAX_WAITING, unheldAllowed + UNHELD_PER_HELD);
     unheld.remove(key);
     lineUp(waiting, key);
   }
 
   /** Notes that the feed named a key, after {@link #changed} if it is held. */
-  void named(Key key) {
+  @Override
+  public void named(Key key) {
     if (prefetching && key.length() <= Key.MAX_BYTES) {
       synchronized (this) {
         if (unheldAllowed > 0 && !waiting.contains(key)) {
@@ -92,12 +99,13 @@ final class Refetcher {
     }
   }
 
-  void prefetch(boolean on) {
+  public void prefetch(boolean on) {
     prefetching = on;
   }
 
   /** Notes that a key needs no refetch after all. */
-  void forget(Key key) {
+  @Override
+  public void settled(Key key) {
     if (mayBeWaiting) {
       synchronized (this) {
         waiting.remove(key);
@@ -107,7 +115,7 @@ final class Refetcher {
   }
 
   /** Notes how long any fetch took. A backend known to be slow has its small ration instead. */
-  void answered(long tookNanos, long nowNanos) {
+  public void answered(long tookNanos, long nowNanos) {
     if (!slow && tookNanos > QUEUED * 1000 * usual.micros()) {
       restUntilNanos = nowNanos + (long) (REST * tookNanos);
     }
@@ -116,7 +124,7 @@ final class Refetcher {
   /**
    * Returns the next key to fetch, or null if there is none, or it rests, or the ration is spent.
    */
-  @Nullable Key take(Predicate<Key> wanted, Clock clock) {
+  public @Nullable Key take(Predicate<Key> wanted, Clock clock) {
     return mayBeWaiting && clock.nanos() >= restUntilNanos ? takeOldest(wanted) : null;
   }
 
@@ -134,7 +142,7 @@ final class Refetcher {
   /**
    * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
    */
-  synchronized void tick(long deadlineNanos) {
+  public synchronized void tick(long deadlineNanos) {
     mayBeWaiting = anyWaits();
     judgeSpeed(deadlineNanos);
     long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
@@ -161,10 +169,10 @@ final class Refetcher {
     judgedFailures += failures;
     double mean = micros / (double) fetches;
     slow = failures > 0 || usual.isSlow(mean);
-    boolean brief = 1000 * mean < Pacer.BRIEF * deadlineNanos;
+    boolean brief = 1000 * mean < BRIEF * deadlineNanos;
     rationPerLookup = !slow ? PER_LOOKUP_WHEN_WELL : brief ? 0 : PER_LOOKUP_WHEN_SLOW;
     if (failures == 0) {
-      usual.learn(mean, fetches, unjudgedTicks * (Engine.TICK_NANOS / 1e9));
+      usual.learn(mean, fetches, unjudgedTicks * TICK_SECONDS);
     }
     unjudgedTicks = 0;
   }

@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Value;
 import io.tailblame.source.Position;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param evidenceNanos it reflects every write acknowledged before this instant
  * @param goodAt it reflects every change up to this feed position, if one is known
  */
-record Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {
+public record Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {
   Evidenced noOlderThan(long nanos) {
     return nanos > evidenceNanos ? new Evidenced(value, nanos, goodAt) : this;
   }

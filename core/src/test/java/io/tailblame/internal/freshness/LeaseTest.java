@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -21,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>A request that goes unanswered is followed by another well within the lease, so one lost
  * message costs no hits. The earlier one stays open, so a feed that is merely slow still gets on.
  */
-final class FeedFollower {
+public final class FeedFollower {
   private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(400);
   private static final int MAX_OPEN_REQUESTS = 4;
@@ -37,7 +37,7 @@ final class FeedFollower {
   private boolean closed;
   private @Nullable Throwable lastFailure;
 
-  FeedFollower(String backend, ChangeFeed feed, Freshness freshness, Scheduler scheduler) {
+  public FeedFollower(String backend, ChangeFeed feed, Freshness freshness, Scheduler scheduler) {
     this.backend = backend;
     this.feed = feed;
     this.freshness = freshness;
@@ -45,7 +45,7 @@ final class FeedFollower {
   }
 
   /** Asks for changes, unless a recent request is still open. */
-  void poll() {
+  public void poll() {
     long sentNanos = scheduler.nanos();
     CompletableFuture<Changes> abandoned;
     synchronized (this) {
@@ -104,7 +104,7 @@ final class FeedFollower {
   }
 
   /** Logs when the feed's evidence has run out, and when it is back. */
-  synchronized void noteAge(long ageNanos) {
+  public synchronized void noteAge(long ageNanos) {
     if (silent == ageNanos > Lease.NANOS) {
       return;
     }
@@ -119,7 +119,7 @@ final class FeedFollower {
     }
   }
 
-  void close() {
+  public void close() {
     List<CompletableFuture<Changes>> abandoned;
     synchronized (this) {
       closed = true;

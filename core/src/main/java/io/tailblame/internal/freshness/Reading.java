@@ -1,4 +1,4 @@
-package io.tailblame.engine;
+package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Value;
 import io.tailblame.internal.store.Partition;
@@ -8,28 +8,28 @@ import io.tailblame.internal.store.Partition;
  *
  * @param stamp is {@link Partition#ABSENT} if there was no entry
  */
-record Reading(FeedState feed, long stamp) {
-  boolean present() {
+public record Reading(FeedState feed, long stamp) {
+  public boolean present() {
     return stamp != Partition.ABSENT;
   }
 
   /** Returns whether there is an entry, and its evidence is no older than this. */
-  boolean satisfies(long oldestNanos) {
+  public boolean satisfies(long oldestNanos) {
     return present() && evidenceNanos() >= oldestNanos;
   }
 
   /** Returns the best evidence for an entry that is present. */
-  long evidenceNanos() {
+  public long evidenceNanos() {
     return feed.evidenceFor(stamp);
   }
 
   /** Returns whether there is an entry, and the feed's next answer would renew it. */
-  boolean renewed() {
+  public boolean renewed() {
     return present() && feed.renews(stamp);
   }
 
   /** Attaches that evidence to the entry's value. */
-  Evidenced vouchFor(Value value) {
+  public Evidenced vouchFor(Value value) {
     return feed.vouchFor(value, stamp);
   }
 }
