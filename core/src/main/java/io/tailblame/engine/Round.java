@@ -282,9 +282,21 @@ public final class Round {
       if (miss.ended()) {
         trace.waited(miss.backend.recorder, miss.waitNanos, miss.onPeer);
         failed |= miss.failure() != null;
+        if (backendFailed(miss)) {
+          trace.failedBy(miss.backend.recorder);
+        }
       }
     }
     trace.endRound();
     return failed;
+  }
+
+  /** A lookup that was refused, or that this server left under half its time, is no backend's. */
+  private boolean backendFailed(Miss miss) {
+    LookupException failure = miss.failure();
+    if (failure == null || failure.kind() == Kind.REFUSED) {
+      return false;
+    }
+    return failure.kind() == Kind.BACKEND || lostNanos < miss.backend.settings.deadlineNanos() / 2;
   }
 }

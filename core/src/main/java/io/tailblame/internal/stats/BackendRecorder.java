@@ -101,9 +101,8 @@ public final class BackendRecorder {
     return counters.sum(counter.index());
   }
 
-  void heldUp(long nanos, boolean longest) {
-
-    (longest ? blocked : alsoBlocked).add(LatencyScale.bucket(nanos), 1);
+  void heldUp(int bucket, boolean longest) {
+    (longest ? blocked : alsoBlocked).add(bucket, 1);
   }
 
   BackendMeasurements measure(Usage usage, long capacityBytes, long nowNanos) {

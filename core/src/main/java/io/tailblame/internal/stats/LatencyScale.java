@@ -1,12 +1,15 @@
 package io.tailblame.internal.stats;
 
-/** The latency buckets of every report: four to each doubling, from 66 µs to 17 s. */
+/** The latency buckets of every report: four to each doubling, from 66 µs to 15 s. */
 public final class LatencyScale {
   private static final int FIRST_BIT = 16;
   private static final int DOUBLINGS = 18;
 
-  /** The first bucket starts at zero, and the last takes everything longer. */
+  /** The first bucket starts at zero, and the one before {@link #FAILED} has no upper limit. */
   public static final int BUCKETS = 4 * DOUBLINGS + 1;
+
+  /** The last bucket holds failed pages, which so rank above every page that was served. */
+  public static final int FAILED = BUCKETS - 1;
 
   private LatencyScale() {}
 
@@ -16,7 +19,7 @@ public final class LatencyScale {
     }
     int bit = 63 - Long.numberOfLeadingZeros(nanos);
     int quarter = (int) (nanos >>> (bit - 2)) & 3;
-    return Math.min(BUCKETS - 1, 1 + 4 * (bit - FIRST_BIT) + quarter);
+    return Math.min(FAILED - 1, 1 + 4 * (bit - FIRST_BIT) + quarter);
   }
 
   /** Returns where a bucket starts. That of {@link #BUCKETS} is where the scale ends. */

@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * measurements is exact and one that is lost costs nothing. Immutable.
  *
  * @param nanos when it was taken, on the server's own clock
- * @param pages every page, failed ones too, by {@link LatencyScale latency}
+ * @param pages every page by {@link LatencyScale latency}, with failed ones in the last bucket
  * @param blockedByPeers pages that a peer held up the longest
  * @param blockedOutside pages that something outside the cache held up the longest
  */

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * the one who caused it, and the largest total takes the blame. Every other backend is recorded
  * with the time that it would have cost the page anyway.
  *
+ * <p>A failed page counts as slower than any other, however soon it failed. Its blame goes to the
+ * backend that failed it, or else outside the cache, and never to a backend that answered.
+ *
  * <p>One thread at a time. A lookup writes only to this object, and allocates nothing.
  */
 public final class PageTrace {
@@ -25,6 +28,7 @@ public final class PageTrace {
     long roundNanos;
     long totalNanos;
     long blockingNanos;
+    boolean failed;
 
     Wait(@Nullable BackendRecorder backend, @Nullable Wait next) {
       this.backend = backend;
@@ -64,7 +68,19 @@ public final class PageTrace {
       backend.count(Counter.HOPS);
       backend.add(Counter.HOP_MICROS, waitNanos / 1000);
     }
-    BackendRecorder cause = onPeer ? null : backend;
+    Wait wait = waitFor(onPeer ? null : backend);
+    wait.roundNanos = Math.max(wait.roundNanos, waitNanos);
+  }
+
+  /**
+   * Notes that a backend failed a lookup: it gave an error, was too slow, or had too long a queue.
+   * A lookup that this server shed or refused is not the backend's failure.
+   */
+  public void failedBy(BackendRecorder backend) {
+    waitFor(backend).failed = true;
+  }
+
+  private Wait waitFor(@Nullable BackendRecorder cause) {
     Wait wait = waits;
     while (wait != null && wait.backend != cause) {
       wait = wait.next;
@@ -73,7 +89,7 @@ public final class PageTrace {
       wait = new Wait(cause, waits);
       waits = wait;
     }
-    wait.roundNanos = Math.max(wait.roundNanos, waitNanos);
+    return wait;
   }
 
   /** Notes time that the page lost outside the cache, such as in a queue before it began. */
@@ -99,37 +115,50 @@ public final class PageTrace {
 
   /** Records the page. Call it once. */
   public void finish(long latencyNanos, boolean failed) {
-    recorder.stripe().addPage(lookups, LatencyScale.bucket(latencyNanos));
+    int bucket = failed ? LatencyScale.FAILED : LatencyScale.bucket(latencyNanos);
+    recorder.stripe().addPage(lookups, bucket);
     if (failed) {
       recorder.failedPages.increment();
     }
-    if (waits != null || outsideNanos > 0) {
-      blame(latencyNanos);
+    if (waits != null || outsideNanos > 0 || failed) {
+      endRound();
+      blame(failed ? longestFailure() : longestWait(latencyNanos), bucket);
     }
   }
 
-  private void blame(long latencyNanos) {
-    endRound();
+  /** Returns the wait that blocked the page longest, or null if more time was lost outside. */
+  private @Nullable Wait longestWait(long latencyNanos) {
     long unexplainedNanos = latencyNanos;
+    Wait longest = null;
     for (Wait wait = waits; wait != null; wait = wait.next) {
       unexplainedNanos -= wait.blockingNanos;
+      longest = longest == null || wait.blockingNanos > longest.blockingNanos ? wait : longest;
     }
-    Wait culprit = null;
-    long mostNanos = Math.max(outsideNanos, unexplainedNanos) - 1;
+    long lostNanos = Math.max(outsideNanos, unexplainedNanos);
+    return longest != null && longest.blockingNanos >= lostNanos ? longest : null;
+  }
+
+  private @Nullable Wait longestFailure() {
+    Wait longest = null;
     for (Wait wait = waits; wait != null; wait = wait.next) {
-      if (wait.blockingNanos > mostNanos) {
-        culprit = wait;
-        mostNanos = wait.blockingNanos;
+      if (wait.failed && (longest == null || wait.totalNanos > longest.totalNanos)) {
+        longest = wait;
       }
     }
+    return longest;
+  }
+
+  private void blame(@Nullable Wait culprit, int pageBucket) {
     if (culprit == null) {
-      recorder.blockedOutside.add(LatencyScale.bucket(latencyNanos), 1);
+      recorder.blockedOutside.add(pageBucket, 1);
     } else if (culprit.backend == null) {
-      recorder.blockedByPeers.add(LatencyScale.bucket(latencyNanos), 1);
+      recorder.blockedByPeers.add(pageBucket, 1);
     }
     for (Wait wait = waits; wait != null; wait = wait.next) {
       if (wait.backend != null) {
-        wait.backend.heldUp(wait == culprit ? latencyNanos : wait.totalNanos, wait == culprit);
+        boolean costThePage = wait == culprit || wait.failed;
+        wait.backend.heldUp(
+            costThePage ? pageBucket : LatencyScale.bucket(wait.totalNanos), wait == culprit);
       }
     }
   }

@@ -53,12 +53,37 @@ class RecorderTest {
     PageTrace queued = recorder.startPage();
     queued.waitedOutside(400 * MS);
     queued.waited(reviews, 5 * MS, false);
-    queued.finish(405 * MS, true);
+    queued.finish(405 * MS, false);
 
     Measurements all = recorder.measure(store, 0);
     assertThat(all.blockedByPeers()).isEqualTo(oneAt(80 * MS));
     assertThat(all.blockedOutside()).isEqualTo(oneAt(405 * MS));
+    assertThat(measured("reviews").get(Series.BLOCKED)).isEqualTo(Counts.NONE);
+  }
+
+  @Test
+  void blamesAFailedPageOnTheBackendThatFailedItHoweverSoon() {
+    PageTrace page = recorder.startPage();
+    page.waited(stock, MS, false);
+    page.failedBy(stock);
+    page.waited(reviews, 30 * MS, false);
+    page.finish(30 * MS, true);
+
+    Measurements all = recorder.measure(store, 0);
     assertThat(all.failedPages()).isOne();
+    assertThat(all.pages()).isEqualTo(oneIn(LatencyScale.FAILED));
+    assertThat(measured("stock").get(Series.BLOCKED)).isEqualTo(oneIn(LatencyScale.FAILED));
+    assertThat(measured("reviews").get(Series.BLOCKED)).isEqualTo(Counts.NONE);
+    assertThat(measured("reviews").get(Series.ALSO_BLOCKED)).isEqualTo(oneAt(30 * MS));
+  }
+
+  @Test
+  void blamesNoBackendForAPageThatThisServerShed() {
+    PageTrace page = recorder.startPage();
+    page.waited(reviews, 30 * MS, false);
+    page.finish(30 * MS, true);
+
+    assertThat(recorder.measure(store, 0).blockedOutside()).isEqualTo(oneIn(LatencyScale.FAILED));
     assertThat(measured("reviews").get(Series.BLOCKED)).isEqualTo(Counts.NONE);
   }
 
@@ -138,12 +163,12 @@ class RecorderTest {
 
   @Test
   void everyLatencyLiesInItsBucket() {
-    for (long nanos = 1; nanos < 17_000 * MS; nanos += 1 + nanos / 37) {
+    for (long nanos = 1; nanos < 15_000 * MS; nanos += 1 + nanos / 37) {
       int bucket = LatencyScale.bucket(nanos);
       assertThat(nanos)
           .isBetween(LatencyScale.startNanos(bucket), LatencyScale.startNanos(bucket + 1) - 1);
     }
-    assertThat(LatencyScale.bucket(Long.MAX_VALUE)).isEqualTo(LatencyScale.BUCKETS - 1);
+    assertThat(LatencyScale.bucket(Long.MAX_VALUE)).isEqualTo(LatencyScale.FAILED - 1);
   }
 
   private BackendMeasurements measured(String name) {
@@ -151,8 +176,12 @@ class RecorderTest {
   }
 
   private static Counts oneAt(long nanos) {
+    return oneIn(LatencyScale.bucket(nanos));
+  }
+
+  private static Counts oneIn(int bucket) {
     long[] counts = new long[LatencyScale.BUCKETS];
-    counts[LatencyScale.bucket(nanos)] = 1;
+    counts[bucket] = 1;
     return Counts.of(counts);
   }
 }
