@@ -56,6 +56,10 @@ public final class ChangeLog implements ChangeFeed {
   private long heldBytes;
   private @Nullable Position head;
   private long oldestOffset;
+
+  /** Why a reader from before the oldest offset cannot go on, or empty if that is not known. */
+  private String lossReason = "";
+
   private long confirmedNanos = NEVER;
 
   ChangeLog(@Nullable Clock mirrorClock, long capacityBytes, Window window) {
@@ -77,7 +81,13 @@ public final class ChangeLog implements ChangeFeed {
   }
 
   /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
-  public synchronized void restartAt(Position position) {
+  public void restartAt(Position position) {
+    restartAt(position, "");
+  }
+
+  /** Restarts, and gives readers from before it this {@linkplain Changes#reason reason}. */
+  public synchronized void restartAt(Position position, String reason) {
+    lossReason = reason;
     entries.clear();
     Arrays.fill(recent, null);
     heldBytes = 0;
@@ -140,7 +150,7 @@ public final class ChangeLog implements ChangeFeed {
   public synchronized Changes read(@Nullable Position since) {
     Position latest = started();
     if (since == null || since.epoch() != latest.epoch() || since.offset() < oldestOffset) {
-      return Changes.startAt(latest);
+      return Changes.startAt(latest, lossReason);
     }
     if (since.offset() > latest.offset()) {
       // A reader that came from another mirror may be ahead of this one, but not of an origin.
@@ -201,6 +211,7 @@ public final class ChangeLog implements ChangeFeed {
       }
     }
     entries.subList(0, count).clear();
+    lossReason = "";
   }
 
   private boolean exceeds(int oldest, long ownBytes, long sharedBytes) {

@@ -16,9 +16,16 @@ import org.jspecify.annotations.Nullable;
  *     or before {@code to}. It is 0 from the backend itself, more from a relay, and {@link
  *     #NO_EVIDENCE} if the feed cannot say.
  * @param more whether further changes are waiting, so that the reader should ask again at once
+ * @param reason why the feed cannot go on, if {@code from} is null, and otherwise empty. It is
+ *     logged, so it should name the cause and the fix, and must hold no value and no secret.
  */
 public record Changes(
-    @Nullable Position from, Position to, List<Key> keys, long ageNanos, boolean more) {
+    @Nullable Position from,
+    Position to,
+    List<Key> keys,
+    long ageNanos,
+    boolean more,
+    String reason) {
   /** The age of an answer that renews nothing. */
   public static final long NO_EVIDENCE = Long.MAX_VALUE;
 
@@ -31,8 +38,24 @@ public record Changes(
     }
   }
 
-  /** Returns the answer for a reader whose position is missing, too old or in another epoch. */
+  /** Makes an answer with no reason. */
+  public Changes(
+      @Nullable Position from, Position to, List<Key> keys, long ageNanos, boolean more) {
+    this(from, to, keys, ageNanos, more, "");
+  }
+
+  /** Returns the answer for a reader that has no position yet. */
   public static Changes startAt(Position position) {
-    return new Changes(null, position, List.of(), NO_EVIDENCE, true);
+    return startAt(position, "");
+  }
+
+  /** Returns the answer for a reader whose position is too old or in another epoch. */
+  public static Changes startAt(Position position, String reason) {
+    return new Changes(null, position, List.of(), NO_EVIDENCE, true, reason);
+  }
+
+  /** Returns the same answer with other evidence. */
+  public Changes withAgeNanos(long ageNanos) {
+    return new Changes(from, to, keys, ageNanos, more, reason);
   }
 }

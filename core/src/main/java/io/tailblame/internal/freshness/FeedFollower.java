@@ -92,11 +92,33 @@ public final class FeedFollower {
       lastFailure = null;
     }
     if (restarted && asked != null && askAtOnce) {
-      LOG.info("The feed of {} has a gap or a new epoch: its entries are discarded", backend);
+      LOG.warn(
+          "The feed of {} was reset, so its entries will be fetched again as they are used: {}",
+          backend,
+          reasonForReset(asked, changes));
     }
     if (askAtOnce) {
       scheduler.schedule(0, this::poll);
     }
+  }
+
+  /** Returns the feed's own reason, or else what the positions show. */
+  static String reasonForReset(Position asked, Changes changes) {
+    if (!changes.reason().isEmpty()) {
+      return changes.reason();
+    }
+    if (changes.to().epoch() != asked.epoch()) {
+      return "it has a new epoch, so its log was restarted. If no backend or relay restarted, check"
+          + " that every request for changes reaches the same log";
+    }
+    if (changes.to().offset() < asked.offset()) {
+      return "its position went back. A log that loses changes must take a new epoch";
+    }
+    return changes.from() == null
+        ? "its log no longer reaches back to this server's position. Keep a longer log, or spread"
+            + " bulk writes over more time"
+        : "it answered from another position than the one asked for. Check that nothing caches or"
+            + " reorders its answers";
   }
 
   private synchronized void failed(Throwable failure) {
