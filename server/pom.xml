@@ -11,8 +11,9 @@
   </parent>
 
   <artifactId>tailblame-server</artifactId>
-  <description>The sidecar process: Redis protocol, configuration, metrics, dashboard, command line.</description>
+  <description>Servers from the fleet file, embedded or as sidecars, with the command line and the dashboard.</description>
 
+  <!-- Only the command line needs the optional ones. An app that embeds a server has its own. -->
   <dependencies>
     <dependency>
       <groupId>io.tailblame</groupId>
@@ -37,6 +38,7 @@
     <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.dataformat</groupId>
@@ -49,11 +51,13 @@
     <dependency>
       <groupId>io.micrometer</groupId>
       <artifactId>micrometer-registry-prometheus</artifactId>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
+      <optional>true</optional>
     </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>

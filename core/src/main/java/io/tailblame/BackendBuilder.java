@@ -77,7 +77,7 @@ public final class BackendBuilder<V> {
   public BackendCache<V> buildOn(Source source) {
     Source versioned = version.isEmpty() ? source : source.withDatasetPart(version);
     return new BackendCache<>(
-        cache, cache.engine().addBackend(settings.withSource(versioned)), codec);
+        cache, cache.engine().addBackend(settings.withSource(versioned)), codec, false);
   }
 
   /** Adds the backend, read one key to a call on up to 64 threads of its own. */

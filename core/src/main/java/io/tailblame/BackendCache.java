@@ -25,17 +25,21 @@ import java.util.function.Function;
  */
 public final class BackendCache<V> {
   final Tailblame cache;
-  final Backend backend;
   final Codec<V> codec;
+  private final Backend first;
 
-  BackendCache(Tailblame cache, Backend backend, Codec<V> codec) {
+  /** Whether it stands for whichever backend has its name, or for the first alone. */
+  private final boolean byName;
+
+  BackendCache(Tailblame cache, Backend backend, Codec<V> codec, boolean byName) {
     this.cache = cache;
-    this.backend = backend;
+    this.first = backend;
+    this.byName = byName;
     this.codec = codec;
   }
 
   public String name() {
-    return backend.name();
+    return first.name();
   }
 
   /** Returns the key's value, waiting for it if need be. */
@@ -68,7 +72,12 @@ public final class BackendCache<V> {
    * then see that write at once. Other servers see it within 2 s, as always.
    */
   public void invalidate(String key) {
-    backend.drop(TextKeys.toKey(key));
+    backend().drop(TextKeys.toKey(key));
+  }
+
+  Backend backend() {
+    Backend current = byName ? cache.engine().backend(first.name()) : null;
+    return current == null ? first : current;
   }
 
   /** Decodes a value whose bytes nobody else holds. */

@@ -38,10 +38,11 @@ final class BulkLookup<V> {
   List<Miss> start(Round round) {
     HeapSink sink = new HeapSink();
     Backend[] backends = new Backend[keys.length];
-    Arrays.fill(backends, from.backend);
+    Backend backend = from.backend();
+    Arrays.fill(backends, backend);
     from.cache.engine().warm(backends, keys, keys.length);
     for (int i = 0; i < keys.length; i++) {
-      Miss miss = round.lookup(from.backend, keys[i], sink);
+      Miss miss = round.lookup(backend, keys[i], sink);
       if (miss == null) {
         hits[i] = sink.value();
       } else {

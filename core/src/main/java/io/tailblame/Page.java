@@ -55,7 +55,7 @@ public final class Page implements AutoCloseable {
     try (HitBuffer hit = HitBuffer.take()) {
       synchronized (this) {
         Round current = round();
-        Miss miss = current.lookup(from.backend, bytes, hit);
+        Miss miss = current.lookup(from.backend(), bytes, hit);
         if (miss != null) {
           return after(List.of(miss), from, current, () -> from.decode(miss));
         }
@@ -97,7 +97,7 @@ public final class Page implements AutoCloseable {
     sendIfAged();
     synchronized (this) {
       Round current = round();
-      Miss miss = current.lookupFresh(from.backend, bytes);
+      Miss miss = current.lookupFresh(from.backend(), bytes);
       return after(List.of(miss), from, current, () -> from.decode(miss));
     }
   }
@@ -191,7 +191,7 @@ public final class Page implements AutoCloseable {
     Supplier<T> resultIfFresh =
         () -> {
           T value = result.get();
-          current.checkStillFresh(from.backend);
+          current.checkStillFresh(from.backend());
           return value;
         };
     AtomicInteger waiting = new AtomicInteger(misses.size());

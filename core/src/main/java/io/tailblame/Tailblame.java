@@ -1,6 +1,8 @@
 package io.tailblame;
 
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.jvm.MemoryCheck;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.time.SystemScheduler;
 import java.security.SecureRandom;
@@ -53,6 +55,22 @@ public final class Tailblame implements AutoCloseable {
   /** Starts to describe a backend. Its name must be the same on every server of a fleet. */
   public <V> BackendBuilder<V> backend(String name, Codec<V> codec) {
     return new BackendBuilder<>(this, name, codec);
+  }
+
+  /**
+   * Returns a backend that the cache already has, such as one from the fleet file. If an edit
+   * removes it, its lookups fail until another edit adds it again.
+   *
+   * @throws IllegalArgumentException if there is none of that name
+   */
+  public <V> BackendCache<V> existingBackend(String name, Codec<V> codec) {
+    Backend backend = engine.backend(name);
+    if (backend == null) {
+      throw new IllegalArgumentException(
+          "there is no backend named %s, only %s"
+              .formatted(name, engine.backends().stream().map(Backend::name).toList()));
+    }
+    return new BackendCache<>(this, backend, codec, true);
   }
 
   /** Removes a backend and frees its space. Its lookups fail from now on. */
@@ -114,6 +132,7 @@ public final class Tailblame implements AutoCloseable {
       if (capacityBytes <= 0) {
         throw new IllegalStateException("set capacityBytes to the memory that the cache may use");
       }
+      MemoryCheck.requireRoomFor(capacityBytes);
       int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
       return new Tailblame(
           new ArenaStore(capacityBytes), executor == null ? new ForkJoinPool(threads) : executor);

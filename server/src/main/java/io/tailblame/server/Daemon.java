@@ -8,7 +8,6 @@ import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.Prometheus;
 import io.tailblame.time.SystemScheduler;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.nio.file.Path;
@@ -98,16 +97,7 @@ abstract class Daemon implements Callable<Integer> {
   }
 
   Running open() {
-    Resources resources = new Resources();
-    try {
-      return open(resources);
-    } catch (IllegalArgumentException | UncheckedIOException e) {
-      resources.close();
-      throw new ConfigException(String.valueOf(e.getMessage()));
-    } catch (RuntimeException e) {
-      resources.close();
-      throw e;
-    }
+    return Resources.opening(this::open);
   }
 
   private Running open(Resources resources) {
@@ -159,9 +149,6 @@ abstract class Daemon implements Callable<Integer> {
       } catch (UnknownHostException e) {
         throw new ConfigException("this host's name does not resolve; name the process with --id");
       }
-    }
-    if (!id.matches("[A-Za-z0-9_.:-]{1,128}")) {
-      throw new ConfigException("--id takes up to 128 letters, digits, '.', ':', '-' or '_'");
     }
     return id;
   }

@@ -1,6 +1,7 @@
 package io.tailblame.server;
 
 import io.tailblame.cluster.link.Network;
+import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.time.Scheduler;
@@ -12,6 +13,12 @@ import io.tailblame.time.Scheduler;
  * @param resources closed when the process stops
  */
 record Node(String id, Fleet fleet, Network network, Scheduler scheduler, Resources resources) {
+  Node {
+    if (!id.matches("[A-Za-z0-9_.:-]{1,128}")) {
+      throw new ConfigException("an id takes up to 128 letters, digits, '.', ':', '-' or '_'");
+    }
+  }
+
   <T extends AutoCloseable> T own(T resource) {
     return resources.own(resource);
   }

@@ -1,7 +1,10 @@
 package io.tailblame.server;
 
+import io.tailblame.server.config.ConfigException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -10,6 +13,20 @@ final class Resources implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Resources.class);
 
   private final Deque<AutoCloseable> open = new ArrayDeque<>();
+
+  /** Starts a process. If that fails, what it had opened is closed. */
+  static <T> T opening(Function<Resources, T> start) {
+    Resources resources = new Resources();
+    try {
+      return start.apply(resources);
+    } catch (IllegalArgumentException | UncheckedIOException e) {
+      resources.close();
+      throw new ConfigException(String.valueOf(e.getMessage()));
+    } catch (RuntimeException | Error e) {
+      resources.close();
+      throw e;
+    }
+  }
 
   synchronized <T extends AutoCloseable> T own(T resource) {
     open.push(resource);

@@ -1,5 +1,7 @@
 package io.tailblame.spring;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.feed.FeedClient;
@@ -14,7 +16,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The app's links to its fleet. This bean exists when {@code tailblame.name} is set. */
+/**
+ * The app's links to its fleet. This bean exists when {@code tailblame.name} is set, and there is
+ * no fleet file.
+ */
 public final class Fleet implements AutoCloseable {
   private static final int EVENT_LOOPS = 2;
 
@@ -73,7 +78,10 @@ public final class Fleet implements AutoCloseable {
     }
     Address advertise = cell.advertise() == null ? null : Address.parse(cell.advertise());
     return new CellSettings(
-        cell.name(), Address.parse(cell.listen()), advertise, addresses(cell.seeds()));
+        requireNonNullElse(cell.name(), ""),
+        Address.parse(requireNonNullElse(cell.listen(), "127.0.0.1:7300")),
+        advertise,
+        addresses(cell.seeds()));
   }
 
   private static List<Address> addresses(List<String> texts) {

@@ -1,10 +1,14 @@
 package io.tailblame.spring;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Optional.ofNullable;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.Tailblame;
 import io.tailblame.metrics.CacheMetrics;
+import io.tailblame.server.EmbeddedServer;
+import java.util.Optional;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -17,21 +21,57 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
+import org.springframework.util.unit.DataSize;
 
 /** Provides the {@link Tailblame} bean, to which the app adds its backends. */
 @AutoConfiguration
 @EnableConfigurationProperties(TailblameProperties.class)
 public class TailblameAutoConfiguration {
+  private static final String FLEET_FILE = "tailblame.fleet-file";
+  private static final DataSize DEFAULT_CAPACITY = DataSize.ofMegabytes(64);
+
   @Bean
   @ConditionalOnMissingBean
   Tailblame tailblame(TailblameProperties properties) {
-    return Tailblame.builder().capacityBytes(properties.capacity().toBytes()).build();
+    if (properties.fleetFile() != null) {
+      throw new IllegalStateException(
+          FLEET_FILE + " needs a dependency on io.tailblame:tailblame-server");
+    }
+    DataSize capacity = requireNonNullElse(properties.capacity(), DEFAULT_CAPACITY);
+    return Tailblame.builder().capacityBytes(capacity.toBytes()).build();
   }
 
   @Bean
   @ConditionalOnProperty("tailblame.name")
+  @ConditionalOnMissingBean(type = "io.tailblame.server.EmbeddedServer")
   Fleet tailblameFleet(Tailblame cache, TailblameProperties properties) {
     return new Fleet(cache.engine(), requireNonNull(properties.name()), properties);
+  }
+
+  /** Spring reads nested classes first, so these beans displace the two above. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(EmbeddedServer.class)
+  @ConditionalOnProperty(FLEET_FILE)
+  static class FromFleetFile {
+    @Bean
+    EmbeddedServer tailblameServer(TailblameProperties properties) {
+      EmbeddedServer.Builder server =
+          EmbeddedServer.builder(
+              requireNonNull(properties.fleetFile()), requireNonNull(properties.name()));
+      ofNullable(properties.capacity()).map(DataSize::toBytes).ifPresent(server::capacityBytes);
+      ofNullable(properties.stateDirectory()).ifPresent(server::stateDirectory);
+      Optional<TailblameProperties.Cell> cell = ofNullable(properties.cell());
+      cell.map(TailblameProperties.Cell::name).ifPresent(server::cell);
+      cell.map(TailblameProperties.Cell::listen).ifPresent(server::peerListen);
+      cell.map(TailblameProperties.Cell::advertise).ifPresent(server::advertise);
+      return server.open();
+    }
+
+    /** The server closes it, after leaving the fleet. */
+    @Bean(destroyMethod = "")
+    Tailblame tailblameOfServer(EmbeddedServer server) {
+      return server.cache();
+    }
   }
 
   @Configuration(proxyBeanMethods = false)

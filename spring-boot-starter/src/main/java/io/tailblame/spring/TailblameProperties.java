@@ -10,7 +10,10 @@ import org.springframework.util.unit.DataSize;
 /**
  * The properties under {@code tailblame}. A misspelt one stops the app from starting.
  *
- * @param capacity the cache's memory, which is outside the heap
+ * @param capacity the cache's memory, which is outside the heap: by default the fleet file's, or
+ *     64MB
+ * @param fleetFile the file that the fleet's relays and controllers read. It gives the backends,
+ *     addresses and secrets, and needs tailblame-server.
  * @param name this server's name, unique in the fleet and the same after a restart. Setting it
  *     joins the fleet.
  * @param controllers the addresses of the fleet's controllers
@@ -23,7 +26,8 @@ import org.springframework.util.unit.DataSize;
  */
 @ConfigurationProperties(prefix = "tailblame", ignoreUnknownFields = false)
 public record TailblameProperties(
-    @DefaultValue("64MB") DataSize capacity,
+    @Nullable DataSize capacity,
+    @Nullable Path fleetFile,
     @Nullable String name,
     @DefaultValue List<String> controllers,
     @DefaultValue List<String> relays,
@@ -34,9 +38,17 @@ public record TailblameProperties(
     @Nullable Cell cell) {
 
   public TailblameProperties {
-    if (name == null && (!controllers.isEmpty() || !relays.isEmpty() || cell != null)) {
+    if (name == null
+        && (fleetFile != null || !controllers.isEmpty() || !relays.isEmpty() || cell != null)) {
       throw new IllegalArgumentException(
           "set tailblame.name, which a server needs to join a fleet");
+    }
+    boolean hasAddresses =
+        !controllers.isEmpty() || !relays.isEmpty() || (cell != null && !cell.seeds().isEmpty());
+    if (fleetFile != null
+        && (hasAddresses || secret != null || secondSecret != null || tls != null)) {
+      throw new IllegalArgumentException(
+          "with tailblame.fleet-file, set controllers, relays, cell seeds, secrets and TLS in that file alone");
     }
   }
 
@@ -52,8 +64,8 @@ public record TailblameProperties(
    * @param seeds some of their addresses; controllers supply the rest
    */
   public record Cell(
-      @DefaultValue("") String name,
-      @DefaultValue("127.0.0.1:7300") String listen,
+      @Nullable String name,
+      @Nullable String listen,
       @Nullable String advertise,
       @DefaultValue List<String> seeds) {}
 

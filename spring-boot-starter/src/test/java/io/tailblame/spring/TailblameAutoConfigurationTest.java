@@ -9,12 +9,18 @@ import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.server.EmbeddedServer;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.test.context.FilteredClassLoader;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 
 @Timeout(60)
@@ -72,6 +78,43 @@ class TailblameAutoConfigurationTest {
                 assertThat(first.to()).isEqualTo(log.head());
               });
     }
+  }
+
+  @Test
+  void opensAServerFromTheFleetFile(@TempDir Path directory) throws IOException {
+    app.withPropertyValues("tailblame.name=a", "tailblame.fleet-file=" + fleetFile(directory))
+        .run(
+            context -> {
+              Tailblame cache = context.getBean(Tailblame.class);
+              assertThat(cache.engine().store().capacityBytes()).isEqualTo(16 << 20);
+              assertThat(cache.existingBackend("reviews", Codec.utf8()).name())
+                  .isEqualTo("reviews");
+              assertThat(context).doesNotHaveBean(Fleet.class);
+            });
+  }
+
+  @Test
+  void namesTheArtifactThatAFleetFileNeeds(@TempDir Path directory) throws IOException {
+    app.withClassLoader(new FilteredClassLoader(EmbeddedServer.class))
+        .withPropertyValues("tailblame.name=a", "tailblame.fleet-file=" + fleetFile(directory))
+        .run(
+            context ->
+                assertThat(context).getFailure().hasStackTraceContaining("tailblame-server"));
+  }
+
+  private static Path fleetFile(Path directory) throws IOException {
+    return Files.writeString(
+        directory.resolve("fleet.yaml"),
+        """
+        cache: 16MB
+        backends: [{name: reviews, type: http, source: {url: "http://127.0.0.1:1/{key}"}}]
+        """);
+  }
+
+  @Test
+  void refusesAddressesBesideAFleetFile() {
+    assertRefused(
+        "that file alone", "tailblame.name=a", "tailblame.fleet-file=f", "tailblame.relays=7500");
   }
 
   @Test

@@ -1,0 +1,137 @@
+package io.tailblame.server;
+
+import io.tailblame.Tailblame;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.FleetWatcher;
+import io.tailblame.time.SystemScheduler;
+import java.nio.file.Path;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A whole server inside an app, opened from the file that the fleet's sidecars, relays and
+ * controllers read. It has the file's backends, joins its fleet, and follows edits as a sidecar
+ * does.
+ *
+ * <pre>{@code
+ * EmbeddedServer server = EmbeddedServer.builder(Path.of("fleet.yaml"), "shop-7").open();
+ * BackendCache<String> catalog = server.cache().existingBackend("catalog", Codec.utf8());
+ * }</pre>
+ */
+public final class EmbeddedServer implements AutoCloseable {
+  private static final int EVENT_LOOPS = 2;
+
+  private final Resources resources;
+  private final Tailblame cache;
+  private final FleetServer server;
+
+  private EmbeddedServer(Path file, String id, ServerOptions options, Resources resources) {
+    this.resources = resources;
+    FleetWatcher watcher = new FleetWatcher(file);
+    Network network = resources.own(new Network(watcher.first().security(), EVENT_LOOPS));
+    SystemScheduler scheduler = resources.own(new SystemScheduler());
+    AtomicReference<Tailblame> opened = new AtomicReference<>();
+    server =
+        new FleetServer(
+            new Node(id, watcher.first(), network, scheduler, resources),
+            options,
+            capacityBytes -> {
+              Tailblame built = Tailblame.builder().capacityBytes(capacityBytes).build();
+              opened.set(resources.own(built));
+              return built.engine();
+            });
+    cache = Objects.requireNonNull(opened.get());
+    resources.own(watcher).watch(server::apply);
+  }
+
+  /**
+   * Starts to describe a server.
+   *
+   * @param id unique in the fleet, and the same after a restart, as a sidecar's {@code --id} is
+   */
+  public static Builder builder(Path fleetFile, String id) {
+    return new Builder(fleetFile, id);
+  }
+
+  /**
+   * Returns the cache. Read a backend of the file through {@link Tailblame#existingBackend}. The
+   * app may add backends of its own beside them.
+   */
+  public Tailblame cache() {
+    return cache;
+  }
+
+  /** Returns the bytes that it has sent to the other servers of its cell. */
+  public long peerBytesSent() {
+    return server.peerBytesSent();
+  }
+
+  /** Leaves the fleet, and closes the file's backends and the cache. */
+  @Override
+  public void close() {
+    resources.close();
+  }
+
+  /** What differs from server to server. Each option matches a flag of {@code tailblame server}. */
+  public static final class Builder {
+    private final Path file;
+    private final String id;
+    private @Nullable Path state;
+    private @Nullable Long capacityBytes;
+    private @Nullable String cell;
+    private @Nullable Address peerListen;
+    private @Nullable Address advertise;
+
+    private Builder(Path file, String id) {
+      this.file = file;
+      this.id = id;
+    }
+
+    /** Sets where to keep the last policy across restarts. */
+    public Builder stateDirectory(Path directory) {
+      this.state = directory;
+      return this;
+    }
+
+    /** Sets this server's capacity, if it differs from the file's. */
+    public Builder capacityBytes(long capacityBytes) {
+      this.capacityBytes = capacityBytes;
+      return this;
+    }
+
+    /** Sets the cell that it pools with. The default is {@code default}. */
+    public Builder cell(String name) {
+      this.cell = name;
+      return this;
+    }
+
+    /**
+     * Sets where the other servers of its cell reach it, such as {@code 0.0.0.0:7300}. A fleet on
+     * several machines needs this to pool.
+     */
+    public Builder peerListen(String address) {
+      this.peerListen = Address.parse(address);
+      return this;
+    }
+
+    /** Sets where they should dial, if that is not where it listens. */
+    public Builder advertise(String address) {
+      this.advertise = Address.parse(address);
+      return this;
+    }
+
+    /**
+     * Opens the server. It waits for no backend, relay, controller or peer.
+     *
+     * @throws ConfigException if the file or an option is wrong, with the place and the fix
+     */
+    public EmbeddedServer open() {
+      ServerOptions options =
+          new ServerOptions(state, capacityBytes, cell, peerListen, advertise, "");
+      return Resources.opening(resources -> new EmbeddedServer(file, id, options, resources));
+    }
+  }
+}

@@ -1,0 +1,105 @@
+package io.tailblame.server;
+
+import io.tailblame.cluster.FleetMember;
+import io.tailblame.cluster.FleetSettings;
+import io.tailblame.cluster.feed.FeedClient;
+import io.tailblame.cluster.peer.Cell;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.server.OpenBackends.Plan;
+import io.tailblame.server.config.BackendConfig;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Units;
+import io.tailblame.server.config.Wiring;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * An engine with the backends, relays, controllers and cell that the fleet file gives it. A sidecar
+ * puts a port in front of it, and an embedding app calls it directly.
+ */
+final class FleetServer {
+  private static final Logger LOG = LoggerFactory.getLogger(FleetServer.class);
+
+  private final Node node;
+  private final ServerOptions options;
+  private final Engine engine;
+  private final @Nullable FeedClient relays;
+  private final OpenBackends backends;
+  private final FleetMember member;
+
+  /**
+   * Opens it, leaving everything to the node to close.
+   *
+   * @param newEngine is given the capacity in bytes, once the file and options have been checked
+   */
+  FleetServer(Node node, ServerOptions options, LongFunction<Engine> newEngine) {
+    this.node = node;
+    this.options = options;
+    Fleet fleet = node.fleet();
+    Map<String, Plan> plans = OpenBackends.plan(node, fleet);
+    FleetSettings membership = options.membership(node);
+    long capacityBytes = options.capacityBytes(fleet);
+    engine = newEngine.apply(capacityBytes);
+    relays =
+        fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
+    backends = node.own(new OpenBackends(node, this::open));
+    backends.match(plans);
+    member = node.own(FleetMember.join(engine, node.network(), membership));
+    LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
+    warnIfLeftOutOfPool(fleet);
+  }
+
+  Engine engine() {
+    return engine;
+  }
+
+  long peerBytesSent() {
+    Cell cell = member.cell();
+    return cell == null ? 0 : cell.sentBytes();
+  }
+
+  /** Puts an edit of the file in force. Backends that an app has added are left as they are. */
+  void apply(Fleet fleet) {
+    backends.match(OpenBackends.plan(node, fleet));
+    for (BackendConfig config : fleet.backends().values()) {
+      Backend backend = engine.backend(config.name());
+      if (backend != null) {
+        BackendSettings was = backend.settings();
+        engine.changeBackend(config.settings(was.source()).withFeed(was.feed()));
+      }
+    }
+    warnIfLeftOutOfPool(fleet);
+  }
+
+  private void warnIfLeftOutOfPool(Fleet fleet) {
+    if (fleet.pool() && member.cell() == null && node.fleet().hasPeers()) {
+      LOG.warn("This server does not pool, which costs hits: {}", options.poolingAdvice(fleet));
+    }
+  }
+
+  private void open(Plan plan, Wiring wiring) {
+    String name = wiring.backend();
+    Source source = plan.connector().openSource(wiring);
+    ChangeFeed feed =
+        switch (plan.route()) {
+          case NONE -> null;
+          case RELAY -> Objects.requireNonNull(relays).feed(plan.feedName());
+          case DIRECT -> plan.connector().openFeed(wiring);
+        };
+    engine.addBackend(plan.config().settings(source).withFeed(feed));
+    wiring.own(() -> engine.removeBackend(name));
+    if (feed == null) {
+      LOG.warn("Opened backend {}. It has no feed, so nothing of it stays cached for 2 s", name);
+    } else {
+      LOG.info("Opened backend {}", name);
+    }
+  }
+}

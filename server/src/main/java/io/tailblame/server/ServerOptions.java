@@ -1,0 +1,86 @@
+package io.tailblame.server;
+
+import io.tailblame.cluster.FleetSettings;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.internal.jvm.MemoryCheck;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Fleet;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What differs from one server of a fleet to the next, and so is not in the file.
+ *
+ * @param capacityOverride its capacity in bytes, if that differs from the file's
+ * @param prefix what goes before an option's name in a message: two hyphens on a command line
+ */
+record ServerOptions(
+    @Nullable Path state,
+    @Nullable Long capacityOverride,
+    @Nullable String cell,
+    @Nullable Address peerListen,
+    @Nullable Address advertise,
+    String prefix) {
+  static final String DEFAULT_CELL = "default";
+
+  /** Returns the capacity, having checked that it fits in this machine. */
+  long capacityBytes(Fleet fleet) {
+    long bytes = capacityOverride == null ? fleet.cacheBytes() : capacityOverride;
+    try {
+      MemoryCheck.requireRoomFor(bytes);
+    } catch (IllegalStateException e) {
+      throw new ConfigException(
+          "%s. The capacity is cache in the file, or %scapacity".formatted(e.getMessage(), prefix));
+    }
+    return bytes;
+  }
+
+  FleetSettings membership(Node node) {
+    return new FleetSettings(node.id(), node.fleet().controllers(), state, pooling(node.fleet()));
+  }
+
+  /** Returns what to do about a server that has no port for peers. */
+  String poolingAdvice(Fleet fleet) {
+    return anyPortWillDo(fleet) ? "restart it" : "restart it with " + howToPool();
+  }
+
+  private @Nullable CellSettings pooling(Fleet fleet) {
+    Address peers = peerListen == null && fleet.pool() ? defaultPeerListen(fleet) : peerListen;
+    if (peers == null) {
+      return null;
+    }
+    String name = cell == null ? DEFAULT_CELL : cell;
+    Map<String, List<Address>> cells = fleet.cells();
+    if (!cells.isEmpty() && !cells.containsKey(name)) {
+      throw new ConfigException(
+          "give " + prefix + "cell one of the file's cells: " + cells.keySet());
+    }
+    return new CellSettings(name, peers, advertise, cells.getOrDefault(name, List.of()));
+  }
+
+  private @Nullable Address defaultPeerListen(Fleet fleet) {
+    if (anyPortWillDo(fleet)) {
+      return Address.loopback(0);
+    }
+    if (cell != null || advertise != null) {
+      throw new ConfigException(
+          "%1$scell and %1$sadvertise need a port for peers; give %2$s"
+              .formatted(prefix, howToPool()));
+    }
+    return null;
+  }
+
+  /** It will on one machine. Opening one to other machines is for the operator to choose. */
+  private boolean anyPortWillDo(Fleet fleet) {
+    boolean oneMachine =
+        fleet.cells().isEmpty() && fleet.controllers().stream().allMatch(Address::onLoopback);
+    return fleet.hasPeers() && oneMachine && advertise == null;
+  }
+
+  private String howToPool() {
+    return prefix + "peer-listen, such as 0.0.0.0:7300, or write pool: false in the file";
+  }
+}
