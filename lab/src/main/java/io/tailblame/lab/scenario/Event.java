@@ -11,6 +11,7 @@ import java.util.List;
  * @param amount the factor, the share or the count, as its effect says
  * @param rampNanos how long a slowdown takes to reach its factor
  * @param servers how many servers, from the first on, have their reports lost or delayed
+ * @param atATime how many servers a deploy stops together
  */
 public record Event(
     long atNanos,
@@ -20,7 +21,8 @@ public record Event(
     Effect effect,
     double amount,
     long rampNanos,
-    int servers) {
+    int servers,
+    int atATime) {
 
   /** Longer than any run, and still safe to add to a time. */
   public static final long FOREVER = Long.MAX_VALUE / 4;
@@ -41,6 +43,12 @@ public record Event(
     RESTART_SERVERS,
     /** Freezes this many servers, whose pages still go to them. */
     PAUSE_SERVERS,
+    /** Stops this many servers cleanly, and starts each again on its own machine. */
+    DEPLOY_SERVERS,
+    /** Stops this many servers cleanly, and starts each again on a new machine. */
+    REPLACE_SERVERS,
+    /** Silences the links between this many servers, from the first on, and the rest. */
+    SPLIT_SERVERS,
     /** Kills every controller. */
     CONTROLLER_DOWN,
     /** Loses this share of reports. */
@@ -52,8 +60,13 @@ public record Event(
       return compareTo(DOWN) <= 0;
     }
 
+    /** Whether each repetition takes the next so many servers. */
     public boolean hitsServers() {
-      return this == RESTART_SERVERS || this == PAUSE_SERVERS;
+      return this == RESTART_SERVERS || this == PAUSE_SERVERS || deploys();
+    }
+
+    public boolean deploys() {
+      return this == DEPLOY_SERVERS || this == REPLACE_SERVERS;
     }
   }
 

@@ -57,6 +57,7 @@ final class EventReader {
     refuseUnless(effect == Effect.SLOWDOWN, item.get("ramp"), effect);
     refuseUnless(effect.hitsBackends(), item.get("backends"), effect);
     refuseUnless(onReports, item.get("servers"), effect);
+    refuseUnless(effect.deploys(), item.get("at_a_time"), effect);
 
     Field length = effect.hitsServers() ? item.get("for").or("0s") : item.get("for");
     Field every = item.get("every");
@@ -73,9 +74,12 @@ final class EventReader {
         effect,
         amount(item.get(name(effect)), effect),
         rampNanos,
-        onReports && item.get("servers").present()
-            ? (int) item.get("servers").integer(1, servers)
-            : Integer.MAX_VALUE);
+        countOrAll(item.get("servers")),
+        countOrAll(item.get("at_a_time")));
+  }
+
+  private int countOrAll(Field field) {
+    return field.present() ? (int) field.integer(1, servers) : Integer.MAX_VALUE;
   }
 
   private static void refuseUnless(boolean allowed, Field field, Effect effect) {
@@ -98,7 +102,8 @@ final class EventReader {
       case WRITES -> Math.max(Double.MIN_NORMAL, field.number(0, 1_000_000));
       case NEW_KEYS, REPORT_LOSS -> field.number(0, 1);
       case DOWN, CONTROLLER_DOWN -> field.flag() ? 1 : 0;
-      case RESTART_SERVERS, PAUSE_SERVERS -> (double) field.integer(1, servers);
+      case RESTART_SERVERS, PAUSE_SERVERS, DEPLOY_SERVERS, REPLACE_SERVERS, SPLIT_SERVERS ->
+          (double) field.integer(1, servers);
       case REPORT_DELAY -> (double) field.durationNanos("0s", "1h");
     };
   }

@@ -11,18 +11,25 @@ import java.util.stream.LongStream;
 @SuppressWarnings("EnumOrdinal") // The ordinals index a private table and never leave it.
 public final class Timeline {
   private final List<Spell> spells = new ArrayList<>();
+  private final List<Deploy> deploys = new ArrayList<>();
   private final Track[][] tracks = new Track[Effect.values().length][];
 
   public Timeline(Scenario scenario) {
     for (Event event : scenario.events()) {
       long repetition = 0;
       for (long at = event.atNanos(); at < scenario.endNanos(); at += event.everyNanos()) {
-        for (int target : targets(event, repetition++, scenario.servers())) {
-          spells.add(new Spell(event, target, at, at + event.forNanos()));
+        int[] targets = targets(event, repetition++, scenario.servers());
+        if (event.effect().deploys()) {
+          deploys.add(deploy(event, at, targets));
+        } else {
+          for (int target : targets) {
+            spells.add(new Spell(event, target, at, at + event.forNanos()));
+          }
         }
       }
     }
     spells.sort(Comparator.comparingLong(Spell::startNanos));
+    deploys.sort(Comparator.comparingLong(Deploy::startNanos));
     int targets = Math.max(scenario.servers(), scenario.backends().size());
     for (Effect effect : Effect.values()) {
       tracks[effect.ordinal()] = new Track[targets];
@@ -42,6 +49,21 @@ public final class Timeline {
         .mapToInt(server -> (int) (server % servers))
         .distinct()
         .toArray();
+  }
+
+  private static Deploy deploy(Event event, long startNanos, int[] targets) {
+    List<List<Integer>> groups = new ArrayList<>();
+    int size = Math.min(event.atATime(), targets.length);
+    for (int from = 0; from < targets.length; from += size) {
+      groups.add(Arrays.stream(targets).skip(from).limit(size).boxed().toList());
+    }
+    return new Deploy(
+        startNanos, groups, event.forNanos(), event.effect() == Effect.REPLACE_SERVERS);
+  }
+
+  /** Returns the deploys, in order of start. They have no spells, since their ends are unknown. */
+  public List<Deploy> deploys() {
+    return List.copyOf(deploys);
   }
 
   /** Returns every spell of one effect, in order of start. Spells on one target may overlap. */
@@ -88,6 +110,16 @@ public final class Timeline {
 
   public boolean serverPaused(int server, long nanos) {
     return active(Effect.PAUSE_SERVERS, server, nanos).length > 0;
+  }
+
+  /** Returns whether a split lies between two servers. */
+  public boolean split(int server, int other, long nanos) {
+    for (Spell spell : active(Effect.SPLIT_SERVERS, 0, nanos)) {
+      if ((server < spell.event().amount()) != (other < spell.event().amount())) {
+        return true;
+      }
+    }
+    return false;
   }
 
   public boolean controllerDown(long nanos) {

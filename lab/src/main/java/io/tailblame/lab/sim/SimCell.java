@@ -5,8 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.PeerMessage;
 import io.tailblame.engine.Pool;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Consumer;
 
 /** The servers that pool their memory, and the network between them. */
@@ -14,24 +12,27 @@ final class SimCell {
   /** About what a message, or one result in it, takes on the wire besides keys and values. */
   private static final int FIELDS_BYTES = 28;
 
-  private final Map<String, SimServer> members = new LinkedHashMap<>();
+  final Directory members = new Directory();
 
   /** Adds a member, before the run. */
   void add(SimServer server) {
-    members.put(server.name, server);
+    members.add(server);
   }
 
   Pool join(SimServer server, Engine engine) {
-    Pool pool = engine.joinCell(server.name, (peer, message) -> send(server, peer, message));
-    pool.setMembers(members.keySet());
+    Pool pool = engine.joinCell(server.name(), (peer, message) -> send(server, peer, message));
+    pool.setMembers(members.names(server));
     return pool;
   }
 
   /** Tells the others that their connections to a killed server have closed. */
   void disconnect(SimServer killed) {
-    for (SimServer other : members.values()) {
-      if (other.world.setup.allocator().pooling() && other.index != killed.index) {
-        Consumer<SimServer.Run> closed = run -> requireNonNull(run.pool()).unreachable(killed.name);
+    String name = killed.name();
+    for (SimServer other : members.servers()) {
+      if (other.world.setup.allocator().pooling()
+          && other.index != killed.index
+          && killed.reaches(other)) {
+        Consumer<SimServer.Run> closed = run -> requireNonNull(run.pool()).unreachable(name);
         killed.machine.send(
             Task.of(other.machine, () -> other.receive(closed)), killed.machine.nanos());
       }
@@ -40,9 +41,9 @@ final class SimCell {
 
   private void send(SimServer from, String peer, PeerMessage message) {
     from.tally.peerBytes += wireBytes(message);
-    SimServer to = members.get(peer);
-    if (to != null) {
-      from.machine.send(new Delivery(from.name, to, message), from.machine.nanos());
+    SimServer to = members.find(peer);
+    if (to != null && from.reaches(to)) {
+      from.machine.send(new Delivery(from.name(), to, message), from.machine.nanos());
     }
   }
 

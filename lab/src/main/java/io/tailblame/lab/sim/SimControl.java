@@ -6,93 +6,132 @@ import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Directive;
 import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Reporter;
+import io.tailblame.engine.Engine;
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.status.FleetStatus;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The controller's machine, and the network between it and the servers. */
+/**
+ * The controllers, and the network between them and the servers. There is one, or if the scenario
+ * has a split, one for each side.
+ */
 final class SimControl {
   private static final String NAME = "controller";
 
   private final World world;
   private final VirtualTime time;
   private final Host machine;
-  private final Map<String, SimServer> servers = new LinkedHashMap<>();
-  private @Nullable Controller controller;
+  private final List<Seat> seats = new ArrayList<>();
+  private final List<SimServer> servers = new ArrayList<>();
+  private final Map<String, SimServer> reporters = new HashMap<>();
   private final ControllerSettings settings;
   private @Nullable Dashboard dashboard;
-  private int starts;
+
+  /** One controller's place, which in a split is on the side of the server {@code beside}. */
+  private final class Seat {
+    final String name;
+    final int beside;
+    @Nullable Controller controller;
+    int starts;
+
+    Seat(String name, int beside) {
+      this.name = name;
+      this.beside = beside;
+    }
+
+    void startIfDue() {
+      if (controller == null && !world.timeline.controllerDown(machine.nanos())) {
+        controller =
+            new Controller(
+                new ControllerId(name, Seeds.derive(world.scenario.seed(), name, starts++)),
+                settings,
+                this::direct,
+                machine.nanos(),
+                world.setup.cycleSeconds());
+      }
+    }
+
+    void kill() {
+      controller = null;
+      for (SimServer server : servers) {
+        send(server, run -> run.reporter().lost(name));
+      }
+    }
+
+    void receive(SimServer from, Report report) {
+      if (controller != null) {
+        reporters.put(report.server().name(), from);
+        controller.receive(report, machine.nanos());
+      }
+    }
+
+    private void direct(String to, Directive directive) {
+      SimServer server = reporters.get(to);
+      if (server != null) {
+        send(
+            server,
+            run -> {
+              if (server.name().equals(to)) {
+                obey(server, run, directive);
+              }
+            });
+      }
+    }
+
+    /** Ticks fall at the ends of steps, so a policy is on time. Other messages wait for one. */
+    private void send(SimServer server, Consumer<SimServer.Run> message) {
+      if (!world.timeline.split(beside, server.index, machine.nanos())) {
+        machine.send(Task.of(server.machine, () -> server.receive(message)), time.serversNanos());
+      }
+    }
+  }
 
   SimControl(World world, VirtualTime time) {
     this.world = world;
     this.time = time;
     machine = time.newService();
     settings = new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
-    machine.at(0, this::startIfDue);
-    for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
-      machine.at(spell.startNanos(), this::kill);
-      machine.at(spell.endNanos(), this::startIfDue);
+    seats.add(new Seat(NAME, 0));
+    if (!world.timeline.spells(Effect.SPLIT_SERVERS).isEmpty()) {
+      seats.add(new Seat(NAME + "-2", world.scenario.servers() - 1));
+    }
+    for (Seat seat : seats) {
+      machine.at(0, seat::startIfDue);
+      for (Spell spell : world.timeline.spells(Effect.CONTROLLER_DOWN)) {
+        machine.at(spell.startNanos(), seat::kill);
+        machine.at(spell.endNanos(), seat::startIfDue);
+      }
     }
     machine.repeat(0, Controller.TICK_NANOS, this::tick);
   }
 
   /** Adds a server, before the run. */
   void add(SimServer server) {
-    servers.put(server.name, server);
+    servers.add(server);
   }
 
   void reportTo(Dashboard report) {
     dashboard = report;
   }
 
-  private void startIfDue() {
-    if (controller == null && !world.timeline.controllerDown(machine.nanos())) {
-      controller =
-          new Controller(
-              new ControllerId(NAME, Seeds.derive(world.scenario.seed(), NAME, starts++)),
-              settings,
-              this::direct,
-              machine.nanos(),
-              world.setup.cycleSeconds());
-    }
-  }
-
-  private void kill() {
-    controller = null;
-    for (SimServer server : servers.values()) {
-      send(server, run -> run.reporter().lost(NAME));
-    }
-  }
-
+  /** The report shows the first controller's view. */
   private void tick() {
-    if (controller != null && controller.tick(machine.nanos()) && dashboard != null) {
-      dashboard.add(machine.nanos() / 1e9, FleetStatus.of(NAME, settings, controller.status()));
+    for (Seat seat : seats) {
+      Controller controller = seat.controller;
+      boolean decided = controller != null && controller.tick(machine.nanos());
+      if (controller != null && decided && dashboard != null && seat.name.equals(NAME)) {
+        dashboard.add(machine.nanos() / 1e9, FleetStatus.of(NAME, settings, controller.status()));
+      }
     }
-  }
-
-  private void receive(Report report) {
-    if (controller != null) {
-      controller.receive(report, machine.nanos());
-    }
-  }
-
-  private void direct(String name, Directive directive) {
-    SimServer server = servers.get(name);
-    if (server != null) {
-      send(server, run -> obey(server, run, directive));
-    }
-  }
-
-  /** Ticks fall at the ends of steps, so a policy is on time. Other messages wait for one. */
-  private void send(SimServer server, Consumer<SimServer.Run> message) {
-    machine.send(Task.of(server.machine, () -> server.receive(message)), time.serversNanos());
   }
 
   /** Runs on the server's machine, as do the methods below. */
@@ -108,16 +147,29 @@ final class SimControl {
     long everyNanos = Reporter.REPORT_EVERY_NANOS;
     Host host = run.host();
     long firstNanos = host.nanos() + random.nextLong(everyNanos);
-    host.gathering(
-        () -> host.repeat(firstNanos, everyNanos, () -> report(server.index, run, random)));
+    host.gathering(() -> host.repeat(firstNanos, everyNanos, () -> report(server, run, random)));
   }
 
-  private void report(int server, SimServer.Run run, SplittableRandom random) {
+  private void report(SimServer server, SimServer.Run run, SplittableRandom random) {
     long nowNanos = run.host().nanos();
     Report report = run.reporter().report(run.engine().policy(), run.engine().measure(), nowNanos);
-    if (random.nextDouble() >= world.timeline.reportLoss(server, nowNanos)) {
-      long leavesNanos = nowNanos + world.timeline.reportDelayNanos(server, nowNanos);
-      run.host().send(Task.of(machine, () -> receive(report)), leavesNanos);
+    if (random.nextDouble() >= world.timeline.reportLoss(server.index, nowNanos)) {
+      post(server, report);
+    }
+  }
+
+  void sendLastReport(SimServer server, SimServer.Run run) {
+    Engine engine = run.engine();
+    post(server, run.reporter().lastReport(engine.policy(), engine.measure(), run.host().nanos()));
+  }
+
+  private void post(SimServer server, Report report) {
+    long nowNanos = server.machine.nanos();
+    long leavesNanos = nowNanos + world.timeline.reportDelayNanos(server.index, nowNanos);
+    for (Seat seat : seats) {
+      if (!world.timeline.split(seat.beside, server.index, nowNanos)) {
+        server.machine.send(Task.of(machine, () -> seat.receive(server, report)), leavesNanos);
+      }
     }
   }
 }

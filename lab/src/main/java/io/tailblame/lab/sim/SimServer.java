@@ -12,14 +12,18 @@ import io.tailblame.engine.PeerMessage.Wanted;
 import io.tailblame.engine.Pool;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Usage;
+import io.tailblame.lab.check.FaultLog;
+import io.tailblame.lab.scenario.Deploy;
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.policy.Policy;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -28,16 +32,30 @@ import org.jspecify.annotations.Nullable;
 /** One server's machine: its disk, its faults, and whichever run of its process is alive. */
 final class SimServer {
   private static final long AUDIT_NANOS = 1_000_000_000L;
+  private static final long DRAIN_POLL_NANOS = 10_000_000;
 
   /** One run of the process. */
   @SuppressWarnings("ArrayRecordComponent") // Read for every lookup.
   record Run(
       Host host, Engine engine, Backend[] backends, Reporter reporter, @Nullable Pool pool) {}
 
+  private static final class Deploying {
+    final Deploy deploy;
+    final Runnable ready;
+    final FaultLog.Entry noted;
+    boolean exited;
+    boolean mayStart;
+
+    Deploying(Deploy deploy, Runnable ready, FaultLog.Entry noted) {
+      this.deploy = deploy;
+      this.ready = ready;
+      this.noted = noted;
+    }
+  }
+
   final World world;
   final Host machine;
   final int index;
-  final String name;
   final Versions[] versions;
   final Tally tally;
   final Set<OpenPage> open = new LinkedHashSet<>();
@@ -48,9 +66,14 @@ final class SimServer {
   private final List<SimBackend> backends;
   private final SimCell cell;
   private final SimControl control;
+  private final Queue<Runnable> laterDeploys = new ArrayDeque<>();
+  private String name;
   private Policy saved = Policy.INITIAL;
   private int starts;
   private @Nullable Run run;
+
+  /** The deploy that is under way, from its signal until the server is ready again. */
+  private @Nullable Deploying deploying;
 
   SimServer(
       World world,
@@ -68,7 +91,6 @@ final class SimServer {
     name = "server-" + index;
     versions = backends.stream().map(backend -> backend.writes.versions).toArray(Versions[]::new);
     tally = new Tally(backends.size());
-    machine.at(0, this::followTimeline);
     machine.repeat(0, AUDIT_NANOS, this::audit);
     for (Spell spell : world.timeline.spells(Effect.RESTART_SERVERS, index)) {
       scheduleFault(spell, "killed", this::kill);
@@ -82,6 +104,16 @@ final class SimServer {
     world.checker.faults().hit(index, name + " " + what, spell.startNanos()).end(spell.endNanos());
     machine.at(spell.startNanos(), begin);
     machine.at(spell.endNanos(), this::followTimeline);
+  }
+
+  /** Returns its id, which is new after it has been replaced. */
+  String name() {
+    return name;
+  }
+
+  /** Returns whether what it sends now can reach another server. */
+  boolean reaches(SimServer other) {
+    return !world.timeline.split(index, other.index, machine.nanos());
   }
 
   /** Returns the process, or null while it is dead. */
@@ -113,8 +145,10 @@ final class SimServer {
     asked.clear();
   }
 
-  private void followTimeline() {
-    if (run == null && !world.timeline.serverDown(index, machine.nanos())) {
+  /** Starts, freezes or wakes the process, as the time requires. */
+  void followTimeline() {
+    boolean held = deploying != null && !deploying.mayStart;
+    if (run == null && !held && !world.timeline.serverDown(index, machine.nanos())) {
       start();
     }
     if (run != null) {
@@ -140,6 +174,75 @@ final class SimServer {
     run = new Run(host, engine, added, reporter, pool);
     control.startReports(this, run, incarnation);
     audit();
+    onStarted(this::becameReady);
+  }
+
+  /** What a process does between its start and saying that it is ready for pages. */
+  private static void onStarted(Runnable ready) {
+    ready.run();
+  }
+
+  /** What a process does between SIGTERM and its exit. */
+  private void onSigterm(Run current, Runnable exit) {
+    if (open.isEmpty()) {
+      control.sendLastReport(this, current);
+      exit.run();
+    } else {
+      current.host().schedule(DRAIN_POLL_NANOS, () -> onSigterm(current, exit));
+    }
+  }
+
+  /** Signals the process, starts it again after its exit, and runs {@code ready} once it is. */
+  void deploy(Deploy deploy, Runnable ready) {
+    if (deploying != null) {
+      laterDeploys.add(() -> deploy(deploy, ready));
+      return;
+    }
+    Deploying begun =
+        new Deploying(
+            deploy, ready, world.checker.faults().note(name + " deployed", machine.nanos()));
+    deploying = begun;
+    machine.schedule(
+        run == null ? 0 : Deploy.GRACE_NANOS,
+        () -> {
+          if (!begun.exited) {
+            kill();
+          }
+        });
+    receive(current -> onSigterm(current, this::kill));
+  }
+
+  private void restartAfter(Deploying stopped) {
+    stopped.exited = true;
+    machine.schedule(
+        stopped.deploy.downNanos(),
+        () -> {
+          if (stopped.deploy.newMachines()) {
+            moveToNewMachine();
+          }
+          stopped.mayStart = true;
+          followTimeline();
+        });
+  }
+
+  private void moveToNewMachine() {
+    name = "server-" + index + "." + starts;
+    saved = Policy.INITIAL;
+    world.checker.diskLost(index, machine.nanos());
+    if (world.setup.allocator().pooling()) {
+      cell.members.announce(this);
+    }
+  }
+
+  private void becameReady() {
+    if (deploying != null && deploying.mayStart) {
+      deploying.noted.end(machine.nanos());
+      deploying.ready.run();
+      deploying = null;
+      if (!laterDeploys.isEmpty()) {
+        machine.schedule(0, laterDeploys.remove());
+      }
+    }
   }
 
   private BackendSettings settings(Host host, SimBackend backend, SplittableRandom service) {
@@ -156,6 +259,9 @@ final class SimServer {
       run = null;
       abandonPages();
       cell.disconnect(this);
+    }
+    if (deploying != null && !deploying.exited) {
+      restartAfter(deploying);
     }
   }
 

@@ -1,13 +1,10 @@
 package io.tailblame.lab.sim;
 
-import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
-
 import io.tailblame.lab.check.Verdict;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
-import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.lab.traffic.Workload;
 import io.tailblame.server.dashboard.Dashboard;
 import java.io.PrintWriter;
@@ -24,25 +21,22 @@ public final class Simulation {
   private static final int CELL_SERVERS = 64;
 
   private final World world;
-  private final Workload workload;
   private final VirtualTime time;
   private final int threads;
   private final SimControl control;
-  private final Host clients;
+  private final Balancer balancer;
   private final List<SimBackend> backends = new ArrayList<>();
   private final List<SimServer> servers = new ArrayList<>();
-  private long postedNanos;
   private long fetches;
   private long servedBytes;
   private long peerBytes;
 
   public Simulation(
       Scenario scenario, Timeline timeline, Workload workload, Setup setup, int threads) {
-    this.workload = workload;
     world = new World(scenario, timeline, setup);
     time = new VirtualTime(setup.stepNanos(), setup.allocator().pooling());
     this.threads = threads;
-    clients = time.newServer();
+    balancer = new Balancer(world, time.newServer(), workload, servers);
     control = new SimControl(world, time);
     for (int index = 0; index < scenario.backends().size(); index++) {
       backends.add(new SimBackend(world, time, index, workload));
@@ -72,8 +66,8 @@ public final class Simulation {
 
   /** Runs to the end, once, giving each window to {@code progress} when its pages are due. */
   public Summary run(Consumer<Window> progress) {
-    postPages();
-    clients.repeat(HOP_NANOS, time.stepNanos, this::postPages);
+    servers.forEach(SimServer::followTimeline); // First, so that a page at time 0 finds them up.
+    balancer.start();
     for (int window = 0; window < world.scores.windows(); window++) {
       int ended = window;
       long endNanos = world.scores.windowEndNanos(window);
@@ -95,21 +89,6 @@ public final class Simulation {
    */
   public @Nullable Summary healthyServers() {
     return world.healthyScores == null ? null : world.healthyScores.summary(verdict());
-  }
-
-  /**
-   * Draws the next step's pages while the servers run. The cache is embedded in the client, so a
-   * page reaches its server as it arrives.
-   */
-  private void postPages() {
-    while (postedNanos < clients.nanos() + 2 * time.stepNanos) {
-      PageRequest page = workload.next();
-      postedNanos = page == null ? Long.MAX_VALUE : page.arrivalNanos();
-      if (page != null) {
-        OpenPage open = new OpenPage(servers.get(page.server()), page);
-        clients.gathering(() -> clients.send(open, postedNanos - HOP_NANOS));
-      }
-    }
   }
 
   private void countTraffic(long nanos) {

@@ -2,6 +2,7 @@ package io.tailblame.lab.traffic;
 
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 
@@ -27,11 +28,36 @@ public final class Router {
     if (!timeline.serverDown(server, nanos)) {
       return server;
     }
+    double choice = byProduct ? Seeds.fraction(2, product) : random.nextDouble();
+    return standIn(server, nanos, choice, other -> false);
+  }
+
+  /** Returns the page, sent to another server if a deploy has taken its own away. */
+  public PageRequest avoiding(IntPredicate away, PageRequest page) {
+    if (!away.test(page.server())) {
+      return page;
+    }
+    boolean byProduct = scenario.pages().routeByProduct() && page.lookups() > 0;
+    double choice = Seeds.fraction(3, byProduct ? productOf(page) : page.arrivalNanos());
+    int server = standIn(page.server(), page.arrivalNanos(), choice, away);
+    return new PageRequest(page.arrivalNanos(), server, page.backends(), page.ids());
+  }
+
+  /** Returns the first key that goes by the page's product, or else its first key. */
+  private long productOf(PageRequest page) {
+    for (int i = 0; i < page.lookups(); i++) {
+      if (scenario.backends().get(page.backends()[i]).byProduct()) {
+        return page.ids()[i];
+      }
+    }
+    return page.ids()[0];
+  }
+
+  private int standIn(int server, long nanos, double choice, IntPredicate away) {
     int[] up =
         IntStream.range(0, scenario.servers())
-            .filter(other -> !timeline.serverDown(other, nanos))
+            .filter(other -> !timeline.serverDown(other, nanos) && !away.test(other))
             .toArray();
-    double choice = byProduct ? Seeds.fraction(2, product) : random.nextDouble();
     return up.length == 0 ? server : up[(int) (choice * up.length)];
   }
 }

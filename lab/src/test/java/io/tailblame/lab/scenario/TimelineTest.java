@@ -3,6 +3,7 @@ package io.tailblame.lab.scenario;
 import static io.tailblame.lab.scenario.Scenarios.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,24 @@ class TimelineTest {
     assertThat(IntStream.range(0, 4).filter(s -> timeline.serverDown(s, 2 * SECOND)))
         .containsExactly(0, 1, 3);
     assertThat(IntStream.range(0, 4).filter(s -> timeline.serverDown(s, 3 * SECOND))).isEmpty();
+  }
+
+  @Test
+  void aDeployTakesTheNextServersInGroups() {
+    assertThat(of("at: 1s, for: 2s, every: 10s, replace_servers: 3, at_a_time: 2").deploys())
+        .containsExactly(
+            new Deploy(SECOND, List.of(List.of(0, 1), List.of(2)), 2 * SECOND, true),
+            new Deploy(11 * SECOND, List.of(List.of(3, 0), List.of(1)), 2 * SECOND, true));
+    assertThat(of("at: 1s, deploy_servers: 2").deploys())
+        .containsExactly(new Deploy(SECOND, List.of(List.of(0, 1)), 0, false));
+  }
+
+  @Test
+  void aSplitLiesBetweenTheFirstServersAndTheRest() {
+    Timeline timeline = of("at: 1s, for: 2s, split_servers: 2");
+    assertThat(IntStream.range(0, 4).filter(s -> timeline.split(1, s, SECOND)))
+        .containsExactly(2, 3);
+    assertThat(timeline.split(1, 2, 3 * SECOND)).isFalse();
   }
 
   @Test

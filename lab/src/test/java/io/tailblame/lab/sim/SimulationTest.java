@@ -23,18 +23,25 @@ import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageGenerator;
+import io.tailblame.lab.traffic.PageLog;
 import io.tailblame.lab.traffic.WriteGenerator;
 import io.tailblame.policy.Allocation;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -110,6 +117,76 @@ class SimulationTest {
                  workers: 200, service: 2ms}
             """);
     assertThat(run(scenario, pooled, 3)).isEqualTo(run(scenario, pooled, 1));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deploy_servers", "replace_servers"})
+  void aDeployFailsNoPage(String effect) {
+    stepNanos = VirtualTime.SHORT_STEP_NANOS;
+    Scenario scenario = Scenarios.withEvents("at: 6s, for: 1s, at_a_time: 2, " + effect + ": 4");
+    AtomicInteger starts = new AtomicInteger();
+    Summary summary =
+        simulation(
+                scenario,
+                true,
+                1,
+                bytes -> {
+                  starts.incrementAndGet();
+                  return ArenaStore.sizesOnly(bytes);
+                })
+            .run(windows::add);
+    assertThat(starts).hasValue(8);
+    assertThat(summary.failedPages()).isZero();
+    assertThat(summary.verdict().evidence()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deploysThatMeetOtherFaultsKeepThePromisesAndThreadsChangeNothing(boolean pooled) {
+    stepNanos = VirtualTime.SHORT_STEP_NANOS;
+    Scenario scenario =
+        Scenarios.withEvents(
+            "at: 3s, for: 2s, deploy_servers: 4, at_a_time: 1",
+            "at: 4s, for: 1s, replace_servers: 3, at_a_time: 2",
+            "at: 6s, for: 2s, every: 5s, restart_servers: 2",
+            "at: 2s, for: 3s, pause_servers: 1",
+            "at: 12s, for: 7s, split_servers: 2");
+    Summary summary = run(scenario, pooled, 1);
+    assertThat(summary.verdict().evidence()).isEmpty();
+    assertThat(run(scenario, pooled, 3)).isEqualTo(summary);
+  }
+
+  @Test
+  void theSidesOfASplitFetchForThemselves() {
+    stepNanos = VirtualTime.SHORT_STEP_NANOS;
+    Summary whole = run(Scenarios.withEvents(), true, 1);
+    Summary split = run(Scenarios.withEvents("at: 4s, split_servers: 2"), true, 1);
+    assertThat(split.failedPages()).isZero();
+    assertThat(split.missRatio()).isGreaterThan(1.1 * whole.missRatio());
+  }
+
+  @Test
+  void aReplayWithNoWarmUpServesItsFirstPage(@TempDir Path folder) throws IOException {
+    stepNanos = VirtualTime.SHORT_STEP_NANOS;
+    Path file = folder.resolve("pages.jsonl");
+    Files.write(file, IntStream.range(0, 20).mapToObj(SimulationTest::loggedPage).toList());
+    Scenario whole = Scenarios.withEvents().withRun(1, 0, 10 * SECOND);
+    PageLog log = PageLog.read(file, whole);
+    Scenario scenario = log.fit(whole);
+    Timeline timeline = new Timeline(scenario);
+    Setup setup = setup(scenario, true, ArenaStore::sizesOnly);
+    Summary summary =
+        new Simulation(scenario, timeline, log.replay(scenario, timeline), setup, 1)
+            .run(windows::add);
+    assertThat(windows.stream().mapToLong(Window::pages).sum()).isEqualTo(20);
+    assertThat(summary.failedPages()).isZero();
+  }
+
+  private static String loggedPage(int number) {
+    return """
+        {"time": %d.%d, "lookups": [{"backend": "price", "key": %d, "size": 100}]}\
+        """
+        .formatted(number / 10, number % 10, number);
   }
 
   @Test
