@@ -142,6 +142,7 @@ final class ControlLink implements AutoCloseable {
   private final class Handler implements LinkHandler {
     @Override
     public void opened(Link link) {
+      ControlCodec.checkFormat(link.format());
       LOG.info("Reporting to controller {}", link.remoteName());
       links.add(link);
       thread.execute(() -> report(false));
@@ -149,7 +150,7 @@ final class ControlLink implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
-      Directive directive = ControlCodec.readDirective(frame, link.format());
+      Directive directive = ControlCodec.readDirective(frame);
       synchronized (reporter) {
         reporter.receive(directive, Clock.SYSTEM.nanos());
       }

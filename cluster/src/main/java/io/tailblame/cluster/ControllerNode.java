@@ -120,8 +120,7 @@ public final class ControllerNode implements AutoCloseable {
 
   private void send(String server, Directive directive) {
     Link link = links.get(server);
-    if (link != null
-        && !link.send(1024, out -> ControlCodec.writeDirective(out, directive, link.format()))) {
+    if (link != null && !link.send(1024, out -> ControlCodec.writeDirective(out, directive))) {
       links.remove(server, link);
     }
   }
@@ -134,8 +133,13 @@ public final class ControllerNode implements AutoCloseable {
 
   private final class Handler implements LinkHandler {
     @Override
+    public void opened(Link link) {
+      ControlCodec.checkFormat(link.format());
+    }
+
+    @Override
     public void received(Link link, ByteBuf frame) {
-      Report report = ControlCodec.readReport(frame, link.format());
+      Report report = ControlCodec.readReport(frame);
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),

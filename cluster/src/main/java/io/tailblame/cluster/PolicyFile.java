@@ -68,7 +68,7 @@ final class PolicyFile {
 
   static ByteBuffer encode(Policy policy) {
     ByteBuf out = Unpooled.buffer().writeInt(MAGIC).writeByte(FORMAT);
-    ControlCodec.writePolicy(out, policy, FORMAT);
+    ControlCodec.writePolicy(out, policy);
     return out.writeInt(checksum(out.nioBuffer())).nioBuffer();
   }
 
@@ -81,10 +81,10 @@ final class PolicyFile {
       throw new IllegalArgumentException("it is damaged");
     }
     int format = in.readUnsignedByte();
-    if (format < 1 || format > FORMAT) {
-      throw new IllegalArgumentException("it is in format " + format + ", not 1 to " + FORMAT);
+    if (format != FORMAT) {
+      throw new IllegalArgumentException("it is in format " + format + ", not " + FORMAT);
     }
-    return ControlCodec.readPolicy(in, format);
+    return ControlCodec.readPolicy(in);
   }
 
   private static int checksum(ByteBuffer bytes) {

@@ -47,7 +47,7 @@ class ControlLinkTest {
     var measurements = new Recorder(1).measure(ArenaStore.sizesOnly(64 << 20), 0);
     Report report =
         new Reporter(new ServerId("s", 1, "", null)).report(Policy.INITIAL, measurements, 0);
-    List<Recording> links = List.of(new Recording(2), new Recording(1), new Recording(2));
+    List<Recording> links = List.of(new Recording(3), new Recording(2), new Recording(3));
 
     ControlLink.send(report, List.copyOf(links));
 

@@ -91,16 +91,12 @@ class SavedPolicyTest {
   }
 
   @Test
-  void loadsAFileThatVersionOneSaved() throws IOException {
+  void aFileInFormatOneMakesANewServer() throws IOException {
     String saved =
         "54424c5001000000000000000c0163fffffffffffffffb00020161e0dc2af0a204010162e0a712000001f056c8";
     Files.write(directory.resolve("policy"), ByteBufUtil.decodeHexDump(saved));
-    var shares = Map.of("a", new Share(700_000, 70_000, true), "b", new Share(300_000, 0, false));
 
-    assertThat(new PolicyFile(directory).load())
-        .isEqualTo(
-            new Policy(
-                new PolicyVersion(12, "c", -5), new Allocation(Allocation.Mode.LENDING, shares)));
+    assertThat(new PolicyFile(directory).load()).isEqualTo(Policy.INITIAL);
   }
 
   @Test

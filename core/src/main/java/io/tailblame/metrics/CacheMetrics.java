@@ -7,10 +7,10 @@ import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.LatencyScale;
 import io.tailblame.internal.stats.Measurements;
-import java.util.Map;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -23,18 +23,6 @@ import java.util.stream.IntStream;
 public final class CacheMetrics implements MeterBinder {
   /** The meters of one scrape share one measurement. */
   private static final long REUSE_NANOS = 100_000_000;
-
-  private static final Map<String, Counter> COUNTERS =
-      Map.of(
-          "tailblame.expired", Counter.EXPIRED,
-          "tailblame.failed.lookups", Counter.FAILED_LOOKUPS,
-          "tailblame.fetches", Counter.FETCHES,
-          "tailblame.fetch.failures", Counter.FETCH_FAILURES,
-          "tailblame.refreshes", Counter.REFRESHES,
-          "tailblame.peer.asks", Counter.PEER_ASKS,
-          "tailblame.peer.hits", Counter.PEER_HITS,
-          "tailblame.peer.bypasses", Counter.PEER_BYPASSES,
-          "tailblame.feed.resets", Counter.FEED_RESETS);
 
   private final Engine engine;
   private Measurements latest;
@@ -82,7 +70,18 @@ public final class CacheMetrics implements MeterBinder {
     meters.gauge(
         "tailblame.feed.age.seconds",
         of(name, b -> b.feedAgeNanos() < 0 ? Double.NaN : b.feedAgeNanos() / 1e9));
-    COUNTERS.forEach((meter, counter) -> meters.counter(meter, of(name, b -> b.count(counter))));
+    for (Counter counter : Counter.values()) {
+      if (counter.isShown()) {
+        String meter = "tailblame." + counter.label().replace('_', '.');
+        meters.counter(meter, of(name, b -> b.count(counter)));
+      }
+    }
+    for (Condition condition : Condition.values()) {
+      meters
+          .with("condition", condition.label())
+          .gauge(
+              "tailblame.condition", of(name, b -> b.conditions().containsKey(condition) ? 1 : 0));
+    }
   }
 
   private static ToDoubleFunction<Measurements> of(

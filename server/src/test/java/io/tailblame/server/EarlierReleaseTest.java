@@ -16,9 +16,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import picocli.CommandLine;
 
-/** Opens what release 0.1.0 read and wrote. If this fails, mend the code and not the files. */
+/** Opens what release 0.4.0 read and wrote. If this fails, mend the code and not the files. */
 class EarlierReleaseTest {
-  private static final Path FILES = Path.of("src/test/resources/release-0.1.0");
+  private static final Path FILES = Path.of("src/test/resources/release-0.4.0");
 
   @Test
   void itsFleetFileMeansTheSame() {
@@ -58,7 +58,7 @@ class EarlierReleaseTest {
       assertThat(client.call("INFO"))
           .asString()
           .contains(
-              "policy_version:2/controller-0/-4053400946548518464",
+              "policy_version:1/controller-0/6808054394872398644",
               "backend_a:target_bytes=" + (12 << 20),
               "backend_b:target_bytes=" + (4 << 20));
     }
@@ -67,9 +67,9 @@ class EarlierReleaseTest {
   @Test
   void statusDescribesItsProcesses() throws IOException {
     assertThat(describe("controller-status.json"))
-        .contains("controller controller-0: leading, tail-blame, policy 2", "1 of 1 servers heard");
+        .contains("controller controller-0: leading, tail-blame, policy 1", "1 of 1 servers heard");
     assertThat(describe("server-status.json"))
-        .contains("server server-0: a cache of 16MB, policy 2 from controller-0");
+        .contains("server server-0: a cache of 16MB, policy 1 from controller-0");
   }
 
   private static String describe(String name) throws IOException {

@@ -16,14 +16,14 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The bytes of reports, directives and policies, in the format that the caller gives. Readers throw
- * as those of {@link Wire} do.
+ * The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do.
  *
- * <p>Format 1 has no terms, prefetching or fetch budgets, so a policy that passes through it keeps
- * only its shares, each guaranteed in full. Nor do its reports list earlier policies.
+ * <p>Formats 2 and 3 differ only in the format of a report's measurements.
  */
 public final class ControlCodec {
-  public static final Protocol PROTOCOL = new Protocol("control", 2, 4 << 20);
+  public static final Protocol PROTOCOL = new Protocol("control", 3, 4 << 20);
+
+  private static final int OLDEST_FORMAT = 2;
 
   /** In the order of their numbers on the wire. */
   private static final List<Allocation.Mode> MODES =
@@ -34,105 +34,105 @@ public final class ControlCodec {
 
   private ControlCodec() {}
 
-  public static void writeReport(ByteBuf out, Report report, int format) {
-    writeServer(out, report.server());
-    writePolicy(out.writeLong(report.sequence()), report.applied(), format);
-    out.writeLong(report.appliedForNanos());
-    Wire.writeList(out, report.echoes(), ControlCodec::writeEcho);
-    Wire.writeBytes(out, report.measurements().toBytes());
-    out.writeLong(report.learnedSteps());
-    Wire.writeOptional(out, report.learned(), ControlCodec::writeLearned);
-    out.writeBoolean(report.leaving());
-    if (format > 1) {
-      Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
+  /** Refuses a link whose other end is too old. */
+  public static void checkFormat(int format) {
+    if (format < OLDEST_FORMAT) {
+      throw new IllegalArgumentException(
+          "the other end speaks control format "
+              + format
+              + ": upgrade it to release 0.4.0 or later");
     }
   }
 
-  public static Report readReport(ByteBuf in, int format) {
+  public static void writeReport(ByteBuf out, Report report, int format) {
+    writeServer(out, report.server());
+    writePolicy(out.writeLong(report.sequence()), report.applied());
+    out.writeLong(report.appliedForNanos());
+    Wire.writeList(out, report.echoes(), ControlCodec::writeEcho);
+    Measurements measured = report.measurements();
+    Wire.writeBytes(
+        out, format == OLDEST_FORMAT ? measured.toBytesInFormatOne() : measured.toBytes());
+    out.writeLong(report.learnedSteps());
+    Wire.writeOptional(out, report.learned(), ControlCodec::writeLearned);
+    out.writeBoolean(report.leaving());
+    Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
+  }
+
+  public static Report readReport(ByteBuf in) {
     return new Report(
         readServer(in),
         Wire.readNonNegative(in),
-        readPolicy(in, format),
+        readPolicy(in),
         Wire.readNonNegative(in),
         Wire.readList(in, Reporter.MAX_CONTROLLERS, ControlCodec::readEcho),
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
-        format > 1
-            ? Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied)
-            : List.of());
+        Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied));
   }
 
-  public static void writeDirective(ByteBuf out, Directive directive, int format) {
+  public static void writeDirective(ByteBuf out, Directive directive) {
     writeController(out, directive.controller());
     Wire.writeCount(out, directive.leads());
     out.writeLong(directive.tickNanos()).writeLong(directive.reportEveryNanos());
-    Wire.writeOptional(out, directive.policy(), (to, policy) -> writePolicy(to, policy, format));
+    Wire.writeOptional(out, directive.policy(), ControlCodec::writePolicy);
     Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
     out.writeBoolean(directive.wantsLearned());
     Wire.writeList(out, directive.cell(), ControlCodec::writeServer);
   }
 
-  public static Directive readDirective(ByteBuf in, int format) {
+  public static Directive readDirective(ByteBuf in) {
     return new Directive(
         readController(in),
         Wire.readCount(in, Integer.MAX_VALUE),
         Wire.readNonNegative(in),
         Wire.readNonNegative(in),
-        Wire.readOptional(in, from -> readPolicy(from, format)),
+        Wire.readOptional(in, ControlCodec::readPolicy),
         Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
         Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer));
   }
 
-  public static void writePolicy(ByteBuf out, Policy policy, int format) {
+  public static void writePolicy(ByteBuf out, Policy policy) {
     writeVersion(out, policy.version());
     Wire.writeCount(out, MODES.indexOf(policy.allocation().mode()));
-    Wire.writeList(
-        out, policy.allocation().shares().entrySet(), (to, share) -> writeShare(to, share, format));
-    if (format > 1) {
-      Wire.writeList(out, policy.allocation().fetchBudgets().entrySet(), ControlCodec::writeBudget);
-    }
+    Wire.writeList(out, policy.allocation().shares().entrySet(), ControlCodec::writeShare);
+    Wire.writeList(out, policy.allocation().fetchBudgets().entrySet(), ControlCodec::writeBudget);
   }
 
   /** Reads a policy. One whose shares do not fit in a cache is malformed. */
-  public static Policy readPolicy(ByteBuf in, int format) {
+  public static Policy readPolicy(ByteBuf in) {
     PolicyVersion version = readVersion(in);
     Allocation.Mode mode = MODES.get(Wire.readCount(in, MODES.size() - 1));
     Map<String, Share> shares = new TreeMap<>();
     for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
-      shares.put(Wire.readText(in), readShare(in, format));
+      shares.put(Wire.readText(in), readShare(in));
     }
     Map<String, Float> budgets = new TreeMap<>();
-    int budgetCount = format > 1 ? Wire.readCount(in, Measurements.MAX_BACKENDS) : 0;
-    for (int left = budgetCount; left > 0; left--) {
+    for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
       budgets.put(Wire.readText(in), in.readFloat());
     }
     return new Policy(version, new Allocation(mode, shares, budgets));
   }
 
-  private static void writeShare(ByteBuf out, Map.Entry<String, Share> share, int format) {
+  private static void writeShare(ByteBuf out, Map.Entry<String, Share> share) {
     Wire.writeText(out, share.getKey());
     Wire.writeCount(out, share.getValue().millionths());
     Wire.writeCount(out, share.getValue().copyMillionths());
     out.writeBoolean(share.getValue().pooled());
-    if (format > 1) {
-      out.writeBoolean(share.getValue().prefetched());
-      Terms terms = share.getValue().terms();
-      Wire.writeCount(out, terms.leastMillionths());
-      Wire.writeCount(out, terms.mostMillionths());
-      out.writeFloat(terms.missCost());
-    }
+    out.writeBoolean(share.getValue().prefetched());
+    Terms terms = share.getValue().terms();
+    Wire.writeCount(out, terms.leastMillionths());
+    Wire.writeCount(out, terms.mostMillionths());
+    out.writeFloat(terms.missCost());
   }
 
-  private static Share readShare(ByteBuf in, int format) {
+  private static Share readShare(ByteBuf in) {
     int millionths = Wire.readCount(in, Share.WHOLE);
     int copyMillionths = Wire.readCount(in, Share.WHOLE);
     boolean pooled = in.readBoolean();
-    return format > 1
-        ? new Share(millionths, copyMillionths, pooled, in.readBoolean(), readTerms(in))
-        : new Share(millionths, copyMillionths, pooled);
+    return new Share(millionths, copyMillionths, pooled, in.readBoolean(), readTerms(in));
   }
 
   private static Terms readTerms(ByteBuf in) {

@@ -72,7 +72,7 @@ class ControlCodecTest {
   @Test
   void aReportSurvivesTheWire() {
     byte[] bytes = report(1, FORMAT);
-    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes), FORMAT);
+    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes));
 
     assertThat(read.server()).isEqualTo(SERVER);
     assertThat(read.applied()).isEqualTo(POLICY);
@@ -80,15 +80,15 @@ class ControlCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {2, 3})
   void noReportThatParsesCanStopAControllersRound(int format) {
-    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)), format);
+    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)));
     var settings =
         new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(SECOND), false);
     Fuzz.parser(
         List.of(report(2, format)),
         input -> {
-          Report second = ControlCodec.readReport(input, format);
+          Report second = ControlCodec.readReport(input);
           try {
             Controller controller = new Controller(CONTROLLER, settings, (to, directive) -> {}, 0);
             controller.receive(first, 0);
@@ -106,9 +106,9 @@ class ControlCodecTest {
   @ValueSource(longs = {Long.MAX_VALUE, Long.MAX_VALUE - 1})
   void refusesAVersionThatLeavesNoRoomAboveIt(long counter) {
     Policy last = new Policy(new PolicyVersion(counter, "c", -5), POLICY.allocation());
-    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writePolicy(out, last, FORMAT));
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writePolicy(out, last));
 
-    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), FORMAT))
+    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes)))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContaining("counter");
   }
@@ -117,28 +117,22 @@ class ControlCodecTest {
   void aDirectiveSurvivesTheWireAndFuzzing() {
     Directive directive =
         new Directive(CONTROLLER, 40, 77, SECOND, POLICY, LEARNED, true, List.of(SERVER));
-    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, FORMAT));
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive));
 
-    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes), FORMAT))
+    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes)))
         .usingRecursiveComparison()
         .isEqualTo(directive);
-    Fuzz.parser(List.of(bytes), input -> ControlCodec.readDirective(input, FORMAT));
-    byte[] older = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, 1));
-    Fuzz.parser(List.of(older), input -> ControlCodec.readDirective(input, 1));
+    Fuzz.parser(List.of(bytes), ControlCodec::readDirective);
   }
 
   @Test
-  void aProcessThatKnowsOnlyFormatOneGetsTheShares() {
-    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writePolicy(out, POLICY, 1));
-    var shares = Map.of("a", new Share(700_000, 1, true), "é", new Share(300_000, 0, false));
-
-    assertThat(ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), 1))
-        .isEqualTo(new Policy(POLICY.version(), new Allocation(Allocation.Mode.LENDING, shares)));
+  void refusesALinkInFormatOneAndNamesTheFix() {
+    ControlCodec.checkFormat(2);
+    assertThatThrownBy(() -> ControlCodec.checkFormat(1)).hasMessageContaining("upgrade it");
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void refusesAPolicyThatDoesNotFit(int format) {
+  @Test
+  void refusesAPolicyThatDoesNotFit() {
     byte[] bytes =
         Fuzz.bytes(
             out -> {
@@ -147,15 +141,12 @@ class ControlCodecTest {
               for (String backend : List.of("a", "b")) {
                 Wire.writeText(out, backend);
                 Wire.writeCount(out, 500_001);
-                out.writeZero(2);
-                if (format > 1) {
-                  out.writeZero(3).writeFloat(1);
-                }
+                out.writeZero(5).writeFloat(1);
               }
-              out.writeZero(format - 1);
+              out.writeZero(1);
             });
 
-    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), format))
+    assertThatThrownBy(() -> ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes)))
         .hasMessageContaining("shares sum to 1000002");
   }
 }

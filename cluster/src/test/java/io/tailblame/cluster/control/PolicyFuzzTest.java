@@ -50,24 +50,15 @@ class PolicyFuzzTest {
   }
 
   @Test
-  void anyPolicyThatParsesInFormatOneIsSafeToApply() {
-    fuzz(1);
-  }
-
-  @Test
-  void anyPolicyThatParsesInFormatTwoIsSafeToApply() {
-    fuzz(2);
-  }
-
-  private void fuzz(int format) {
-    Fuzzer.of(POLICIES.stream().map(policy -> bytes(policy, format)).toList())
+  void anyPolicyThatParsesIsSafeToApply() {
+    Fuzzer.of(POLICIES.stream().map(PolicyFuzzTest::bytes).toList())
         .refusingWith(IllegalArgumentException.class)
         .refusingWith(IndexOutOfBoundsException.class)
         .run(
             input -> {
-              Policy policy = read(input, format);
+              Policy policy = read(input);
               try {
-                assertThat(read(bytes(policy, format), format)).isEqualTo(policy);
+                assertThat(read(bytes(policy))).isEqualTo(policy);
                 store.allocate(policy.allocation());
                 writeAndCheck();
               } catch (RuntimeException e) {
@@ -93,11 +84,11 @@ class PolicyFuzzTest {
     assertThat(usage.stream().mapToLong(Usage::heldBytes).sum()).isBetween(0L, CAPACITY_BYTES);
   }
 
-  private static byte[] bytes(Policy policy, int format) {
-    return Fuzz.bytes(out -> ControlCodec.writePolicy(out, policy, format));
+  private static byte[] bytes(Policy policy) {
+    return Fuzz.bytes(out -> ControlCodec.writePolicy(out, policy));
   }
 
-  private static Policy read(byte[] bytes, int format) {
-    return ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes), format);
+  private static Policy read(byte[] bytes) {
+    return ControlCodec.readPolicy(Unpooled.wrappedBuffer(bytes));
   }
 }

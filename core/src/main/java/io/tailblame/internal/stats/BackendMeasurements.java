@@ -2,6 +2,7 @@ package io.tailblame.internal.stats;
 
 import io.tailblame.internal.store.Usage;
 import java.util.List;
+import java.util.Map;
 
 /**
  * One backend's part of {@link Measurements}.
@@ -10,11 +11,18 @@ import java.util.List;
  * @param counters by {@link Counter}
  * @param series by {@link Series}
  * @param feedAgeNanos the age of the feed's last evidence, or negative if there is no feed
+ * @param conditions those that hold now, each with its reason
  */
 public record BackendMeasurements(
-    long opening, Counts counters, List<Counts> series, Usage usage, long feedAgeNanos) {
+    long opening,
+    Counts counters,
+    List<Counts> series,
+    Usage usage,
+    long feedAgeNanos,
+    Map<Condition, String> conditions) {
   public BackendMeasurements {
     series = List.copyOf(series);
+    conditions = Map.copyOf(conditions);
   }
 
   public long count(Counter counter) {

@@ -3,6 +3,8 @@ package io.tailblame.internal.stats;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Counts what happens to one backend, apart from pages' lookups. Any thread may call it. */
 public final class BackendRecorder {
@@ -26,6 +28,7 @@ public final class BackendRecorder {
   private final StripedCounts blocked = new StripedCounts(LatencyScale.BUCKETS);
   private final StripedCounts alsoBlocked = new StripedCounts(LatencyScale.BUCKETS);
   private final StripedCounts fetchLatency = new StripedCounts(LatencyScale.BUCKETS);
+  private final Map<Condition, String> conditions = new ConcurrentHashMap<>();
   private volatile long feedAgeNanos = -1;
 
   /** Guarded by the recorder. */
@@ -82,6 +85,16 @@ public final class BackendRecorder {
     add(counter, 1);
   }
 
+  /** Notes that a condition holds until {@link #end}. The reason is shown to the operator. */
+  public void begin(Condition condition, String reason) {
+    int length = Math.min(reason.length(), Condition.MAX_REASON_CHARS);
+    conditions.put(condition, reason.substring(0, length));
+  }
+
+  public void end(Condition condition) {
+    conditions.remove(condition);
+  }
+
   /** Sets the age of the feed's last evidence. A negative one says that there is no feed. */
   public void feedAge(long nanos) {
     feedAgeNanos = nanos;
@@ -92,7 +105,8 @@ public final class BackendRecorder {
     recorder.close(this);
   }
 
-  void add(Counter counter, long amount) {
+  /** Counts several events at once. */
+  public void add(Counter counter, long amount) {
     counters.add(counter.index(), amount);
   }
 
@@ -123,6 +137,7 @@ public final class BackendRecorder {
       homeKeys.expireAll();
       copyKeys.expireAll();
     }
-    return new BackendMeasurements(opening, counters.sums(), series, usage, feedAgeNanos);
+    return new BackendMeasurements(
+        opening, counters.sums(), series, usage, feedAgeNanos, conditions);
   }
 }

@@ -1,6 +1,13 @@
 package io.tailblame.internal.stats;
 
-/** The events that are counted for each backend. Their order is part of the report format. */
+import java.util.Locale;
+
+/**
+ * The events that are counted for each backend. Their order is part of the report format.
+ *
+ * <p>To add one, put it last, and count it with {@link BackendRecorder#count}. It is then in the
+ * metrics, in {@code status} and on the dashboard, under its {@link #label}.
+ */
 public enum Counter {
   /** Lookups by this server's own pages. */
   LOOKUPS,
@@ -64,5 +71,18 @@ public enum Counter {
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
   public int index() {
     return ordinal();
+  }
+
+  /** Returns its name for an operator, such as {@code peer_asks}. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns false for one that is shown only as part of another figure, such as a hit ratio. */
+  public boolean isShown() {
+    return switch (this) {
+      case LOOKUPS, HITS, COPY_LOOKUPS, FETCHES_ENDED, FETCH_MICROS, HOPS, HOP_MICROS -> false;
+      default -> true;
+    };
   }
 }

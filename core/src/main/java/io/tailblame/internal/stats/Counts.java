@@ -54,6 +54,11 @@ public final class Counts {
     return to;
   }
 
+  /** Returns the counts at the indexes under {@code length}. */
+  Counts first(int length) {
+    return to <= length ? this : of(IntStream.range(0, length).mapToLong(this::get).toArray());
+  }
+
   byte[] packed() {
     return packed;
   }

@@ -14,22 +14,31 @@ import java.util.Map;
 /**
  * The bytes of {@link Measurements}: a format version, then every field in order as an unsigned
  * LEB128 number. A row of counts is its first index, its length and its values.
+ *
+ * <p>A reader skips counters and conditions that it does not know, so adding one needs no new
+ * version. Format 1 has no conditions, and its readers refuse more than 20 counters.
  */
 final class MeasurementsCodec {
-  private static final int VERSION = 1;
-  private static final int COUNTERS = Counter.values().length;
-  private static final List<Series> SERIES = List.of(Series.values());
+  static final int VERSION = 2;
   static final int MAX_NUMBER_BYTES = 9;
 
+  private static final int COUNTERS_IN_FORMAT_ONE = 20;
+  private static final int MAX_KINDS = 255;
+  private static final List<Condition> CONDITIONS = List.of(Condition.values());
+  private static final int COUNTERS = Counter.values().length;
+  private static final List<Series> SERIES = List.of(Series.values());
+
   private ByteBuffer buffer;
+  private long version;
 
   private MeasurementsCodec(ByteBuffer buffer) {
     this.buffer = buffer;
   }
 
-  static byte[] encode(Measurements all) {
+  static byte[] encode(Measurements all, int version) {
     var out = new MeasurementsCodec(ByteBuffer.allocate(512 * (1 + all.backends().size())));
-    out.put(VERSION).put(all.nanos()).put(all.capacityBytes()).put(all.pages());
+    out.version = version;
+    out.put(version).put(all.nanos()).put(all.capacityBytes()).put(all.pages());
     out.put(all.failedPages()).put(all.blockedByPeers()).put(all.blockedOutside());
     out.put(all.backends().size());
     all.backends().forEach(out::put);
@@ -47,14 +56,23 @@ final class MeasurementsCodec {
   }
 
   private void put(String name, BackendMeasurements backend) {
-    byte[] text = name.getBytes(UTF_8);
-    put(text.length).reserve(text.length).put(text);
-    put(backend.opening()).put(backend.counters());
+    put(name).put(backend.opening());
+    put(backend.counters().first(version == 1 ? COUNTERS_IN_FORMAT_ONE : MAX_KINDS));
     backend.series().forEach(this::put);
     Usage usage = backend.usage();
     put(usage.targetBytes()).put(usage.heldBytes()).put(usage.copyBytes());
     put(usage.liveBytes()).put(usage.entries()).put(usage.evictions());
     put(backend.feedAgeNanos() < 0 ? 0 : Math.min(backend.feedAgeNanos(), Long.MAX_VALUE - 1) + 1);
+    if (version > 1) {
+      put(backend.conditions().size());
+      backend.conditions().forEach((condition, reason) -> put(condition.index()).put(reason));
+    }
+  }
+
+  private MeasurementsCodec put(String text) {
+    byte[] bytes = text.getBytes(UTF_8);
+    put(bytes.length).reserve(bytes.length).put(bytes);
+    return this;
   }
 
   private MeasurementsCodec put(Counts counts) {
@@ -84,10 +102,10 @@ final class MeasurementsCodec {
   }
 
   private Measurements measurements() {
-    long version = number();
-    if (version != VERSION) {
+    version = number();
+    if (version < 1 || version > VERSION) {
       throw new IllegalArgumentException(
-          "the measurements are in format " + version + ", and this build reads " + VERSION);
+          "the measurements are in format " + version + ", and this build reads 1 to " + VERSION);
     }
     var all =
         new Measurements(
@@ -107,9 +125,7 @@ final class MeasurementsCodec {
   private Map<String, BackendMeasurements> backends() {
     Map<String, BackendMeasurements> backends = new HashMap<>();
     for (int left = atMost(Measurements.MAX_BACKENDS); left > 0; left--) {
-      byte[] name = new byte[atMost(Measurements.MAX_NAME_BYTES)];
-      buffer.get(name);
-      if (backends.put(new String(name, UTF_8), backend()) != null) {
+      if (backends.put(text(Measurements.MAX_NAME_BYTES), backend()) != null) {
         throw new IllegalArgumentException("the measurements name a backend twice");
       }
     }
@@ -118,13 +134,32 @@ final class MeasurementsCodec {
 
   private BackendMeasurements backend() {
     long opening = number();
-    Counts counters = counts(COUNTERS);
+    Counts counters = counts(MAX_KINDS).first(COUNTERS);
     List<Counts> series = new ArrayList<>(SERIES.size());
     for (Series which : SERIES) {
       series.add(counts(which.length()));
     }
     var usage = new Usage(number(), number(), number(), number(), number(), number());
-    return new BackendMeasurements(opening, counters, series, usage, number() - 1);
+    return new BackendMeasurements(opening, counters, series, usage, number() - 1, conditions());
+  }
+
+  private Map<Condition, String> conditions() {
+    int count = version == 1 ? 0 : atMost(MAX_KINDS);
+    Map<Condition, String> conditions = count == 0 ? Map.of() : new HashMap<>();
+    for (int left = count; left > 0; left--) {
+      int index = atMost(MAX_KINDS);
+      String reason = text(3 * Condition.MAX_REASON_CHARS);
+      if (index < CONDITIONS.size()) {
+        conditions.put(CONDITIONS.get(index), reason);
+      }
+    }
+    return conditions;
+  }
+
+  private String text(int maxBytes) {
+    byte[] bytes = new byte[atMost(maxBytes)];
+    buffer.get(bytes);
+    return new String(bytes, UTF_8);
   }
 
   private Counts counts(int length) {

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Tier;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -19,6 +21,31 @@ class MeasurementsTest {
   @Test
   void survivesTheTripThroughBytes() {
     assertThat(Measurements.fromBytes(SOME.toBytes())).isEqualTo(SOME);
+  }
+
+  @Test
+  void formatOneCarriesOnlyWhatItsReadersTake() {
+    BackendMeasurements read =
+        Measurements.fromBytes(withCounters(30).toBytesInFormatOne()).backends().get("a");
+
+    assertThat(read.counters().to()).isEqualTo(20);
+    assertThat(read.conditions()).isEmpty();
+  }
+
+  @Test
+  void skipsCountersThatALaterReleaseAdds() {
+    int known = Counter.values().length;
+
+    assertThat(Measurements.fromBytes(withCounters(known + 5).toBytes()))
+        .isEqualTo(withCounters(known));
+  }
+
+  private static Measurements withCounters(int length) {
+    BackendMeasurements some = SOME.backends().get("reviews");
+    Counts counters = Counts.of(LongStream.rangeClosed(1, length).toArray());
+    var backend =
+        new BackendMeasurements(0, counters, some.series(), some.usage(), 5, some.conditions());
+    return new Measurements(1, 1, Counts.NONE, 0, Counts.NONE, Counts.NONE, Map.of("a", backend));
   }
 
   @Test
@@ -56,6 +83,7 @@ class MeasurementsTest {
     var recorder = new Recorder(1);
     BackendRecorder[] backends = {recorder.open("reviews"), recorder.open("größe")};
     backends[0].feedAge(5);
+    backends[0].begin(Condition.REFILLING, "the feed has a gap");
     var random = new SplittableRandom(2);
     for (int i = 0; i < pages; i++) {
       BackendRecorder backend = backends[i % 2];

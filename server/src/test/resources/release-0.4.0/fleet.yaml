@@ -1,4 +1,4 @@
-# Every field that 0.1.0 read, but for tls, which needs a key. Do not edit.
+# A fleet file of version 1. Do not edit.
 version: 1
 cache: 32GB
 goal: 120ms

@@ -1,0 +1,43 @@
+package io.tailblame.internal.stats;
+
+import java.util.Locale;
+
+/**
+ * A state of a backend on one server that its operator should know of. Their order is part of the
+ * report format.
+ *
+ * <p>To add one, put it last, and mark it with {@link BackendRecorder#begin} and {@link
+ * BackendRecorder#end}. It is then in the metrics, in {@code status} and on the dashboard.
+ */
+public enum Condition {
+  /** Its entries were lost together, and are being fetched again. */
+  REFILLING("is refilling"),
+
+  /** Spot checks found changes that its feed left out. */
+  FEED_NOT_BELIEVED("has a feed that is not believed");
+
+  /** A longer reason is cut short. */
+  static final int MAX_REASON_CHARS = 300;
+
+  private final String phrase;
+
+  Condition(String phrase) {
+    this.phrase = phrase;
+  }
+
+  /** Returns the words that follow a backend's name in a sentence. */
+  public String phrase() {
+    return phrase;
+  }
+
+  /** Returns its name in metrics and JSON, such as {@code refilling}. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+
+  /** Returns its number in a report. */
+  @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
+  int index() {
+    return ordinal();
+  }
+}
