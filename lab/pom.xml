@@ -78,6 +78,9 @@
           <include>demo.yaml</include>
         </includes>
       </resource>
+      <resource>
+        <directory>../jvm</directory>
+      </resource>
     </resources>
   </build>
 

@@ -14,6 +14,7 @@ import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Router;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.load.Load;
+import io.tailblame.lab.load.Meter;
 import io.tailblame.lab.load.PageLoad;
 import io.tailblame.lab.load.PageLoad.Lateness;
 import io.tailblame.lab.load.RemoteLoad;
@@ -109,6 +110,7 @@ final class Bench {
         Load load = load(stage.run(), servers);
         Outages outages =
             new Outages(layout.isSpread() ? servers : List.of(), stage.run().checker().faults());
+        Meter meter = new Meter(scenario, stage.run().elapsedNanos(), fleet::cpuTime);
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
       Charts.announce(layout);
       Run run = stage.run();
@@ -123,7 +125,6 @@ final class Bench {
               outcome(pages);
             }
           });
-      extras.put("cores", progress.cores());
       Lateness lateness = outcome(pages);
       extras.putAll(load.figures());
       extras.put("acknowledged_writes", stage.writes().acknowledged());
@@ -134,6 +135,7 @@ final class Bench {
       extras.put("longest_page_ms", NANOSECONDS.toMillis(run.checker().longestPageNanos()));
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);
+      addCost(new Cost(meter.used(), scenario.durationNanos(), summary.lookupsPerSecond()));
       addSubset("undisturbed", run.undisturbed().summary(verdict), summary);
       addSubset("unfailed", run.unfailed().summary(verdict), summary);
       addLateness(lateness, verdict);
@@ -158,6 +160,14 @@ final class Bench {
       return pages.get();
     } catch (ExecutionException | InterruptedException e) {
       throw e.getCause() instanceof FleetException failure ? failure : new IllegalStateException(e);
+    }
+  }
+
+  private void addCost(Cost cost) {
+    extras.putAll(cost.figures());
+    if (cost.stillCompiling()) {
+      System.out.printf(
+          "%nThe servers were still compiling. To measure their cost, give a longer --warmup.%n");
     }
   }
 

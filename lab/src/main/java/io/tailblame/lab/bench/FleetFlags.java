@@ -2,8 +2,8 @@ package io.tailblame.lab.bench;
 
 import static java.util.Objects.requireNonNullElse;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.fleet.Launch;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Ports;
@@ -14,20 +14,25 @@ import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
-import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The flags that say how many processes run, and where. A bad one is a {@link ConfigException}. */
 final class FleetFlags {
   private static final int MAX_PORT = 65_535;
+  private static final int MAX_PAGES_A_SECOND = 1_000_000;
   private static final int MAX_HELPERS = 100;
   private static final int BACKENDS_A_PROCESS = 10;
-  private static final long LEAST_JVM_BYTES = 100 << 20;
+  private static final long LEAST_JVM_BYTES = 300 << 20;
 
   @Option(
       names = "--port",
@@ -40,6 +45,12 @@ final class FleetFlags {
       paramLabel = "N",
       description = "Replaces the number of servers, and scales traffic and workers with it.")
   private @Nullable Integer servers;
+
+  @Option(
+      names = "--rate",
+      paramLabel = "PAGES",
+      description = "Scales traffic to this peak of pages a second, and workers with it.")
+  private @Nullable Integer rate;
 
   @Option(
       names = "--shrink",
@@ -69,6 +80,18 @@ final class FleetFlags {
   private List<String> javaOptions = new ArrayList<>();
 
   @Option(
+      names = "--jars",
+      paramLabel = "DIR",
+      description = "Runs servers, relays and controllers from these jars of another release.")
+  private @Nullable Path jars;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "FIRST-LAST",
+      description = "Keeps servers, relays and controllers on these processors (Linux).")
+  private @Nullable String cpus;
+
+  @Option(
       names = "--servers-on",
       paramLabel = "HOST",
       split = ",",
@@ -96,14 +119,8 @@ final class FleetFlags {
       description = "With --servers-on: the machines that send the pages. Default: that of bench.")
   private List<String> loadHosts = new ArrayList<>();
 
-  /**
-   * Where no flag says otherwise, asks for two processes of every role, and gives servers the
-   * collector that {@code tailblame server} has. The serial one is cheaper, but pauses for up to
-   * 160 ms while pages pile up behind a hung backend.
-   */
+  /** Where no flag says otherwise, asks for two processes of every role. */
   void suitChaos(Scenario scenario) {
-    javaOptions.addAll(
-        0, List.of("-XX:-UseSerialGC", "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=5", "-Xms256m"));
     relays = requireNonNullElse(relays, 2);
     backendProcesses =
         requireNonNullElse(backendProcesses, Math.min(2, scenario.backends().size()));
@@ -130,11 +147,33 @@ final class FleetFlags {
         serverHosts.isEmpty() && backendHosts.isEmpty() && loadHosts.isEmpty()
             ? onLoopback(scenario, counts)
             : spread(scenario, counts);
-    Setup setup = new Setup(layout, host, policy, pooled, List.copyOf(javaOptions));
+    Setup setup = new Setup(layout, host, policy, pooled, launch());
     if (layout.isSpread()) {
       checkMemory(scenario, setup.localNodes());
     }
     return setup;
+  }
+
+  private Launch launch() {
+    if (jars != null && !Files.isDirectory(jars)) {
+      throw new ConfigException("--jars: " + jars + " is no directory; name a release's lib");
+    }
+    return new Launch(List.copyOf(javaOptions), jars, cpus == null ? List.of() : range(cpus));
+  }
+
+  private static List<Integer> range(String text) {
+    Matcher ends = Pattern.compile("(\\d{1,4})-(\\d{1,4})").matcher(text);
+    List<Integer> range =
+        ends.matches()
+            ? IntStream.rangeClosed(
+                    Integer.parseInt(ends.group(1)), Integer.parseInt(ends.group(2)))
+                .boxed()
+                .toList()
+            : List.of();
+    if (range.isEmpty()) {
+      throw new ConfigException("--cpus: cannot use '" + text + "'; write a range, such as 0-7");
+    }
+    return range;
   }
 
   /** A server takes its whole cache at once, so too many would set off the kernel's killer. */
@@ -142,8 +181,7 @@ final class FleetFlags {
     long cacheBytes = scenario.cacheBytes();
     long servers = nodes.stream().filter(node -> node.role() == Role.SERVER).count();
     long neededBytes = servers * cacheBytes + nodes.size() * LEAST_JVM_BYTES;
-    long memoryBytes =
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    long memoryBytes = Setup.memoryBytes();
     if (neededBytes > memoryBytes) {
       throw new ConfigException(
           "the fleet needs at least %d MB and this machine has %d MB; use --shrink or --servers"
@@ -156,6 +194,12 @@ final class FleetFlags {
         given
             .scaledTo(count("--servers", servers, given.servers(), 1, ScenarioReader.MAX_SERVERS))
             .shrunk(count("--shrink", shrink, 1, 1, 1_000_000));
+    if (rate != null) {
+      if (scenario.pages().peakPerSecond() == 0) {
+        throw new ConfigException("--rate: the scenario has no pages to scale");
+      }
+      scenario = scenario.withPeakRate(count("--rate", rate, 1, 1, MAX_PAGES_A_SECOND));
+    }
     try {
       Fleet.capacityBytes(scenario.cacheBytes() + "B");
     } catch (IllegalArgumentException e) {
@@ -169,16 +213,13 @@ final class FleetFlags {
     Layout unplaced = new Layout(scenario, counts, Map.of(), 0, 0);
     checkMemory(scenario, unplaced.nodes());
     int clients = scenario.servers();
-    int first = port == null ? Ports.findFree(clients, other -> false) : firstPort(clients);
-    Ports.firstTaken(first, clients)
-        .ifPresent(
-            taken -> {
-              throw new ConfigException(
-                  "--port: %d is in use; the servers need %d free ports in a row"
-                      .formatted(taken, clients));
-            });
-    int others = unplaced.otherPorts();
-    int other = Ports.findFree(others, each -> each >= first && each < first + clients);
+    int first = port == null ? Ports.findFree(clients) : firstPort(clients);
+    if (port != null && !Ports.claim(first, clients)) {
+      throw new ConfigException(
+          "--port: %d is in use; the servers need %d free ports in a row"
+              .formatted(Ports.firstTaken(first, clients).orElse(first), clients));
+    }
+    int other = Ports.findFree(unplaced.otherPorts());
     return new Layout(scenario, counts, Map.of(), first, other);
   }
 

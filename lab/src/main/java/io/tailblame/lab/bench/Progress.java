@@ -5,22 +5,17 @@ import static java.util.stream.Collectors.joining;
 
 import io.tailblame.lab.check.PolicyWatch;
 import io.tailblame.lab.fleet.ProcessFleet;
-import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.load.Run;
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.score.Scores;
 import io.tailblame.lab.score.Window;
-import io.tailblame.time.Clock;
-import java.time.Duration;
-import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
-/** Follows a run from one thread: prints each window, and reads what the processes have used. */
+/** Follows a run from one thread: prints each window, and throws if a process dies. */
 final class Progress {
   private static final long STEP_NANOS = MILLISECONDS.toNanos(250);
   private static final int SHARES_SHOWN = 5;
@@ -32,8 +27,6 @@ final class Progress {
   private final ProcessFleet fleet;
   private final PolicyWatch watch;
   private long peerBytes;
-  private Map<Role, Long> cpuAfterWarmup = Map.of();
-  private long warmupEndedNanos;
 
   Progress(Run run, ProcessFleet fleet, PolicyWatch watch) {
     this.run = run;
@@ -64,10 +57,6 @@ final class Progress {
     long total = watch.peerBytesSent();
     run.scores().peerBytes(run.elapsedNanos(), total - peerBytes);
     peerBytes = total;
-    if (cpuAfterWarmup.isEmpty() && run.elapsedNanos() >= run.scenario().warmupNanos()) {
-      cpuAfterWarmup = cpuNanos();
-      warmupEndedNanos = Clock.SYSTEM.nanos();
-    }
   }
 
   private String shares() {
@@ -102,30 +91,5 @@ final class Progress {
     }
     double slowdown = run.timeline().slowdown(backend, nanos);
     return slowdown > 1 ? String.format(Locale.ROOT, "  [%s %.1fx slower]", name, slowdown) : "";
-  }
-
-  /** Returns the cores that each role has kept busy on this machine since the warm-up. */
-  Map<String, Double> cores() {
-    double nanos = (double) (Clock.SYSTEM.nanos() - warmupEndedNanos);
-    Map<String, Double> cores = new LinkedHashMap<>();
-    cpuNanos()
-        .forEach(
-            (role, used) -> {
-              double busy = (used - cpuAfterWarmup.getOrDefault(role, 0L)) / nanos;
-              if (busy > 0) {
-                cores.put(role.name().toLowerCase(Locale.ROOT), Math.round(100 * busy) / 100.0);
-              }
-            });
-    return cores;
-  }
-
-  private Map<Role, Long> cpuNanos() {
-    Map<Role, Long> used = new EnumMap<>(Role.class);
-    for (Role role : Role.values()) {
-      used.put(role, fleet.cpuNanos(role));
-    }
-    Duration own = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    used.put(Role.DRIVER, own.toNanos());
-    return used;
   }
 }

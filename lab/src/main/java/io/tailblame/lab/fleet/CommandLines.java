@@ -1,43 +1,80 @@
 package io.tailblame.lab.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 
 /**
  * Says how to start each process.
  *
- * <p>The JVM sizes its heap and threads as if it had the machine to itself, so here each is given
- * its part. When processes outnumber cores, they also keep to the quick compiler: the optimising
- * one would spend the first minute of the run on the same methods in every process.
+ * <p>Servers and relays get the JVM options that they ship with. Those size the heap and threads
+ * for a process that has the machine to itself, so here each is given its part.
  */
 final class CommandLines {
-  private static final int MAX_THREADS = 8;
-  private static final int MANY_SERVERS = 200;
-  private static final List<String> SMALL_HEAP =
-      List.of("-XX:+UseSerialGC", "-Xms64m", "-Xmn32m", "-Xmx1g");
-  private static final List<String> LARGE_HEAP = List.of("-XX:+UseG1GC", "-Xmx1g");
-  private static final List<String> GROWING_HEAP =
-      List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10", "-Xms256m", "-Xmx1g");
+  private static final int MAX_THREADS = 4;
+  private static final long LEAST_HEAP_MB = 192;
+  private static final long SHIPPED_HEAP_MB = 1024;
+
+  /** Heaps are taken whole at the start, so together they get this fraction of the memory. */
+  private static final int MEMORY_OVER_HEAPS = 8;
+
+  private static final List<String> COMMON =
+      List.of(
+          "-XX:+IgnoreUnrecognizedVMOptions",
+          "-XX:MaxDirectMemorySize=4096g",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-XX:-UsePerfData",
+          "--enable-native-access=ALL-UNNAMED");
+  private static final List<String> CONTROLLER = List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx1g");
+
+  /** They keep every written row, and a full collection would be an outage that no event names. */
+  private static final List<String> BACKENDS =
+      List.of(
+          "-XX:+UseG1GC",
+          "-XX:MaxGCPauseMillis=10",
+          "-Xms256m",
+          "-Xmx2g",
+          "-XX:CICompilerCount=2",
+          "-Dio.netty.leakDetection.level=disabled");
 
   private final Setup setup;
   private final FleetFiles files;
-  private final int coresEach;
+  private final int threadsEach;
+  private final long heapMb;
 
   CommandLines(Setup setup, FleetFiles files) {
     this.files = files;
     this.setup = setup;
-    int processes = setup.localNodes().size();
-    this.coresEach = Runtime.getRuntime().availableProcessors() / Math.max(1, processes);
+    int sharing =
+        (int)
+            Math.max(
+                1,
+                setup.localNodes().stream()
+                    .filter(node -> node.role() == Role.SERVER || node.role() == Role.RELAY)
+                    .count());
+    this.threadsEach = Math.max(1, Math.min(MAX_THREADS, setup.launch().cores() / sharing));
+    long partMb = (Setup.memoryBytes() >> 20) / MEMORY_OVER_HEAPS / sharing;
+    this.heapMb = Math.max(LEAST_HEAP_MB, Math.min(SHIPPED_HEAP_MB, partMb));
   }
 
   List<String> of(Node node, Path file, Path data) {
     List<String> words = new ArrayList<>();
+    List<Integer> cpus = setup.launch().cpus();
+    if (node.role().isCache() && !cpus.isEmpty()) {
+      words.addAll(
+          List.of("taskset", "-c", cpus.stream().map(String::valueOf).collect(joining(","))));
+    }
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-    words.addAll(javaOptions(node));
+    words.addAll(javaOptions(node.role()));
     words.add(Child.class.getName());
-    words.add(node.role().name().toLowerCase(Locale.ROOT));
+    words.add(node.role().label());
     words.add(file.toString());
     if (node.role() == Role.BACKENDS) {
       words.add(data.toString());
@@ -47,34 +84,37 @@ final class CommandLines {
     return words;
   }
 
-  private List<String> javaOptions(Node node) {
-    List<String> options =
-        new ArrayList<>(
-            List.of(
-                "-XX:MaxDirectMemorySize=4096g",
-                "-XX:+ExitOnOutOfMemoryError",
-                "-XX:-UsePerfData",
-                "-XX:CICompilerCount=2",
-                "-Dio.netty.leakDetection.level=disabled",
-                "--enable-native-access=ALL-UNNAMED"));
-    options.addAll(heap(node.role()));
-    if (coresEach == 0) {
-      options.add("-XX:TieredStopAtLevel=1");
+  private List<String> javaOptions(Role role) {
+    List<String> options = new ArrayList<>(COMMON);
+    if (role == Role.BACKENDS) {
+      options.addAll(BACKENDS);
+    } else if (role == Role.CONTROLLER) {
+      options.addAll(CONTROLLER);
+    } else {
+      options.addAll(shippedOptions());
+      options.add("-Xmx" + heapMb + "m");
+      options.add("-XX:ParallelGCThreads=" + threadsEach);
     }
-    if (node.role() == Role.SERVER) {
-      options.addAll(setup.javaOptions());
+    if (role == Role.SERVER) {
+      options.addAll(setup.launch().javaOptions());
+    }
+    Path jars = setup.launch().jars();
+    if (role.isCache() && jars != null) {
+      options.addAll(List.of("-cp", jars.toAbsolutePath() + "/*"));
     }
     return options;
   }
 
-  private List<String> heap(Role role) {
-    if (role == Role.BACKENDS) {
-      // They keep every written row, and a full collection would be an outage that no event names.
-      return GROWING_HEAP;
+  private static List<String> shippedOptions() {
+    try (InputStream in =
+        requireNonNull(CommandLines.class.getResourceAsStream("/server.options"))) {
+      return new String(in.readAllBytes(), UTF_8)
+          .lines()
+          .filter(line -> line.startsWith("-"))
+          .toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
-    // A controller's heap grows with the fleet.
-    boolean large = role == Role.CONTROLLER && setup.layout().scenario().servers() > MANY_SERVERS;
-    return large ? LARGE_HEAP : SMALL_HEAP;
   }
 
   private List<String> flags(Node node, Path data) {
@@ -87,7 +127,7 @@ final class CommandLines {
       return flags;
     }
     flags.add("--listen=" + layout.client(node));
-    flags.add("--threads=" + Math.max(1, Math.min(MAX_THREADS, coresEach)));
+    flags.add("--threads=" + threadsEach);
     flags.add("--state=" + data);
     if (setup.pooled()) {
       flags.add("--peer-listen=" + layout.link(node));

@@ -1,7 +1,5 @@
 package io.tailblame.lab.fleet;
 
-import java.util.Locale;
-
 /** One process of the fleet, across its restarts. Each role counts from 0. */
 public record Node(Role role, int index) {
   public static final Node DRIVER = new Node(Role.DRIVER, 0);
@@ -13,6 +11,6 @@ public record Node(Role role, int index) {
   /** Returns a name such as {@code server-3}. */
   @Override
   public String toString() {
-    return role.name().toLowerCase(Locale.ROOT) + "-" + index;
+    return role.label() + "-" + index;
   }
 }

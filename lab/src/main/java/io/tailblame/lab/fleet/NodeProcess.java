@@ -30,6 +30,7 @@ final class NodeProcess {
   private @Nullable Process freezer;
   private boolean retired;
   private long earlierCpuNanos;
+  private long earlierCompilingNanos;
 
   NodeProcess(List<String> command, Path directory, boolean passSecret) {
     this.log = directory.resolve("log");
@@ -60,6 +61,7 @@ final class NodeProcess {
   synchronized void kill() {
     if (process != null) {
       earlierCpuNanos = cpuNanos();
+      earlierCompilingNanos = compilingNanos();
       process.destroyForcibly().onExit().join();
       process = null;
       resume();
@@ -117,6 +119,11 @@ final class NodeProcess {
   synchronized long cpuNanos() {
     return earlierCpuNanos
         + (process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+  }
+
+  /** Returns the part of that time which went to the JIT compilers. */
+  synchronized long compilingNanos() {
+    return earlierCompilingNanos + (process == null ? 0 : Compilers.cpuNanos(process.pid()));
   }
 
   String endOfLog() {

@@ -15,7 +15,6 @@ import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Path;
 import java.util.OptionalInt;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,21 +36,20 @@ public final class Ports {
 
   private Ports() {}
 
-  /**
-   * Claims and returns the first of {@code count} free ports in a row, none of which is {@code
-   * reserved}.
-   */
-  public static int findFree(int count, IntPredicate reserved) {
+  /** Claims and returns the first of {@code count} free ports in a row. */
+  public static int findFree(int count) {
     return ThreadLocalRandom.current()
         .ints(TRIES, LOWEST, END - count)
-        .filter(first -> IntStream.range(first, first + count).noneMatch(reserved))
         .filter(first -> claim(first, count))
         .findFirst()
         .orElseThrow(() -> new ConfigException("cannot find " + count + " free ports in a row"));
   }
 
-  /** Probes only under the lock, since a probe holds for a moment a port that may be another's. */
-  private static synchronized boolean claim(int first, int count) {
+  /**
+   * Claims these ports, or returns false if one is claimed or in use. It probes only under the
+   * lock, since a probe holds for a moment a port that may be another's.
+   */
+  public static synchronized boolean claim(int first, int count) {
     try {
       if (claims == null) {
         String name = "tailblame-ports-" + System.getProperty("user.name");

@@ -5,6 +5,7 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,12 +92,16 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     return process(node).pid();
   }
 
-  /** Returns the processor time that this machine's processes of one role have used. */
-  public long cpuNanos(Role role) {
-    return processes.keySet().stream()
-        .filter(node -> node.role() == role)
-        .mapToLong(node -> process(node).cpuNanos())
-        .sum();
+  /** Returns what this machine's processes have used so far, with this one as a driver. */
+  public CpuTime cpuTime() {
+    Duration own = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    CpuTime usage = new CpuTime(Map.of(Role.DRIVER, own.toNanos()), 0);
+    for (Node node : processes.keySet()) {
+      long compilingNanos = node.role() == Role.SERVER ? process(node).compilingNanos() : 0;
+      usage =
+          usage.plus(new CpuTime(Map.of(node.role(), process(node).cpuNanos()), compilingNanos));
+    }
+    return usage;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.tailblame.lab.fleet;
 
+import java.util.Locale;
+
 /** What a process of the fleet does. */
 public enum Role {
   SERVER,
@@ -10,5 +12,15 @@ public enum Role {
   BACKENDS,
 
   /** Sends the pages and the writes, and checks the replies. It cannot be killed or paused. */
-  DRIVER
+  DRIVER;
+
+  /** Returns whether it is part of the cache, rather than of the world around it. */
+  public boolean isCache() {
+    return this != BACKENDS && this != DRIVER;
+  }
+
+  /** Returns its name in commands and reports, such as {@code server}. */
+  public String label() {
+    return name().toLowerCase(Locale.ROOT);
+  }
 }

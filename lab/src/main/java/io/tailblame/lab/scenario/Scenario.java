@@ -65,7 +65,15 @@ public record Scenario(
    * every server sees all of them.
    */
   public Scenario scaledTo(int newServers) {
-    double factor = newServers / (double) servers;
+    return scaled(newServers, newServers / (double) servers);
+  }
+
+  /** Returns the same fleet at another peak of pages a second, with workers in proportion. */
+  public Scenario withPeakRate(double pagesPerSecond) {
+    return scaled(servers, pagesPerSecond / pages.peakPerSecond());
+  }
+
+  private Scenario scaled(int newServers, double factor) {
     List<BackendSpec> scaled = backends.stream().map(b -> b.scaled(factor, 1)).toList();
     return withFleet(newServers, cacheBytes, pages.withRateTimes(factor), scaled);
   }

@@ -20,7 +20,7 @@ public final class LocalBackend implements AutoCloseable {
   private final SimulatedBackend backend;
 
   public LocalBackend(Scenario scenario, Path directory) throws IOException {
-    int port = Ports.findFree(3, unused -> false);
+    int port = Ports.findFree(3);
     this.scenario = scenario;
     this.ports = new BackendPorts(0, Address.loopback(port), Address.loopback(port + 1), port + 2);
     this.backend =

@@ -22,7 +22,7 @@ class PortsTest {
 
     public static void main(String[] args) throws IOException {
       for (int i = 0; i < RUNS; i++) {
-        System.out.println(Ports.findFree(PORTS_A_RUN, port -> false));
+        System.out.println(Ports.findFree(PORTS_A_RUN));
       }
       System.in.readAllBytes();
     }
