@@ -41,7 +41,7 @@ final class ArenaPartition implements Partition {
     this.reader = new Reader(index, slabs);
   }
 
-  private static int number(Tier tier) {
+  static int number(Tier tier) {
     return tier == Tier.HOME ? 0 : 1;
   }
 
@@ -184,6 +184,13 @@ final class ArenaPartition implements Partition {
       table.clear();
       ledger.close(this);
     }
+  }
+
+  /**
+   * Returns, for each {@linkplain History#kind kind} of key, the cost of the misses it would have.
+   */
+  synchronized float[] costsByKind(int tier) {
+    return table.ranking.ratesTimes(tier, accounts[tier].missCost);
   }
 
   Account[] accounts() {

@@ -96,6 +96,11 @@ public final class ArenaStore implements Store {
   }
 
   @Override
+  public Scan scan(Tier tier) {
+    return new ArenaScan(partitions(), ArenaPartition.number(tier));
+  }
+
+  @Override
   public Map<String, Usage> usage() {
     Map<String, Usage> usage = new TreeMap<>();
     // This stops segments changing hands. The counts of entries may be one write behind.

@@ -37,6 +37,10 @@ final class Demand {
     return rates[History.kind(history)];
   }
 
+  float rateOfKind(int kind) {
+    return rates[kind];
+  }
+
   /** Takes note of a key that the sweep has reached. */
   void observe(int history) {
     tallies[History.sweptKind(history)] += ONE_USE * History.recentUses(history) + 2;

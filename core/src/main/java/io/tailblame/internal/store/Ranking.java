@@ -61,12 +61,21 @@ final class Ranking {
     return demands[tier].rate(history) * perByte(sizeClass);
   }
 
-  private static float perByte(int sizeClass) {
+  static float perByte(int sizeClass) {
     return 1f / (SizeClass.bytes(sizeClass) + 2 * Long.BYTES);
   }
 
   float worth(long slot) {
     return worth(Slot.tier(slot), Slot.sizeClass(slot), Slot.history(slot));
+  }
+
+  /** Returns the rate of use of each kind of key, times a factor. */
+  float[] ratesTimes(int tier, float factor) {
+    float[] rates = new float[History.KINDS];
+    for (int kind = 0; kind < rates.length; kind++) {
+      rates[kind] = factor * demands[tier].rateOfKind(kind);
+    }
+    return rates;
   }
 
   /** Takes note that a slot which is not live is about to be overwritten. */

@@ -120,11 +120,26 @@ final class Slab extends Region {
     return Key.wrap(scratch, 0, length).hash();
   }
 
+  Key key(int ordinal) {
+    long start = start(ordinal);
+    byte[] bytes = new byte[lengths(start) >>> SIZE_BITS];
+    get(start + HEADER_BYTES, bytes, bytes.length);
+    return Key.wrap(bytes);
+  }
+
+  int valueBytes(int ordinal) {
+    return valueBytesIn(lengths(start(ordinal)));
+  }
+
   /** Returns the size of the entry's key and value. */
   int liveBytes(int ordinal) {
     int lengths = lengths(start(ordinal));
+    return (lengths >>> SIZE_BITS) + valueBytesIn(lengths);
+  }
+
+  private static int valueBytesIn(int lengths) {
     int size = lengths & NOT_FOUND;
-    return (lengths >>> SIZE_BITS) + (size == NOT_FOUND ? 0 : size);
+    return size == NOT_FOUND ? 0 : size;
   }
 
   long start(int ordinal) {

@@ -23,6 +23,11 @@ public interface Store {
    */
   default void warm(Partition[] partitions, Key[] keys, int count) {}
 
+  /** Starts a walk over one tier's entries, of all backends. A store may decline, and give none. */
+  default Scan scan(Tier tier) {
+    return Scan.EMPTY;
+  }
+
   /** Returns what each open partition holds, all at one instant. */
   Map<String, Usage> usage();
 }
