@@ -124,7 +124,7 @@ final class SimulatedBackend implements Closeable {
       serve(fetch);
       return;
     }
-    long readyNanos = queue.admit(nanos);
+    long readyNanos = queue.admit(fetch.id(), nanos);
     if (readyNanos == WorkerQueue.SILENT) {
       after(lifetimeNanos, fetch.watched()::end);
     } else if (readyNanos == WorkerQueue.OVERDUE) {

@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 public final class GenerateCommand implements Callable<Integer> {
   private static final int MAX_COUNT = 10_000;
 
-  @Parameters(paramLabel = "FOLDER", description = "Gets generated-SEED.yaml for each seed.")
+  @Parameters(paramLabel = "FOLDER", description = "Gets one file for each seed.")
   private Path folder;
 
   @Option(names = "--from", paramLabel = "SEED", description = "The first seed. Default: 1.")
@@ -23,6 +23,9 @@ public final class GenerateCommand implements Callable<Integer> {
 
   @Option(names = "--count", paramLabel = "N", description = "How many to make. Default: 30.")
   private int count = 30;
+
+  @Option(names = "--pooled", description = "Makes memory scarce even with the pool on.")
+  private boolean pooled;
 
   @Override
   public Integer call() {
@@ -32,8 +35,8 @@ public final class GenerateCommand implements Callable<Integer> {
     try {
       Files.createDirectories(folder);
       for (long seed = from; seed < (long) from + count; seed++) {
-        Path file = folder.resolve("generated-" + seed + ".yaml");
-        System.out.println(Files.writeString(file, ScenarioGenerator.generate(seed)));
+        Path file = folder.resolve(ScenarioGenerator.name(seed, pooled) + ".yaml");
+        System.out.println(Files.writeString(file, ScenarioGenerator.generate(seed, pooled)));
       }
     } catch (IOException e) {
       throw new ConfigException(folder + ": cannot write there (" + e + ")");

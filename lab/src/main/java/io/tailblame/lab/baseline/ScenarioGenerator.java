@@ -8,16 +8,25 @@ import java.util.SplittableRandom;
 
 /**
  * Makes up a scenario from a seed, to test a policy on fleets that nobody tuned it for. Each takes
- * 5 to 50 million lookups.
+ * 1 to 50 million lookups.
  *
  * <p>It knows no policy but equal shares and one shared LRU. Each backend is given workers for the
  * lighter load of those two, at a utilisation drawn from a wide range. Events then push some
  * backends to around their limit or past it. Nothing ensures that a split can cure them, or that
  * one is needed.
+ *
+ * <p>A <em>pooled</em> scenario is sized for the fleet's caches together, so its memory is scarce
+ * even with the pool on, and it may lose servers. Its events are no worse than a cache that kept
+ * everything could bear.
  */
 final class ScenarioGenerator {
-  private static final int DURATION_SECONDS = 480;
   private static final double MIN_CACHE_BYTES = 16 << 20;
+
+  /** With everything cached, a pooled scenario's backend stays under this utilisation. */
+  private static final double BEARABLE_UTILISATION = 0.6;
+
+  /** And it makes under this part of the pages slow. */
+  private static final double BEARABLE_SLOW_PAGES = 0.002;
 
   private enum Kind {
     /** Quick until its workers run out. */
@@ -36,6 +45,12 @@ final class ScenarioGenerator {
     final Demand demand;
     double utilisation;
     double serviceMs;
+    double serviceSigma;
+
+    /** Its misses for each lookup under a plain cache, and under one that keeps everything. */
+    double missRatio;
+
+    double leastMissRatio;
 
     Draft(Kind kind, String name, double onPages, int lookups, Demand demand) {
       this.kind = kind;
@@ -47,6 +62,7 @@ final class ScenarioGenerator {
   }
 
   private final long seed;
+  private final boolean pooled;
   private final SplittableRandom random;
   private final StringBuilder yaml = new StringBuilder();
   private final int servers;
@@ -54,35 +70,47 @@ final class ScenarioGenerator {
   private final double pagesPerSecond;
   private final double keptSeconds;
   private final int warmupSeconds;
+  private final int durationSeconds;
 
-  private ScenarioGenerator(long seed) {
+  /** How many caches each hold their own copy of a key. */
+  private final int caches;
+
+  private ScenarioGenerator(long seed, boolean pooled) {
     this.seed = seed;
+    this.pooled = pooled;
     random = Seeds.random(seed, "scenario", 0);
-    servers = (int) between(3, 41);
+    servers = (int) (pooled ? between(4, 25) : between(3, 41));
     goalMs = 10 * (int) between(6, 30);
-    pagesPerSecond = Math.rint(between(600, 2000));
-    keptSeconds = between(8, 150);
+    pagesPerSecond = Math.rint(pooled ? between(400, 1000) : between(600, 2000));
+    keptSeconds = pooled ? between(4, 30) : between(8, 150);
     warmupSeconds = 30 * (int) Math.min(12, 4 + keptSeconds / 15);
+    durationSeconds = pooled ? 240 : 480;
+    caches = pooled ? 1 : servers;
   }
 
   /** Returns the text of a scenario file. */
-  static String generate(long seed) {
-    return new ScenarioGenerator(seed).write();
+  static String generate(long seed, boolean pooled) {
+    return new ScenarioGenerator(seed, pooled).write();
+  }
+
+  static String name(long seed, boolean pooled) {
+    return (pooled ? "pooled-" : "generated-") + seed;
   }
 
   private String write() {
     List<Draft> backends = new ArrayList<>();
-    for (int count = (int) between(4, 21); backends.size() < count; ) {
+    for (int count = (int) between(4, pooled ? 13 : 21); backends.size() < count; ) {
       backends.add(draft(backends.size(), count));
     }
     double heldBytes = backends.stream().mapToDouble(b -> b.demand.heldBytes(keptSeconds)).sum();
-    double valueScale = Math.max(1, MIN_CACHE_BYTES / heldBytes);
+    double cacheBytes = pooled ? heldBytes / servers : heldBytes;
+    double valueScale = Math.max(1, MIN_CACHE_BYTES / cacheBytes);
     double peak = random.nextBoolean() ? 1 : between(1.3, 2.2);
-    int peakAt = warmupSeconds + random.nextInt(DURATION_SECONDS - 150);
-    line("name: generated-%d%nseed: 1%nservers: %d", seed, servers);
-    line("cache: %.0fKB", heldBytes * valueScale / 1024);
+    int peakAt = warmupSeconds + random.nextInt(durationSeconds - 150);
+    line("name: %s%nseed: 1%nservers: %d", name(seed, pooled), servers);
+    line("cache: %.0fKB", cacheBytes * valueScale / 1024);
     line("goal: %dms%ndeadline: %dms%nwindow: 5s", goalMs, Math.min(1000, goalMs * 10 / 3));
-    line("warmup: %ds%nduration: %ds", warmupSeconds, DURATION_SECONDS);
+    line("warmup: %ds%nduration: %ds", warmupSeconds, durationSeconds);
     line(
         "pages_per_second: [[0s, %1$.0f], [%3$ds, %1$.0f], [%4$ds, %2$.0f], [%5$ds, %2$.0f],"
             + " [%6$ds, %1$.0f]]",
@@ -94,7 +122,7 @@ final class ScenarioGenerator {
       writeBackend(backend, heldBytes / backends.size(), valueScale, peak);
     }
     line("events:");
-    writeEvents(backends);
+    writeEvents(backends, peak);
     return yaml.toString();
   }
 
@@ -103,11 +131,11 @@ final class ScenarioGenerator {
     Kind kind = choice < 0.55 ? Kind.QUEUEING : choice < 0.8 ? Kind.SLOW : Kind.UNCACHEABLE;
     double onPages = kind == Kind.SLOW || random.nextInt(3) == 0 ? between(0.15, 1) : 1;
     int lookups = (int) between(1, kind == Kind.SLOW ? 3 : 3 + 30.0 / count);
-    double perSecond = pagesPerSecond * onPages * lookups / servers;
+    double perSecond = pagesPerSecond * onPages * lookups / caches;
     double keysPerUse =
         switch (kind) {
-          case QUEUEING -> between(0.1, 2);
-          case SLOW -> between(0.03, 0.5);
+          case QUEUEING -> pooled ? between(0.3, 1.5) : between(0.1, 2);
+          case SLOW -> pooled ? between(0.15, 0.8) : between(0.03, 0.5);
           case UNCACHEABLE -> between(50, 1000);
         };
     Demand demand =
@@ -129,10 +157,13 @@ final class ScenarioGenerator {
         goalMs * (backend.kind == Kind.SLOW ? between(0.1, 0.3) : between(0.02, 0.08));
     double serviceSigma = between(0.3, backend.kind == Kind.SLOW ? 0.6 : 0.8);
     double meanServiceSeconds = serviceMs / 1000 * StrictMath.exp(serviceSigma * serviceSigma / 2);
-    double busy = servers * demand.lookupsPerSecond() * missRatio * meanServiceSeconds;
+    double busy = caches * demand.lookupsPerSecond() * missRatio * meanServiceSeconds;
     double utilisation = backend.kind == Kind.SLOW ? 0.01 : between(0.1, 0.7 / peak);
     double workers = Math.ceil(busy / utilisation);
     backend.serviceMs = serviceMs;
+    backend.serviceSigma = serviceSigma;
+    backend.missRatio = missRatio;
+    backend.leastMissRatio = demand.missRatio(warmupSeconds) + writes;
     backend.utilisation = busy / workers;
     double valueSigma = between(0.2, 1);
     double medianBytes =
@@ -153,12 +184,12 @@ final class ScenarioGenerator {
         workers, serviceMs, serviceSigma);
   }
 
-  private void writeEvents(List<Draft> backends) {
+  private void writeEvents(List<Draft> backends, double peak) {
     List<Draft> left = new ArrayList<>(backends);
     left.removeIf(backend -> backend.kind != Kind.SLOW && backend.utilisation < 0.08);
     int offenders = Math.min(left.size(), 2 + random.nextInt(1 + backends.size() / 3));
-    double spellSeconds = between(20, 150);
-    int everySeconds = (int) Math.min(DURATION_SECONDS, spellSeconds * offenders * between(1, 2));
+    double spellSeconds = pooled ? between(15, 80) : between(20, 150);
+    int everySeconds = (int) Math.min(durationSeconds, spellSeconds * offenders * between(1, 2));
     for (int i = 0; i < offenders; i++) {
       Draft backend = left.remove(random.nextInt(left.size()));
       double limit = backend.kind == Kind.UNCACHEABLE ? between(0.5, 0.9) : between(1.1, 2.2);
@@ -166,7 +197,11 @@ final class ScenarioGenerator {
           backend.kind == Kind.SLOW
               ? between(0.5, 1.2) * goalMs / backend.serviceMs
               : Math.min(15, limit / backend.utilisation);
-      boolean traffic = backend.kind != Kind.SLOW && factor < 4 && random.nextInt(4) == 0;
+      while (pooled && factor > 1 && !isBearable(backend, factor, peak)) {
+        factor = Math.max(1, factor * 0.95);
+      }
+      boolean traffic =
+          backend.kind != Kind.SLOW && factor < 4 && random.nextInt(pooled ? 2 : 4) == 0;
       line(
           "  - {at: %ds, for: %.0fs, every: %ds, backends: [%s], %s}",
           warmupSeconds / 2 + i * everySeconds / offenders,
@@ -177,13 +212,29 @@ final class ScenarioGenerator {
               ? text("traffic: %.1f", factor)
               : text("slowdown: %.1f, ramp: %.0fs", factor, spellSeconds * random.nextDouble(0.6)));
     }
-    if (random.nextInt(3) == 0) {
+    if (pooled && random.nextInt(3) == 0) {
+      line(
+          "  - {at: %ds, for: %.0fs, restart_servers: %.0f}",
+          warmupSeconds + random.nextInt(durationSeconds / 2),
+          between(10, 60),
+          Math.ceil(servers * between(0.08, 0.3)));
+    } else if (!pooled && random.nextInt(3) == 0) {
       line(
           "  - {at: %ds, backends: [%s], new_keys: %.2f}",
-          warmupSeconds + random.nextInt(DURATION_SECONDS),
+          warmupSeconds + random.nextInt(durationSeconds),
           backends.get(random.nextInt(backends.size())).name,
           between(0.1, 0.5));
     }
+  }
+
+  /** Returns whether a cache that kept everything would ride out this slowdown at the peak. */
+  private boolean isBearable(Draft backend, double factor, double peak) {
+    double load = backend.utilisation * backend.leastMissRatio / backend.missRatio;
+    double z = StrictMath.log(goalMs / (backend.serviceMs * factor)) / backend.serviceSigma;
+    double overGoal = 1 / (1 + StrictMath.exp(1.5976 * z + 0.070566 * z * z * z));
+    double missesPerPage = backend.onPages * backend.lookups * backend.leastMissRatio;
+    return load * factor * peak < BEARABLE_UTILISATION
+        && missesPerPage * overGoal < BEARABLE_SLOW_PAGES;
   }
 
   /** Returns a number whose logarithm is even between those of the bounds. */

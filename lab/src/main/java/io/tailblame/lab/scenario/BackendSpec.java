@@ -9,6 +9,7 @@ package io.tailblame.lab.scenario;
  * @param byProduct whether the first of them uses the page's product
  * @param valueBytes the median size of a value
  * @param serviceNanos the median time for which a fetch holds a worker
+ * @param serviceByKey the share of the variance of that time's logarithm that is fixed for each key
  */
 public record BackendSpec(
     String name,
@@ -24,7 +25,8 @@ public record BackendSpec(
     boolean feed,
     int workers,
     long serviceNanos,
-    double serviceSigma) {
+    double serviceSigma,
+    double serviceByKey) {
 
   /** No simulated value is larger. */
   public static final int MAX_VALUE_BYTES = 1 << 20;
@@ -44,6 +46,7 @@ public record BackendSpec(
         feed,
         (int) Math.max(1, Math.round(workers * workersFactor)),
         serviceNanos,
-        serviceSigma);
+        serviceSigma,
+        serviceByKey);
   }
 }

@@ -112,7 +112,8 @@ public final class ScenarioReader {
         field.get("feed").or("true").flag(),
         (int) field.get("workers").integer(1, 1_000_000),
         field.get("service").durationNanos("0.001ms", "1m"),
-        field.get("service_sigma").or("0.5").number(0, MAX_SIGMA));
+        field.get("service_sigma").or("0.5").number(0, MAX_SIGMA),
+        field.get("service_by_key").or("0").number(0, 1));
   }
 
   private static String backendName(String text) {

@@ -67,7 +67,7 @@ final class SimSource implements Source, ChangeFeed {
       int place = i;
       long id = Keyspace.parse(keys.get(place));
       FetchWatch.Fetch watched = watch.arrived(server.index, id, sentNanos, batch.lifetimeNanos());
-      long readyNanos = admit(workers, arrivalNanos, intoNanos);
+      long readyNanos = admit(workers, id, arrivalNanos, intoNanos);
       if (readyNanos == WorkerQueue.OVERDUE) {
         process.at(
             arrivalNanos + server.world.scenario.deadlineNanos() + HOP_NANOS,
@@ -94,10 +94,10 @@ final class SimSource implements Source, ChangeFeed {
     }
   }
 
-  private long admit(Workers workers, long arrivalNanos, long intoNanos) {
+  private long admit(Workers workers, long id, long arrivalNanos, long intoNanos) {
     long offeredNanos = service.offeredNanos();
     long servedNanos = service.servedNanos();
-    long readyNanos = service.admit(workers, arrivalNanos);
+    long readyNanos = service.admit(workers, id, arrivalNanos);
     load.add(intoNanos, service.offeredNanos() - offeredNanos, service.servedNanos() - servedNanos);
     return readyNanos;
   }

@@ -12,6 +12,7 @@ public final class Service {
   private final int backend;
   private final long deadlineNanos;
   private final SplittableRandom random;
+  private final long salt;
   private long offeredNanos;
   private long servedNanos;
 
@@ -21,17 +22,17 @@ public final class Service {
     this.random = random;
     spec = scenario.backends().get(backend);
     deadlineNanos = scenario.deadlineNanos();
+    salt = Seeds.derive(scenario.seed(), "service by key", backend);
   }
 
   /** Does as {@link WorkerQueue#admit}, with these workers. */
-  public long admit(Workers workers, long arrivalNanos) {
+  public long admit(Workers workers, long id, long arrivalNanos) {
     if (timeline.backendDown(backend, arrivalNanos)) {
       return WorkerQueue.SILENT;
     }
     long startNanos = workers.startNanos(arrivalNanos);
     double factor =
-        timeline.slowdown(backend, startNanos)
-            * Math.exp(spec.serviceSigma() * random.nextGaussian());
+        timeline.slowdown(backend, startNanos) * Math.exp(spec.serviceSigma() * deviation(id));
     long serviceNanos = (long) (spec.serviceNanos() * factor);
     offeredNanos += serviceNanos;
     if (startNanos - arrivalNanos > deadlineNanos) {
@@ -41,6 +42,13 @@ public final class Service {
     servedNanos += serviceNanos;
     long endNanos = workers.serve(arrivalNanos, serviceNanos);
     return timeline.backendDown(backend, endNanos) ? WorkerQueue.SILENT : endNanos;
+  }
+
+  /** Draws a standard normal number, of which the key fixes a part. */
+  private double deviation(long id) {
+    double byKey = spec.serviceByKey();
+    double fixed = byKey == 0 ? 0 : new SplittableRandom(salt ^ id).nextGaussian();
+    return Math.sqrt(byKey) * fixed + Math.sqrt(1 - byKey) * random.nextGaussian();
   }
 
   /** Returns the worker time that all fetches so far have asked for, served or not. */

@@ -21,11 +21,11 @@ public final class WorkerQueue {
   }
 
   /**
-   * Queues the fetch of one key. Arrivals must not go back in time.
+   * Queues the fetch of the key with this id. Arrivals must not go back in time.
    *
    * @return when its answer is ready, or {@link #OVERDUE}, or {@link #SILENT}
    */
-  public long admit(long arrivalNanos) {
-    return service.admit(workers, arrivalNanos);
+  public long admit(long id, long arrivalNanos) {
+    return service.admit(workers, id, arrivalNanos);
   }
 }

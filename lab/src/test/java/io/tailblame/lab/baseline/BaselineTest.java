@@ -129,11 +129,23 @@ class BaselineTest {
   void generatedScenariosAreValidAndVaried() {
     assertThat(
             IntStream.range(0, 100)
-                .map(seed -> Scenarios.parse(ScenarioGenerator.generate(seed)).servers()))
+                .map(seed -> Scenarios.parse(ScenarioGenerator.generate(seed, false)).servers()))
         .allMatch(servers -> servers >= 3 && servers <= 40)
         .contains(3)
         .anyMatch(servers -> servers > 30);
-    assertThat(ScenarioGenerator.generate(5)).isEqualTo(ScenarioGenerator.generate(5));
+    assertThat(ScenarioGenerator.generate(5, false))
+        .isEqualTo(ScenarioGenerator.generate(5, false));
+  }
+
+  @Test
+  void somePooledScenariosSurgeAndSomeLoseServers() {
+    List<String> texts =
+        IntStream.range(0, 30).mapToObj(seed -> ScenarioGenerator.generate(seed, true)).toList();
+
+    assertThat(texts)
+        .allMatch(text -> Scenarios.parse(text).servers() >= 4)
+        .anyMatch(text -> text.contains("traffic:"))
+        .anyMatch(text -> text.contains("restart_servers:"));
   }
 
   @Test

@@ -121,6 +121,26 @@ class TrafficTest {
         .allMatch(write -> write.atNanos() < 10 * SECOND);
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0, 0.5, 1})
+  void theKeyFixesItsShareOfTheVarianceOfAServiceTime(double byKey) {
+    Scenario scenario =
+        Scenarios.parse(
+            SMALL.replace("8, service: 2ms", "99999, service: 2ms, service_by_key: " + byKey));
+    WorkerQueue queue = new WorkerQueue(scenario, new Timeline(scenario), 0);
+    int keys = 20_000;
+    double variance = 0;
+    double covariance = 0;
+    for (int id = 1; id <= keys; id++) {
+      double first = Math.log(queue.admit(id, 0) / 2e6);
+      variance += first * first / keys;
+      covariance += first * Math.log(queue.admit(id, 0) / 2e6) / keys;
+    }
+
+    assertThat(Math.sqrt(variance)).isCloseTo(0.5, withinPercentage(2));
+    assertThat(covariance / variance).isBetween(byKey - 0.03, byKey + 0.03);
+  }
+
   @Test
   void workersServeInOrderAndRefuseWhatQueuesPastTheDeadline() {
     Scenario scenario =
@@ -129,7 +149,7 @@ class TrafficTest {
                 "workers: 8, service: 2ms", "workers: 2, service: 300ms, service_sigma: 0"));
     WorkerQueue queue = new WorkerQueue(scenario, new Timeline(scenario), 0);
     long ms = 1_000_000;
-    assertThat(LongStream.of(0, 0, 0, 0, 0, 100 * ms).map(queue::admit))
+    assertThat(LongStream.of(0, 0, 0, 0, 0, 100 * ms).map(at -> queue.admit(1, at)))
         .containsExactly(300 * ms, 300 * ms, 600 * ms, 600 * ms, WorkerQueue.OVERDUE, 900 * ms);
   }
 }
