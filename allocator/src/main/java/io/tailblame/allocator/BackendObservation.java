@@ -1,10 +1,18 @@
 package io.tailblame.allocator;
 
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** One backend's part of an {@link Observation}. Immutable once that is made. */
 public final class BackendObservation {
+  /** How many servers report a condition, and the reason that one of them gives. */
+  public record Reported(int servers, String reason) {}
+
+  final Map<Condition, Reported> conditions = new EnumMap<>(Condition.class);
   final double[] counters = new double[Counter.values().length];
   final double[][] series = new double[Series.values().length][];
   double heldBytes;
@@ -72,6 +80,15 @@ public final class BackendObservation {
   /** Returns the oldest feed evidence of any heard server, or a negative number with no feed. */
   public long feedAgeNanos() {
     return feedAgeNanos;
+  }
+
+  public Map<Condition, Reported> conditions() {
+    return Collections.unmodifiableMap(conditions);
+  }
+
+  void report(Condition condition, String reason) {
+    Reported before = conditions.getOrDefault(condition, new Reported(0, reason));
+    conditions.put(condition, new Reported(before.servers() + 1, before.reason()));
   }
 
   double[] get(Series which) {

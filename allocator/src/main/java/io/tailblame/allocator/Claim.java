@@ -176,7 +176,13 @@ final class Claim {
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
-    return model.urgentBlame.get() > 0.2 && fetchRatio(2 * held + 0.01) > 0.95 * fetchRatio(held);
+    return model.urgentBlame.get() > 0.2 && cutAtTwiceTheSpace() < 0.05;
+  }
+
+  /** Returns the part of its fetches that twice the space would save. */
+  double cutAtTwiceTheSpace() {
+    double now = fetchRatio(held);
+    return now > 0 ? Math.max(0, 1 - fetchRatio(2 * held + 0.01) / now) : 0;
   }
 
   /** Says why its share moves from one size to another, or stays. */
@@ -188,8 +194,7 @@ final class Claim {
     String standing =
         String.format(
             Locale.ROOT,
-            "blocks %.0f%% of tail pages, %s, and is at %.0f%% of its %s ceiling; a miss costs %s; ",
-            100 * model.blame.get(),
+            "%s, and is at %.0f%% of its %s ceiling; a miss costs %s; ",
             state(),
             100 * used(now),
             harm.ceiling.measured() ? "measured" : "assumed",

@@ -13,15 +13,25 @@ import java.util.TreeMap;
  * @param moves the shares that changed, by name, and those that stay although they draw blame
  * @param idealMillionths where each share is heading, which is the advice to show when only
  *     observing. It is empty for a policy that does not look ahead.
+ * @param cutAtTwiceTheSpace the part of each backend's fetches that twice its space would save. It
+ *     is empty for a policy that learns no miss curves.
  */
 public record Decision(
-    Allocation allocation, List<Move> moves, Map<String, Integer> idealMillionths) {
+    Allocation allocation,
+    List<Move> moves,
+    Map<String, Integer> idealMillionths,
+    Map<String, Double> cutAtTwiceTheSpace) {
   /** A change to one backend's share, with a sentence for the operator. */
   public record Move(String backend, int fromMillionths, int toMillionths, String reason) {}
 
   public Decision {
     moves = List.copyOf(moves);
     idealMillionths = Collections.unmodifiableMap(new TreeMap<>(idealMillionths));
+    cutAtTwiceTheSpace = Map.copyOf(cutAtTwiceTheSpace);
+  }
+
+  public Decision(Allocation allocation, List<Move> moves, Map<String, Integer> idealMillionths) {
+    this(allocation, moves, idealMillionths, Map.of());
   }
 
   static Decision keep(Allocation allocation) {

@@ -93,6 +93,7 @@ final class FleetSum {
 
     sum.fetchesInFlight += (double) to.fetchesInFlight();
     sum.feedAgeNanos = Math.max(sum.feedAgeNanos, to.feedAgeNanos());
+    to.conditions().forEach(sum::report);
   }
 
   private static double addGrowth(double[] sums, Counts from, Counts to, double weight) {

@@ -18,6 +18,11 @@ public final class Latencies {
     return perSecond;
   }
 
+  /** Returns the failed pages a second among these. */
+  public double failedPerSecond() {
+    return rates[LatencyScale.FAILED];
+  }
+
   /** Returns the latency that this part of the events stay under, or 0 if there are none. */
   public double quantileNanos(double part) {
     double left = part * perSecond;

@@ -51,7 +51,10 @@ final class Paced implements Allocator {
             });
     moves.sort(Comparator.comparing(Move::backend));
     return new Decision(
-        decision.allocation().withFetchBudgets(budgets), moves, decision.idealMillionths());
+        decision.allocation().withFetchBudgets(budgets),
+        moves,
+        decision.idealMillionths(),
+        decision.cutAtTwiceTheSpace());
   }
 
   /** Adds to the reason for the backend's move, or gives it one that goes nowhere. */

@@ -84,6 +84,7 @@ final class TailBlame implements Allocator {
       Split split, List<Claim> claims, Sale sale, Allocation current, Allocation next) {
     List<Decision.Move> moves = new ArrayList<>();
     Map<String, Integer> ideal = new HashMap<>();
+    Map<String, Double> cuts = new HashMap<>();
     for (int i = 0; i < split.size(); i++) {
       String name = split.names.get(i);
       int from = Split.millionths(current, name);
@@ -94,8 +95,9 @@ final class TailBlame implements Allocator {
         moves.add(new Decision.Move(name, from, to, reason));
       }
       ideal.put(name, Split.millionths(sale.ideal[i]));
+      cuts.put(name, claims.get(i).cutAtTwiceTheSpace());
     }
-    return new Decision(next, moves, ideal);
+    return new Decision(next, moves, ideal, cuts);
   }
 
   private static boolean covers(Split split, Allocation allocation) {

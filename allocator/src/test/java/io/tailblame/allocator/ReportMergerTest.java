@@ -13,6 +13,8 @@ import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class ReportMergerTest {
@@ -95,6 +97,37 @@ class ReportMergerTest {
 
     small.serve(100).report(700);
     assertThat(merger.observe(700 * SECOND).serversKnown()).isOne();
+  }
+
+  @Test
+  void aServerThatComesBackUnderANewNameIsNotCountedTwice() {
+    var steady = new Server("steady", 1, 0);
+    new Server("killed", 1, 0).serve(100).report(1);
+    new Server("cut off", 1, 0).serve(100).report(1);
+    steady.serve(100).report(1);
+    merger.observe(SECOND);
+
+    new Server("renamed", 1, 9).serve(100).report(10);
+    steady.serve(900).report(10);
+    Observation fleet = merger.observe(10 * SECOND);
+
+    assertThat(fleet.pages().perSecond()).isCloseTo(300, within(1e-9));
+    assertThat(fleet.serversKnown()).isEqualTo(3);
+  }
+
+  @Test
+  void theOperatorsViewIsOfWhatWasHeardInTheLastFiveSeconds() {
+    var recent = new RecentObservations();
+    var steady = new Server("steady", 1, 0);
+    new Server("paused", 1, 0).serve(100).report(1);
+    List<Long> rates = new ArrayList<>();
+    for (int second = 1; second <= 9; second++) {
+      steady.serve(100).report(second);
+      Observation shown = recent.add(merger.observe(second * SECOND), second * SECOND);
+      rates.add(Math.round(shown.pages().perSecond()));
+    }
+
+    assertThat(rates).containsExactly(200L, 200L, 200L, 200L, 180L, 160L, 140L, 120L, 100L);
   }
 
   @Test

@@ -150,7 +150,7 @@ final class ControlLink implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
-      Directive directive = ControlCodec.readDirective(frame);
+      Directive directive = ControlCodec.readDirective(frame, link.format());
       synchronized (reporter) {
         reporter.receive(directive, Clock.SYSTEM.nanos());
       }

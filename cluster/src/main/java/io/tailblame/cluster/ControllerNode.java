@@ -77,6 +77,13 @@ public final class ControllerNode implements AutoCloseable {
     }
   }
 
+  /** Says where this controller serves HTTP, so that the others can link to it while it leads. */
+  public void advertise(Address http) {
+    synchronized (controller) {
+      controller.advertise(http);
+    }
+  }
+
   /** Returns the view after the latest round. Even an event loop may call this. */
   public Status status() {
     return status;
@@ -120,7 +127,8 @@ public final class ControllerNode implements AutoCloseable {
 
   private void send(String server, Directive directive) {
     Link link = links.get(server);
-    if (link != null && !link.send(1024, out -> ControlCodec.writeDirective(out, directive))) {
+    if (link != null
+        && !link.send(1024, out -> ControlCodec.writeDirective(out, directive, link.format()))) {
       links.remove(server, link);
     }
   }
@@ -139,7 +147,7 @@ public final class ControllerNode implements AutoCloseable {
 
     @Override
     public void received(Link link, ByteBuf frame) {
-      Report report = ControlCodec.readReport(frame);
+      Report report = ControlCodec.readReport(frame, link.format());
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),

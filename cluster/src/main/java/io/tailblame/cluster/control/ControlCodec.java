@@ -14,11 +14,12 @@ import io.tailblame.policy.Terms;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do.
  *
- * <p>Formats 2 and 3 differ only in the format of a report's measurements.
+ * <p>Format 2 has measurements in their format 1, and no address for the leader's dashboard.
  */
 public final class ControlCodec {
   public static final Protocol PROTOCOL = new Protocol("control", 3, 4 << 20);
@@ -48,7 +49,7 @@ public final class ControlCodec {
     writeServer(out, report.server());
     writePolicy(out.writeLong(report.sequence()), report.applied());
     out.writeLong(report.appliedForNanos());
-    Wire.writeList(out, report.echoes(), ControlCodec::writeEcho);
+    Wire.writeList(out, report.echoes(), (to, echo) -> writeEcho(to, echo, format));
     Measurements measured = report.measurements();
     Wire.writeBytes(
         out, format == OLDEST_FORMAT ? measured.toBytesInFormatOne() : measured.toBytes());
@@ -58,13 +59,13 @@ public final class ControlCodec {
     Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
   }
 
-  public static Report readReport(ByteBuf in) {
+  public static Report readReport(ByteBuf in, int format) {
     return new Report(
         readServer(in),
         Wire.readNonNegative(in),
         readPolicy(in),
         Wire.readNonNegative(in),
-        Wire.readList(in, Reporter.MAX_CONTROLLERS, ControlCodec::readEcho),
+        Wire.readList(in, Reporter.MAX_CONTROLLERS, from -> readEcho(from, format)),
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readLearned),
@@ -72,7 +73,7 @@ public final class ControlCodec {
         Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied));
   }
 
-  public static void writeDirective(ByteBuf out, Directive directive) {
+  public static void writeDirective(ByteBuf out, Directive directive, int format) {
     writeController(out, directive.controller());
     Wire.writeCount(out, directive.leads());
     out.writeLong(directive.tickNanos()).writeLong(directive.reportEveryNanos());
@@ -80,9 +81,10 @@ public final class ControlCodec {
     Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
     out.writeBoolean(directive.wantsLearned());
     Wire.writeList(out, directive.cell(), ControlCodec::writeServer);
+    writeHttp(out, directive.http(), format);
   }
 
-  public static Directive readDirective(ByteBuf in) {
+  public static Directive readDirective(ByteBuf in, int format) {
     return new Directive(
         readController(in),
         Wire.readCount(in, Integer.MAX_VALUE),
@@ -91,7 +93,8 @@ public final class ControlCodec {
         Wire.readOptional(in, ControlCodec::readPolicy),
         Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
-        Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer));
+        Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer),
+        readHttp(in, format));
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {
@@ -190,18 +193,30 @@ public final class ControlCodec {
     return new ControllerId(Wire.readText(in), in.readLong());
   }
 
-  private static void writeEcho(ByteBuf out, Echo echo) {
+  private static void writeEcho(ByteBuf out, Echo echo, int format) {
     writeController(out, echo.controller());
     Wire.writeCount(out, echo.leads());
     out.writeLong(echo.tickNanos()).writeLong(echo.heldNanos());
+    writeHttp(out, echo.http(), format);
   }
 
-  private static Echo readEcho(ByteBuf in) {
+  private static Echo readEcho(ByteBuf in, int format) {
     return new Echo(
         readController(in),
         Wire.readCount(in, Integer.MAX_VALUE),
         Wire.readNonNegative(in),
-        Wire.readNonNegative(in));
+        Wire.readNonNegative(in),
+        readHttp(in, format));
+  }
+
+  private static void writeHttp(ByteBuf out, @Nullable Address http, int format) {
+    if (format > OLDEST_FORMAT) {
+      Wire.writeOptional(out, http, Wire::writeAddress);
+    }
+  }
+
+  private static @Nullable Address readHttp(ByteBuf in, int format) {
+    return format > OLDEST_FORMAT ? Wire.<Address>readOptional(in, Wire::readAddress) : null;
   }
 
   private static void writeLearned(ByteBuf out, Learned learned) {

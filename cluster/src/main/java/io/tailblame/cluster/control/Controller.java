@@ -5,8 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.allocator.Decision;
 import io.tailblame.allocator.Observation;
+import io.tailblame.allocator.RecentObservations;
 import io.tailblame.allocator.ReportMerger;
 import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class Controller {
   private final Rollout rollout = new Rollout();
   private final Roster roster = new Roster(rollout);
   private final ReportMerger merger = new ReportMerger();
+  private final RecentObservations recent = new RecentObservations();
   private final Election election;
   private final Learner learner;
   private Policy newest = Policy.INITIAL;
@@ -51,6 +54,7 @@ public final class Controller {
   private long issuedCounter;
   private long rounds;
   private long roundNanos;
+  private @Nullable Address http;
   private Status status;
 
   public Controller(ControllerId self, ControllerSettings settings, Outbox outbox, long nowNanos) {
@@ -76,6 +80,11 @@ public final class Controller {
   /** Changes the settings from the next round on. What the allocator has learned is kept. */
   public void configure(ControllerSettings settings) {
     learner.configure(settings);
+  }
+
+  /** Says where this controller serves HTTP, so that the others can link to it while it leads. */
+  public void advertise(Address address) {
+    http = address;
   }
 
   /** Returns the view after the latest round. */
@@ -216,7 +225,8 @@ public final class Controller {
             sendsPolicy ? newest : null,
             learned,
             wantsLearned,
-            cell == null ? List.of() : cell));
+            cell == null ? List.of() : cell,
+            role == Role.LEADING ? http : null));
   }
 
   private Decision noMove() {
@@ -224,13 +234,18 @@ public final class Controller {
   }
 
   private Status status(Observation observation, Decision decision, long nowNanos) {
+    Map<String, Status.Change> changes = roster.takeChanges();
     return new Status(
         nowNanos,
         election.role(),
         election.leader(),
+        election.rivalHttp(),
         newest,
         observation,
+        recent.add(observation, nowNanos),
         decision,
-        roster.status(nowNanos));
+        roster.status(server -> merger.hears(server, nowNanos), nowNanos),
+        // To a controller that has just started, every server is new.
+        election.role() == Role.LISTENING ? Map.of() : changes);
   }
 }

@@ -1,5 +1,6 @@
 package io.tailblame.cluster.control;
 
+import io.tailblame.cluster.link.Address;
 import io.tailblame.policy.Policy;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param learned something for the server to keep
  * @param wantsLearned whether the server should hand over what it keeps
  * @param cell servers of the same cell; empty in most directives
+ * @param http where the controller serves its dashboard, if it leads
  */
 public record Directive(
     ControllerId controller,
@@ -23,4 +25,5 @@ public record Directive(
     @Nullable Policy policy,
     @Nullable Learned learned,
     boolean wantsLearned,
-    List<ServerId> cell) {}
+    List<ServerId> cell,
+    @Nullable Address http) {}

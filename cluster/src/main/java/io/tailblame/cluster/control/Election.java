@@ -3,6 +3,7 @@ package io.tailblame.cluster.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.cluster.link.Address;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,11 @@ final class Election {
 
   Role role() {
     return role;
+  }
+
+  /** Returns where another controller that leads serves HTTP, if it has said. */
+  @Nullable Address rivalHttp() {
+    return role == Role.LEADING || rival == null ? null : rival.http();
   }
 
   @Nullable String leader() {

@@ -1,5 +1,6 @@
 package io.tailblame.cluster.control;
 
+import io.tailblame.cluster.link.Address;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
@@ -37,8 +38,9 @@ public record Report(
    * A controller's latest directive, as the server saw it. From it that controller learns the
    * report's age without comparing clocks, and the others learn who leads.
    *
-   * @param leads the directive's own, as is {@code tickNanos}
+   * @param leads the directive's own, as are {@code tickNanos} and {@code http}
    * @param heldNanos how long the server had held the directive when it made the report
    */
-  public record Echo(ControllerId controller, int leads, long tickNanos, long heldNanos) {}
+  public record Echo(
+      ControllerId controller, int leads, long tickNanos, long heldNanos, @Nullable Address http) {}
 }

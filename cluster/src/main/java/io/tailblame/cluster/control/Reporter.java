@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.cluster.control.Report.Echo;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
@@ -32,7 +33,12 @@ public final class Reporter {
   private static final long MAX_REPORT_EVERY_NANOS = SECONDS.toNanos(3);
   private static final long ECHOED_FOR_NANOS = SECONDS.toNanos(60);
 
-  private record Heard(int leads, long tickNanos, long reportEveryNanos, long receivedNanos) {}
+  private record Heard(
+      int leads,
+      long tickNanos,
+      long reportEveryNanos,
+      @Nullable Address http,
+      long receivedNanos) {}
 
   private final ServerId self;
   private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
@@ -52,7 +58,11 @@ public final class Reporter {
       controllers.put(
           directive.controller(),
           new Heard(
-              directive.leads(), directive.tickNanos(), directive.reportEveryNanos(), nowNanos));
+              directive.leads(),
+              directive.tickNanos(),
+              directive.reportEveryNanos(),
+              directive.http(),
+              nowNanos));
     }
     if (controllers.size() > MAX_CONTROLLERS) {
       controllers.remove(controllers.keySet().iterator().next());
@@ -117,7 +127,12 @@ public final class Reporter {
   }
 
   private static Echo echo(ControllerId controller, Heard heard, long nowNanos) {
-    return new Echo(controller, heard.leads(), heard.tickNanos(), nowNanos - heard.receivedNanos());
+    return new Echo(
+        controller,
+        heard.leads(),
+        heard.tickNanos(),
+        nowNanos - heard.receivedNanos(),
+        heard.http());
   }
 
   private long learnedSteps() {

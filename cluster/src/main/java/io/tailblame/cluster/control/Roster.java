@@ -9,12 +9,14 @@ import io.tailblame.engine.Pool;
 import io.tailblame.policy.PolicyVersion;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +55,7 @@ final class Roster {
   private final Map<String, Entry> entries = new TreeMap<>();
   private final Map<String, ServerId> replaced = new HashMap<>();
   private final Set<String> shared = new HashSet<>();
+  private Map<String, Status.Change> changes = new TreeMap<>();
   private final Rollout rollout;
   private long newestNanos;
 
@@ -80,6 +83,9 @@ final class Roster {
     boolean sameRun = before != null && before.id().equals(report.server());
     if (before != null && !sameRun) {
       noteReplaced(before.id(), report.server());
+      changes.put(report.server().name(), Status.Change.RESTARTED);
+    } else if (before == null) {
+      changes.put(report.server().name(), Status.Change.STARTED);
     }
     entries.put(
         report.server().name(),
@@ -105,7 +111,16 @@ final class Roster {
   }
 
   void remove(String server) {
-    entries.remove(server);
+    if (entries.remove(server) != null) {
+      changes.put(server, Status.Change.STOPPED);
+    }
+  }
+
+  /** Returns the latest change of each server since the last call. */
+  Map<String, Status.Change> takeChanges() {
+    Map<String, Status.Change> taken = changes;
+    changes = new TreeMap<>();
+    return Collections.unmodifiableMap(taken);
   }
 
   void forgetSilent(long nowNanos) {
@@ -190,7 +205,7 @@ final class Roster {
     return cells;
   }
 
-  List<Status.Server> status(long nowNanos) {
+  List<Status.Server> status(Predicate<String> heard, long nowNanos) {
     return entries.values().stream()
         .map(
             entry ->
@@ -199,7 +214,7 @@ final class Roster {
                     entry.capacityBytes(),
                     entry.applied(),
                     nowNanos - entry.madeNanos(),
-                    entry.heard(nowNanos),
+                    heard.test(entry.id().name()),
                     entry.policyLagNanos()))
         .toList();
   }

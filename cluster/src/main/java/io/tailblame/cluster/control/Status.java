@@ -2,9 +2,11 @@ package io.tailblame.cluster.control;
 
 import io.tailblame.allocator.Decision;
 import io.tailblame.allocator.Observation;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,23 +14,36 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nanos when, on the controller's clock
  * @param leader the name of the controller that leads, if one is known to
+ * @param leaderHttp where that one serves its dashboard, if it has said
  * @param policy the newest that it knows of
+ * @param recent the same over the last few seconds, of the servers that were heard
  * @param decision what its allocator chose, which took effect only if it was leading
  * @param servers by name
+ * @param changes the servers that came or went since the last round
  */
 public record Status(
     long nanos,
     Role role,
     @Nullable String leader,
+    @Nullable Address leaderHttp,
     Policy policy,
     Observation observation,
+    Observation recent,
     Decision decision,
-    List<Server> servers) {
+    List<Server> servers,
+    Map<String, Change> changes) {
+  /** How a server came or went. A restart is a new run with no clean stop before it. */
+  public enum Change {
+    STARTED,
+    RESTARTED,
+    STOPPED
+  }
+
   /**
    * One server, as of its latest report.
    *
    * @param ageNanos how long ago that report was made
-   * @param heard whether it came in the last few seconds
+   * @param heard whether it is recent enough to count in the observation
    * @param policyLagNanos how long it took to apply the last policy from this controller
    */
   public record Server(

@@ -60,7 +60,7 @@ class ControlCodecTest {
             second,
             POLICY,
             0,
-            List.of(new Report.Echo(CONTROLLER, 40, 0, 0)),
+            List.of(new Report.Echo(CONTROLLER, 40, 0, 0, Address.loopback(7401))),
             recorder.measure(store, second * SECOND),
             3,
             LEARNED,
@@ -72,7 +72,7 @@ class ControlCodecTest {
   @Test
   void aReportSurvivesTheWire() {
     byte[] bytes = report(1, FORMAT);
-    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes));
+    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes), FORMAT);
 
     assertThat(read.server()).isEqualTo(SERVER);
     assertThat(read.applied()).isEqualTo(POLICY);
@@ -82,13 +82,13 @@ class ControlCodecTest {
   @ParameterizedTest
   @ValueSource(ints = {2, 3})
   void noReportThatParsesCanStopAControllersRound(int format) {
-    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)));
+    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)), format);
     var settings =
         new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(SECOND), false);
     Fuzz.parser(
         List.of(report(2, format)),
         input -> {
-          Report second = ControlCodec.readReport(input);
+          Report second = ControlCodec.readReport(input, format);
           try {
             Controller controller = new Controller(CONTROLLER, settings, (to, directive) -> {}, 0);
             controller.receive(first, 0);
@@ -116,13 +116,22 @@ class ControlCodecTest {
   @Test
   void aDirectiveSurvivesTheWireAndFuzzing() {
     Directive directive =
-        new Directive(CONTROLLER, 40, 77, SECOND, POLICY, LEARNED, true, List.of(SERVER));
-    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive));
+        new Directive(
+            CONTROLLER,
+            40,
+            77,
+            SECOND,
+            POLICY,
+            LEARNED,
+            true,
+            List.of(SERVER),
+            Address.loopback(7401));
+    byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, FORMAT));
 
-    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes)))
+    assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes), FORMAT))
         .usingRecursiveComparison()
         .isEqualTo(directive);
-    Fuzz.parser(List.of(bytes), ControlCodec::readDirective);
+    Fuzz.parser(List.of(bytes), input -> ControlCodec.readDirective(input, FORMAT));
   }
 
   @Test

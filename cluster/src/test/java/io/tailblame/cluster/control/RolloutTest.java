@@ -46,6 +46,6 @@ class RolloutTest {
 
   private long lagNanos(Report report) {
     roster.add(report, 0, 2500);
-    return roster.status(2500).get(0).policyLagNanos();
+    return roster.status(server -> true, 2500).get(0).policyLagNanos();
   }
 }
