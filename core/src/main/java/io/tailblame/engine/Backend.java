@@ -6,6 +6,7 @@ import io.tailblame.internal.freshness.FeedFollower;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
@@ -44,7 +45,8 @@ public final class Backend {
     this.partition = store.open(settings.name());
     this.recorder = recorder;
     this.scheduler = scheduler;
-    this.refetcher = new Refetcher(recorder);
+    SpotChecks checks = new SpotChecks(settings.name(), recorder);
+    this.refetcher = new Refetcher(recorder, checks);
     this.freshness =
         new Freshness(
             settings.source(),
@@ -52,6 +54,7 @@ public final class Backend {
             keys -> warm(store, keys),
             recorder,
             refetcher,
+            checks,
             scheduler);
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();

@@ -91,11 +91,15 @@ public final class FeedFollower {
       justRestarted = restarted;
       lastFailure = null;
     }
-    if (restarted && asked != null && askAtOnce) {
-      LOG.warn(
-          "The feed of {} was reset, so its entries will be fetched again as they are used: {}",
-          backend,
-          reasonForReset(asked, changes));
+    if (restarted && asked != null) {
+      String reason = reasonForReset(asked, changes);
+      freshness.wasReset(reason);
+      if (askAtOnce) {
+        LOG.warn(
+            "The feed of {} was reset, so its entries will be fetched again as they are used: {}",
+            backend,
+            reason);
+      }
     }
     if (askAtOnce) {
       scheduler.schedule(0, this::poll);
@@ -125,8 +129,14 @@ public final class FeedFollower {
     lastFailure = failure;
   }
 
+  /** Takes the age of the feed's evidence, once a tick. */
+  public void noteAge(long ageNanos) {
+    freshness.tick();
+    logSilence(ageNanos);
+  }
+
   /** Logs when the feed's evidence has run out, and when it is back. */
-  public synchronized void noteAge(long ageNanos) {
+  private synchronized void logSilence(long ageNanos) {
     if (silent == ageNanos > Lease.NANOS) {
       return;
     }

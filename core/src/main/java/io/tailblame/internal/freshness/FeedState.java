@@ -12,27 +12,54 @@ import org.jspecify.annotations.Nullable;
  *     how a gap discards every entry at once.
  * @param position the changes up to here have been applied
  * @param evidenceNanos every write acknowledged before this instant is at or before the position
+ * @param trust whether that evidence is given to entries
+ * @param previous the run before, as it ended. What it proved still holds, so its entries serve out
+ *     their leases, and the hot ones are refreshed meanwhile.
  */
 public record FeedState(
-    @Nullable Position first, long firstNanos, @Nullable Position position, long evidenceNanos) {
-  static final FeedState NONE = new FeedState(null, Long.MAX_VALUE, null, Lease.NO_EVIDENCE);
+    @Nullable Position first,
+    long firstNanos,
+    @Nullable Position position,
+    long evidenceNanos,
+    Trust trust,
+    @Nullable FeedState previous) {
+  static final FeedState NONE =
+      new FeedState(null, Long.MAX_VALUE, null, Lease.NO_EVIDENCE, Trust.BELIEVED, null);
 
-  static FeedState startingAt(Position first, long nowNanos) {
-    return new FeedState(first, nowNanos, first, Lease.NO_EVIDENCE);
+  /** Returns the start of a new run. */
+  FeedState restartedAt(Position next, long nowNanos) {
+    FeedState ended = new FeedState(first, firstNanos, position, evidenceNanos, trust, null);
+    return new FeedState(next, nowNanos, next, Lease.NO_EVIDENCE, trust, ended);
   }
 
   FeedState advancedTo(Position next, long nextEvidenceNanos) {
-    return new FeedState(first, firstNanos, next, Math.max(evidenceNanos, nextEvidenceNanos));
+    long bestNanos = Math.max(evidenceNanos, nextEvidenceNanos);
+    return new FeedState(first, firstNanos, next, bestNanos, trust, previous);
   }
 
+  /** A feed that is believed again vouches for no entry from before, since it may have lied. */
+  FeedState trusted(Trust next, long nowNanos) {
+    long sinceNanos = next == Trust.BELIEVED ? Math.max(firstNanos, nowNanos) : firstNanos;
+    return new FeedState(first, sinceNanos, position, evidenceNanos, next, null);
+  }
+
+  /** Returns whether the feed says that the entry has not changed, believed or not. */
   boolean renews(long stamp) {
     return Lease.renewable(stamp) && Lease.evidenceNanos(stamp) > firstNanos;
+  }
+
+  /** Returns whether the entry was renewed until its run ended. */
+  boolean lost(long stamp) {
+    return Lease.renewable(stamp) && !renews(stamp);
   }
 
   /** Returns the best evidence for an entry that was read <em>after</em> this state was. */
   long evidenceFor(long stamp) {
     long own = Lease.evidenceNanos(stamp);
-    return renews(stamp)
+    if (!renews(stamp)) {
+      return previous == null ? own : previous.evidenceFor(stamp);
+    }
+    return trust == Trust.BELIEVED
         ? Math.max(own, Math.min(evidenceNanos, Lease.renewalLimitNanos(stamp)))
         : own;
   }
@@ -40,6 +67,12 @@ public record FeedState(
   /** Attaches that evidence to the entry's value. */
   Evidenced vouchFor(Value value, long stamp) {
     boolean everyChangeAnnounced = renews(stamp) && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
-    return new Evidenced(value, evidenceFor(stamp), everyChangeAnnounced ? position : null);
+    Position goodAt =
+        switch (trust) {
+          case BELIEVED -> everyChangeAnnounced ? position : null;
+          case CAUGHT_BY_PEER -> null;
+          case CAUGHT_HERE -> Evidenced.FEED_NOT_BELIEVED;
+        };
+    return new Evidenced(value, evidenceFor(stamp), goodAt);
   }
 }

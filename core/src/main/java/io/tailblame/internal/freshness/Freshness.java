@@ -1,9 +1,9 @@
 package io.tailblame.internal.freshness;
 
+import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.stats.BackendRecorder;
-import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * batch of changes is noted, and is then found by it, or after, and is then checked against it. The
  * slow part of a batch runs outside that lock, or a write storm would hold up every arriving value.
  *
+ * <p>An entry's evidence never goes back: of two values for a key, the one with the later evidence
+ * stays, whichever arrives last.
+ *
  * <p>Readers take no lock. They read the feed's state first and the entry second, so whoever sees a
  * newer state also sees the entries that it changed. Any thread may call any method.
  */
@@ -37,14 +40,16 @@ public final class Freshness {
   private final Consumer<Key[]> warm;
   private final BackendRecorder recorder;
   private final EntryListener listener;
+  private final SpotChecks checks;
   private final Clock clock;
-  private final RecentKeys changedAtOffset = new RecentKeys();
-  private final RecentKeys changedAtNanos = new RecentKeys();
-  private final RecentKeys droppedAtNanos = new RecentKeys();
+  private final RecentChanges changes = new RecentChanges();
+  private final RecentDrops drops = new RecentDrops();
+  private final Refill refill;
+
+  /** Guards the writing of {@link #feed}. It is taken before this object's lock. */
   private final Object applying = new Object();
-  private long notedOffset;
+
   private volatile FeedState feed = FeedState.NONE;
-  private volatile long lastDropNanos = Long.MIN_VALUE;
 
   /** Takes what to tell of keys that are about to be looked for in the partition. */
   public Freshness(
@@ -53,12 +58,15 @@ public final class Freshness {
       Consumer<Key[]> warm,
       BackendRecorder recorder,
       EntryListener listener,
+      SpotChecks checks,
       Clock clock) {
     this.source = source;
     this.listener = listener;
+    this.checks = checks;
     this.warm = warm;
     this.partition = partition;
     this.recorder = recorder;
+    this.refill = new Refill(recorder);
     this.clock = clock;
   }
 
@@ -69,40 +77,80 @@ public final class Freshness {
   /** Reads the key's entry, and copies its value, however old, into {@code sink}. */
   public Reading read(Key key, ValueSink sink) {
     FeedState before = feed;
-    return new Reading(before, partition.read(key, sink));
+    Reading entry = new Reading(before, partition.read(key, sink));
+    if (checks.picker.wants(key) && entry.renewed()) {
+      checks.picker.offer(key);
+    }
+    return entry;
   }
 
   /**
-   * Stores a value that has just arrived, and returns it with the best evidence there now is.
+   * Stores a value that has just arrived, unless its key's entry or drop is more recent. Returns it
+   * with the best evidence there now is.
    *
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
   public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
-    long stamp = Lease.stamp(arrival.evidenceNanos(), missedNoChange(key, arrival) ? spanNanos : 0);
-    Evidenced best = feed.vouchFor(arrival.value(), stamp).noOlderThan(arrival.evidenceNanos());
-    if (best.evidenceNanos() >= droppedAtNanos.latest(key)) {
-      partition.write(key, arrival.value(), stamp, tier);
-      listener.settled(key);
-      recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
+    if (Evidenced.FEED_NOT_BELIEVED.equals(arrival.goodAt())) {
+      checks.peerCaughtIt(clock.nanos());
     }
+    FeedState before = feed;
+    boolean renewable = missedNoChange(key, arrival, before);
+    long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
+    Evidenced best = before.vouchFor(arrival.value(), stamp).noOlderThan(arrival.evidenceNanos());
+    Reading held = new Reading(before, partition.stamp(key));
+    long evidenceNanos = best.evidenceNanos();
+    if (held.satisfies(evidenceNanos + 1) || drops.latest(key, evidenceNanos) > evidenceNanos) {
+      return best;
+    }
+    spotCheck(key, arrival, held);
+    refill.arrived(held.present() && before.lost(held.stamp()));
+    partition.write(key, arrival.value(), stamp, tier);
+    listener.settled(key);
+    recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     return best;
   }
 
-  private boolean missedNoChange(Key key, Evidenced arrival) {
+  private boolean missedNoChange(Key key, Evidenced arrival, FeedState state) {
     Position goodAt = arrival.goodAt();
-    Position first = feed.first();
-    if (goodAt == null || first == null || arrival.evidenceNanos() <= feed.firstNanos()) {
+    Position first = state.first();
+    if (goodAt == null
+        || first == null
+        || goodAt.equals(Evidenced.FEED_NOT_BELIEVED)
+        || arrival.evidenceNanos() <= state.firstNanos()) {
       return false;
     }
     if (goodAt.epoch() != first.epoch()) {
       // Only times can be compared. A write that the value misses came after its evidence, and so
       // is noted here later still.
-      long quietSinceNanos = Math.max(feed.firstNanos(), changedAtNanos.latest(key));
       return source.sameHistory(goodAt.epoch(), first.epoch())
-          && quietSinceNanos < arrival.evidenceNanos() - Lease.DRIFT_NANOS;
+          && !changes.changedSinceNanos(key, arrival.evidenceNanos() - Lease.DRIFT_NANOS);
     }
-    return goodAt.covers(first)
-        && (goodAt.offset() >= notedOffset || changedAtOffset.latest(key) <= goodAt.offset());
+    return !changedAfter(key, goodAt);
+  }
+
+  /** Returns false only if the feed has not named the key after this position. */
+  private boolean changedAfter(Key key, Position position) {
+    Position first = feed.first();
+    return first == null
+        || !position.covers(first)
+        || changes.changedAfterOffset(key, position.offset());
+  }
+
+  private void spotCheck(Key key, Evidenced arrival, Reading held) {
+    if (checks.hasSuspects() && checks.follow(key, arrival, clock.nanos())) {
+      return;
+    }
+    Position position = held.feed().position();
+    if (position != null && held.renewed() && checks.hasRoom()) {
+      HeapSink sink = new HeapSink();
+      long nowNanos = clock.nanos();
+      // A value with a time to live may end with no word from the feed.
+      if (Lease.renewalLimitNanos(held.stamp()) > nowNanos
+          && partition.read(key, sink) == held.stamp()) {
+        checks.compare(key, sink.value(), arrival.value(), position, nowNanos);
+      }
+    }
   }
 
   /** What an answer from the feed did. */
@@ -114,22 +162,21 @@ public final class Freshness {
   }
 
   /** Applies the answer to a request for the changes after {@code asked}. */
-  Outcome apply(@Nullable Position asked, long sentNanos, Changes changes) {
+  Outcome apply(@Nullable Position asked, long sentNanos, Changes answer) {
     synchronized (applying) {
       FeedState before = feed;
       if (!Objects.equals(asked, before.position())) {
         return Outcome.IGNORED;
       }
-      if (asked == null || !asked.equals(changes.from()) || !changes.to().covers(asked)) {
-        restartAt(changes.to());
-        if (asked != null) {
-          recorder.count(Counter.FEED_RESETS);
-        }
+      if (asked == null || !asked.equals(answer.from()) || !answer.to().covers(asked)) {
+        restartAt(answer.to());
         return Outcome.RESTARTED;
       }
-      note(changes);
-      endRenewal(changes.keys(), before);
-      feed = before.advancedTo(changes.to(), sentNanos - changes.ageNanos());
+      if (!answer.keys().isEmpty()) {
+        note(new RecentChanges.KeySet(answer.keys()), answer.to());
+        endRenewal(answer.keys(), before);
+      }
+      feed = before.advancedTo(answer.to(), sentNanos - answer.ageNanos());
       return Outcome.APPLIED;
     }
   }
@@ -157,36 +204,44 @@ public final class Freshness {
   }
 
   private synchronized void restartAt(Position first) {
-    changedAtOffset.clear();
-    notedOffset = first.offset();
-    feed = FeedState.startingAt(first, clock.nanos());
+    long nowNanos = clock.nanos();
+    changes.restartAt(first.offset(), nowNanos);
+    feed = feed.restartedAt(first, nowNanos);
   }
 
-  private synchronized void note(Changes changes) {
-    notedOffset = changes.to().offset();
-    long nowNanos = clock.nanos();
-    for (Key key : changes.keys()) {
-      changedAtOffset.mark(key, notedOffset);
-      changedAtNanos.mark(key, nowNanos);
+  private synchronized void note(RecentChanges.KeySet keys, Position to) {
+    changes.add(keys, to.offset(), clock.nanos());
+  }
+
+  /** Notes why the feed has just been reset. */
+  synchronized void wasReset(String reason) {
+    refill.begin(reason, clock.nanos());
+  }
+
+  /** Moves the spot checks on, and acts on their verdict. */
+  void tick() {
+    Trust trust;
+    synchronized (this) {
+      long nowNanos = clock.nanos();
+      refill.tick(nowNanos);
+      trust = checks.tick(feed, this::changedAfter, nowNanos);
+    }
+    if (trust != feed.trust()) {
+      synchronized (applying) {
+        feed = feed.trusted(trust, clock.nanos());
+      }
     }
   }
 
   /** Removes the key's entry, and bars any value whose evidence is from before now. */
   public synchronized void drop(Key key) {
-    long nowNanos = clock.nanos();
-    droppedAtNanos.mark(key, nowNanos);
-    lastDropNanos = nowNanos;
+    drops.add(key, clock.nanos());
     partition.remove(key);
     listener.settled(key);
   }
 
   /** Raises the oldest evidence that a miss will take to when its key was last dropped. */
   public long oldestAfterDrops(Key key, long oldestNanos) {
-    if (lastDropNanos <= oldestNanos) {
-      return oldestNanos;
-    }
-    synchronized (this) {
-      return Math.max(oldestNanos, droppedAtNanos.latest(key));
-    }
+    return drops.latest(key, oldestNanos);
   }
 }

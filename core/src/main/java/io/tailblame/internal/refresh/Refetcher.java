@@ -2,6 +2,7 @@ package io.tailblame.internal.refresh;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.EntryListener;
+import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Clock;
@@ -54,6 +55,7 @@ public final class Refetcher implements EntryListener {
   private static final int ENOUGH_FETCHES = 16;
 
   private final BackendRecorder recorder;
+  private final SpotChecks checks;
   private final UsualLatency usual = new UsualLatency();
   private final Set<Key> waiting = new LinkedHashSet<>();
   private final Set<Key> unheld = new LinkedHashSet<>();
@@ -73,8 +75,11 @@ public final class Refetcher implements EntryListener {
   private long unjudgedTicks;
   private volatile long restUntilNanos = Long.MIN_VALUE;
   private volatile boolean slow;
+  private volatile int failedTicks;
+  private long seenFailures;
 
-  public Refetcher(BackendRecorder recorder) {
+  public Refetcher(BackendRecorder recorder, SpotChecks checks) {
+    this.checks = checks;
     this.recorder = recorder;
   }
 
@@ -125,6 +130,9 @@ public final class Refetcher implements EntryListener {
    * Returns the next key to fetch, or null if there is none, or it rests, or the ration is spent.
    */
   public @Nullable Key take(Predicate<Key> wanted, Clock clock) {
+    if (checks.isDue() && !slow && failedTicks == 0 && clock.nanos() >= restUntilNanos) {
+      return checks.take(clock.nanos());
+    }
     return mayBeWaiting && clock.nanos() >= restUntilNanos ? takeOldest(wanted) : null;
   }
 
@@ -145,6 +153,9 @@ public final class Refetcher implements EntryListener {
   public synchronized void tick(long deadlineNanos) {
     mayBeWaiting = anyWaits();
     judgeSpeed(deadlineNanos);
+    long failures = recorder.total(Counter.FETCH_FAILURES);
+    failedTicks = failures > seenFailures ? 20 : Math.max(0, failedTicks - 1);
+    seenFailures = failures;
     long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
     double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;
     spentLookups += drawn;

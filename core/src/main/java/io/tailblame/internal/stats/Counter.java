@@ -65,7 +65,16 @@ public enum Counter {
   FEED_RESETS,
 
   /** Those of {@link #REFRESHES} that no lookup prompted, and that only use idle time. */
-  REFETCHES;
+  REFETCHES,
+
+  /** Fetches made to see whether the feed omits changes. They count as {@link #REFETCHES} too. */
+  SPOT_CHECKS,
+
+  /** Changes that spot checks found and the feed never named. */
+  OMITTED_CHANGES,
+
+  /** Values that took the place of an entry lost in a feed's reset. */
+  REFILLS;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.

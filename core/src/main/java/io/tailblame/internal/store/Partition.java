@@ -30,6 +30,13 @@ public interface Partition {
   /** Replaces the stamp of the key's entry, if it has one. This is not a use of the key. */
   void restamp(Key key, LongUnaryOperator change);
 
+  /** Returns the stamp of the key's entry, or {@link #ABSENT}. This is not a use of the key. */
+  default long stamp(Key key) {
+    long[] found = {ABSENT};
+    restamp(key, stamp -> found[0] = stamp);
+    return found[0];
+  }
+
   void remove(Key key);
 
   /** Gives the space back. Later writes are ignored, and no other partition sees these entries. */

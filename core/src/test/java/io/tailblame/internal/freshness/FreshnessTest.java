@@ -34,6 +34,7 @@ class FreshnessTest {
           keys -> {},
           recorder,
           new EntryListener() {},
+          new SpotChecks("stock", recorder),
           () -> 0);
 
   @Test

@@ -1,0 +1,99 @@
+package io.tailblame.internal.freshness;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides from the changes that a feed was seen to omit whether it is still believed, and says so.
+ * Its {@link SpotChecks} guards it.
+ */
+final class FeedJudge {
+  private static final Logger LOG = LoggerFactory.getLogger(FeedJudge.class);
+
+  /** One omission may be a row that was mended by hand. This many in a row are a broken feed. */
+  private static final int STRIKES = 3;
+
+  /** Omissions are forgotten, and the feed is believed again, after this long with none. */
+  private static final long CLEAN_NANOS = MINUTES.toNanos(10);
+
+  private static final long PEERS_WORD_NANOS = MINUTES.toNanos(1);
+  private static final int MAX_LOGGED_KEYS = 20;
+  private static final int MAX_LOGGED_KEY_CHARS = 200;
+
+  private final String backend;
+  private final BackendRecorder recorder;
+  private long omissions;
+  private long cleanAtNanos;
+  private long peersWordEndsNanos = Long.MIN_VALUE;
+  private Trust trust = Trust.BELIEVED;
+
+  FeedJudge(String backend, BackendRecorder recorder) {
+    this.backend = backend;
+    this.recorder = recorder;
+  }
+
+  void omitted(Key key, long nowNanos) {
+    omissions++;
+    cleanAtNanos = nowNanos + CLEAN_NANOS;
+    recorder.count(Counter.OMITTED_CHANGES);
+    if (omissions <= MAX_LOGGED_KEYS || Long.bitCount(omissions) == 1) {
+      LOG.warn(
+          "A spot check found that key \"{}\" of {} changed with no word from its feed, so old"
+              + " values may have been served. The entry has been replaced. Omissions of late: {}",
+          printable(key),
+          backend,
+          omissions);
+    }
+  }
+
+  void peerCaughtIt(long nowNanos) {
+    peersWordEndsNanos = nowNanos + PEERS_WORD_NANOS;
+  }
+
+  boolean isSuspicious() {
+    return omissions > 0 && trust == Trust.BELIEVED;
+  }
+
+  Trust trust() {
+    return trust;
+  }
+
+  void tick(long nowNanos) {
+    if (nowNanos >= cleanAtNanos) {
+      omissions = 0;
+    }
+    Trust next =
+        omissions >= STRIKES
+            ? Trust.CAUGHT_HERE
+            : nowNanos < peersWordEndsNanos ? Trust.CAUGHT_BY_PEER : Trust.BELIEVED;
+    if (next != trust) {
+      trust = next;
+      announce();
+    }
+  }
+
+  private void announce() {
+    if (trust == Trust.BELIEVED) {
+      recorder.end(Condition.FEED_NOT_BELIEVED);
+      LOG.info("The feed of {} is believed again", backend);
+      return;
+    }
+    String reason =
+        "spot checks on %s server found changes that the feed omitted, so entries last under 2 s. That server's log has the keys. Make the feed name every change; it is believed again after 10 minutes with no omission"
+            .formatted(trust == Trust.CAUGHT_HERE ? "this" : "another");
+    recorder.begin(Condition.FEED_NOT_BELIEVED, reason);
+    LOG.error("The feed of {} is no longer believed: {}", backend, reason);
+  }
+
+  /** A key is a client's text, and must not be able to forge a line of the log. */
+  private static String printable(Key key) {
+    String text = key.toString().replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?");
+    return text.substring(0, Math.min(text.length(), MAX_LOGGED_KEY_CHARS));
+  }
+}

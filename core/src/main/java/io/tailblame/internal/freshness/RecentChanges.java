@@ -1,0 +1,107 @@
+package io.tailblame.internal.freshness;
+
+import io.tailblame.data.Key;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/**
+ * The last few seconds of a feed, to tell whether a change overtook a value on its way here. It may
+ * wrongly say that a key changed, but never that it did not. Not thread-safe.
+ *
+ * <p>Each answer of the feed becomes a small hash set of its own. A new array is in the processor's
+ * cache while it is filled, and a question looks only at the answers that came after its value was
+ * read: most often none.
+ */
+final class RecentChanges {
+  /** A value is seldom this long on its way. */
+  private static final long KEEP_NANOS = 2 * Lease.NANOS;
+
+  /** This many slots are kept however old, so a quiet feed can vouch for a very slow fetch. */
+  private static final int LEAST_SLOTS = 1 << 13;
+
+  /** 8 MB, which holds at least half a million keys. */
+  private static final int MAX_SLOTS = 1 << 21;
+
+  /** The keys of one answer, as 32-bit fingerprints with linear probing. It never changes. */
+  static final class KeySet {
+    private static final int SMALLEST = 16;
+
+    private final int[] slots;
+
+    KeySet(List<Key> keys) {
+      slots = new int[Math.max(SMALLEST, Integer.highestOneBit(4 * keys.size() - 1))];
+      for (Key key : keys) {
+        slots[find(key)] = fingerprint(key);
+      }
+    }
+
+    boolean mayContain(Key key) {
+      return slots[find(key)] != 0;
+    }
+
+    /** Returns the slot that has the key's fingerprint, or else the empty one where it would go. */
+    private int find(Key key) {
+      int mask = slots.length - 1;
+      int slot = (int) (key.hash() >>> Integer.SIZE) & mask;
+      while (slots[slot] != 0 && slots[slot] != fingerprint(key)) {
+        slot = (slot + 1) & mask;
+      }
+      return slot;
+    }
+
+    private static int fingerprint(Key key) {
+      return (int) key.hash() | 1;
+    }
+  }
+
+  private record Answer(KeySet keys, long offset, long notedNanos) {}
+
+  private final Deque<Answer> newestFirst = new ArrayDeque<>();
+  private int heldSlots;
+
+  /** Any key may have changed up to here. */
+  private Answer forgotten = new Answer(new KeySet(List.of()), Long.MAX_VALUE, Long.MAX_VALUE);
+
+  /** Forgets everything up to a position. */
+  void restartAt(long offset, long nowNanos) {
+    newestFirst.clear();
+    heldSlots = 0;
+    forgotten = new Answer(forgotten.keys(), offset, nowNanos);
+  }
+
+  /** Notes the keys that changed after the last offset, up to this one. */
+  void add(KeySet keys, long offset, long nowNanos) {
+    newestFirst.addFirst(new Answer(keys, offset, nowNanos));
+    heldSlots += keys.slots.length;
+    while (heldSlots > MAX_SLOTS
+        || (heldSlots > LEAST_SLOTS
+            && nowNanos - newestFirst.getLast().notedNanos() > KEEP_NANOS)) {
+      Answer oldest = newestFirst.removeLast();
+      heldSlots -= oldest.keys().slots.length;
+      forgotten = new Answer(forgotten.keys(), oldest.offset(), oldest.notedNanos());
+    }
+  }
+
+  boolean changedAfterOffset(Key key, long offset) {
+    return changedAfter(key, offset, Answer::offset);
+  }
+
+  /** Returns whether a change to the key was noted at this instant or later. */
+  boolean changedSinceNanos(Key key, long nanos) {
+    return changedAfter(key, nanos - 1, Answer::notedNanos);
+  }
+
+  private boolean changedAfter(Key key, long mark, ToLongFunction<Answer> markOf) {
+    for (Answer answer : newestFirst) {
+      if (markOf.applyAsLong(answer) <= mark) {
+        return false;
+      }
+      if (answer.keys().mayContain(key)) {
+        return true;
+      }
+    }
+    return markOf.applyAsLong(forgotten) > mark;
+  }
+}

@@ -1,0 +1,223 @@
+package io.tailblame.internal.freshness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.source.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for changes that one backend's feed omits. Any thread may call it.
+ *
+ * <p>Now and then it has an entry that is in use fetched again. Any value that arrives for a
+ * renewed entry is compared with it, and if they differ the key is a suspect. It is cleared if the
+ * feed names it within 2 s. Otherwise it is fetched once more: a value that has differed again is
+ * one that always does, and a value that has not is an omitted change.
+ */
+public final class SpotChecks {
+  /** Each fetch earns this much of a check. */
+  private static final double PER_FETCH = 1.0 / 200;
+
+  private static final double MAX_SAVED = 2;
+
+  // A cache that always hits makes no fetches, and earns nothing. It checks anyway, after an eighth
+  // of the ticks for which it has had hits, since a fault of set-up is there from the start.
+  private static final int AGE_DIVISOR = 8;
+  private static final int LEAST_TICKS_APART = 20;
+  private static final int MOST_TICKS_APART = 120;
+
+  private static final int MAX_SUSPECTS = 16;
+  private static final long EXPLAINED_WITHIN_NANOS = SECONDS.toNanos(2);
+  private static final long GIVE_UP_NANOS = SECONDS.toNanos(60);
+
+  /** A fetch that was asked for has begun by this much later, or was passed over. */
+  private static final long BEGINS_WITHIN_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final class Suspect {
+    final Key key;
+    final long valueHash;
+    final long foundNanos;
+
+    /** Whether a check found it, and so has paid for the second fetch, or a lookup did. */
+    final boolean paidFor;
+
+    /** The feed has not named the key between its entry's fetch and here. */
+    Position unnamedUpTo;
+
+    /** When the feed's 2 s were seen to be over, and when the second fetch was asked for. */
+    long unexplainedNanos = Long.MAX_VALUE;
+
+    long askedNanos = Long.MAX_VALUE;
+
+    Suspect(Key key, long valueHash, long foundNanos, boolean paidFor, Position unnamedUpTo) {
+      this.key = key;
+      this.valueHash = valueHash;
+      this.foundNanos = foundNanos;
+      this.paidFor = paidFor;
+      this.unnamedUpTo = unnamedUpTo;
+    }
+
+    boolean awaitsSecondFetch() {
+      return unexplainedNanos != Long.MAX_VALUE && askedNanos == Long.MAX_VALUE;
+    }
+  }
+
+  final KeyPicker picker = new KeyPicker();
+
+  private final BackendRecorder recorder;
+  private final FeedJudge judge;
+  private final List<Suspect> suspects = new ArrayList<>();
+  private volatile int suspectCount;
+
+  /** What to fetch in this tick. */
+  private volatile @Nullable Key due;
+
+  /** The last key that was fetched for a first look. */
+  private @Nullable Key taken;
+
+  private double saved;
+  private long creditedFetches;
+  private long busyTicks;
+  private long checkedAtTick;
+
+  public SpotChecks(String backend, BackendRecorder recorder) {
+    this.recorder = recorder;
+    this.judge = new FeedJudge(backend, recorder);
+  }
+
+  /** Returns whether {@link #take} may have a key. */
+  public boolean isDue() {
+    return due != null;
+  }
+
+  /** Returns a key to fetch from the backend at once, or null. There is at most one a tick. */
+  public synchronized @Nullable Key take(long nowNanos) {
+    Key key = due;
+    if (key != null) {
+      due = null;
+      taken = key;
+      saved = Math.max(-MAX_SAVED, saved - 1);
+      checkedAtTick = busyTicks;
+      recorder.count(Counter.SPOT_CHECKS);
+      Suspect suspect = suspect(key);
+      if (suspect != null && suspect.awaitsSecondFetch()) {
+        suspect.askedNanos = nowNanos;
+        taken = null;
+      }
+    }
+    return key;
+  }
+
+  boolean hasSuspects() {
+    return suspectCount > 0;
+  }
+
+  boolean hasRoom() {
+    return suspectCount < MAX_SUSPECTS;
+  }
+
+  /** Compares an arrival with an entry that the feed says is unchanged up to a position. */
+  synchronized void compare(Key key, Value held, Value arrival, Position upTo, long nowNanos) {
+    boolean same = held.found() == arrival.found() && Arrays.equals(held.bytes(), arrival.bytes());
+    if (!same && hasRoom()) {
+      boolean paidFor = key.equals(taken);
+      suspects.add(new Suspect(Key.wrap(key.toBytes()), hash(arrival), nowNanos, paidFor, upTo));
+      taken = paidFor ? null : taken;
+      suspectCount = suspects.size();
+    }
+  }
+
+  /** Judges a suspect by a value that has arrived, and returns whether the key was one. */
+  synchronized boolean follow(Key key, Evidenced arrival, long nowNanos) {
+    Suspect suspect = suspect(key);
+    if (suspect == null) {
+      return false;
+    }
+    if (hash(arrival.value()) != suspect.valueHash) {
+      suspects.remove(suspect);
+    } else if (isSecondFetch(suspect, arrival.evidenceNanos())) {
+      suspects.remove(suspect);
+      judge.omitted(key, nowNanos);
+    }
+    suspectCount = suspects.size();
+    return true;
+  }
+
+  /**
+   * A peer's copy of the first fetch would prove nothing. But with the feed not believed, no copy
+   * is that old, so lookups keep up the checks on a backend that has no time for them.
+   */
+  private boolean isSecondFetch(Suspect suspect, long evidenceNanos) {
+    return judge.trust() == Trust.BELIEVED
+        ? evidenceNanos >= suspect.askedNanos
+            && evidenceNanos - suspect.askedNanos <= BEGINS_WITHIN_NANOS
+        : evidenceNanos >= suspect.unexplainedNanos;
+  }
+
+  synchronized void peerCaughtIt(long nowNanos) {
+    judge.peerCaughtIt(nowNanos);
+  }
+
+  /**
+   * Clears the suspects that the feed has explained, and picks the next key to fetch.
+   *
+   * @param changedAfter tells whether the feed may have named a key after a position
+   * @return how far the feed is now believed
+   */
+  synchronized Trust tick(FeedState feed, BiPredicate<Key, Position> changedAfter, long nowNanos) {
+    suspects.removeIf(
+        each ->
+            changedAfter.test(each.key, each.unnamedUpTo)
+                || each.foundNanos <= feed.firstNanos()
+                || nowNanos - each.foundNanos > GIVE_UP_NANOS);
+    suspectCount = suspects.size();
+    Position position = feed.position();
+    for (Suspect each : suspects) {
+      each.unnamedUpTo = position == null ? each.unnamedUpTo : position;
+      if (feed.evidenceNanos() >= each.foundNanos + EXPLAINED_WITHIN_NANOS) {
+        each.unexplainedNanos = Math.min(each.unexplainedNanos, nowNanos);
+      }
+    }
+    judge.tick(nowNanos);
+    due = next(picker.take(nowNanos));
+    return judge.trust();
+  }
+
+  private @Nullable Key next(@Nullable Key picked) {
+    long fetches = recorder.total(Counter.FETCHES);
+    saved = Math.min(MAX_SAVED, saved + PER_FETCH * (fetches - creditedFetches));
+    creditedFetches = fetches;
+    busyTicks += picked == null ? 0 : 1;
+    // A cache that has just started is at its hardest on the backend, and has no old entry.
+    if (judge.trust() != Trust.BELIEVED || busyTicks < LEAST_TICKS_APART) {
+      return null;
+    }
+    for (Suspect each : suspects) {
+      if (each.awaitsSecondFetch() && (each.paidFor || mayCheck())) {
+        return each.key;
+      }
+    }
+    return mayCheck() && hasRoom() ? picked : null;
+  }
+
+  private boolean mayCheck() {
+    long apart = Math.max(LEAST_TICKS_APART, Math.min(MOST_TICKS_APART, busyTicks / AGE_DIVISOR));
+    return saved >= 1 || busyTicks - checkedAtTick >= apart || judge.isSuspicious();
+  }
+
+  private @Nullable Suspect suspect(Key key) {
+    return suspects.stream().filter(each -> each.key.equals(key)).findAny().orElse(null);
+  }
+
+  private static long hash(Value value) {
+    return value.found() ? Key.wrap(value.bytes()).hash() : 0;
+  }
+}

@@ -1,0 +1,265 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.source.Changes;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Feeds that omit changes are caught, and honest ones are left alone. */
+class SpotCheckTest {
+  private static final int KEYS = 1000;
+  private static final long STEP_NANOS = 50 * MS;
+
+  private final Cell cell = new Cell(Long.getLong("seed", 1));
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private final List<Server> servers = new ArrayList<>();
+
+  /** Whether the feed leaves out a key's latest change. */
+  private final Map<Key, Boolean> omitted = new HashMap<>();
+
+  private double omittedShare;
+  private int writesAStep = 5;
+  private int missesAStep;
+  private int uniqueKeys;
+
+  @Test
+  void aFeedThatOmitsEveryChangeIsCaughtThoughEveryLookupHits() {
+    Server server = start(1, settings -> settings);
+    omittedShare = 1;
+
+    runUntil(() -> disbelieves(server), 60);
+
+    assertThat(count(Counter.OMITTED_CHANGES)).isGreaterThanOrEqualTo(3);
+    assertEveryKeyIsFreshFromNowOn();
+  }
+
+  @Test
+  void aFeedThatOmitsOneChangeInAHundredIsCaught() {
+    Server server = start(1, settings -> settings);
+    omittedShare = 0.01;
+    missesAStep = 10;
+
+    runUntil(() -> disbelieves(server), 1200);
+
+    assertEveryKeyIsFreshFromNowOn();
+  }
+
+  @Test
+  void oneServersVerdictEndsItsPeersCopies() {
+    Server checking = start(1, settings -> settings);
+    start(3, settings -> settings.withRefresh(false));
+    omittedShare = 1;
+    missesAStep = 2;
+    runUntil(() -> disbelieves(checking), 60);
+
+    run(2);
+
+    assertThat(servers).allMatch(this::disbelieves);
+    assertEveryKeyIsFreshFromNowOn();
+  }
+
+  @Test
+  void aCellBelievesAMendedFeedAgainButNotABrokenOne() {
+    start(2, settings -> settings);
+    omittedShare = 1;
+    writesAStep = 1;
+    runUntil(() -> servers.stream().allMatch(this::disbelieves), 120);
+    for (int minute = 0; minute < 12; minute++) {
+      run(60);
+      assertThat(servers).allMatch(this::disbelieves);
+    }
+
+    omittedShare = 0;
+    runUntil(() -> servers.stream().noneMatch(this::disbelieves), 12 * 60);
+
+    assertEveryKeyIsFreshFromNowOn();
+    writesAStep = 0;
+    run(30);
+    long fetches = count(Counter.FETCHES);
+    run(10);
+    assertThat(count(Counter.FETCHES) - fetches).isLessThan(20);
+  }
+
+  @Test
+  void oneOmissionReplacesItsEntryAndTheFeedIsStillBelieved() {
+    Server server = start(1, settings -> settings);
+    server.read(origin, "k");
+    omitted.put(Key.of("k"), true);
+    origin.write("k");
+
+    for (int step = 0; step < 400; step++) {
+      lookUp(server, List.of("k"));
+      time.pass(STEP_NANOS);
+    }
+
+    assertThat(server.read(origin, "k")).matches(read -> read.hit && read.content.equals("v1"));
+    assertThat(count(Counter.OMITTED_CHANGES)).isOne();
+    assertThat(disbelieves(server)).isFalse();
+  }
+
+  @Test
+  void anHonestFeedCostsUnderOnePercentHoweverLateItsChangesCome() {
+    start(3, settings -> settings);
+    missesAStep = 5;
+    servers.forEach(server -> server.feedReplies.delay(100 * MS, 900 * MS));
+    for (int round = 0; round < 6; round++) {
+      run(20);
+      servers.get(round % 3).feedReplies.hold();
+      run(5);
+      servers.get(round % 3).feedReplies.heal();
+      run(5);
+      origin.restart();
+    }
+
+    assertThat(count(Counter.SPOT_CHECKS)).isBetween(100L, count(Counter.FETCHES) / 100);
+    assertThat(count(Counter.OMITTED_CHANGES)).isZero();
+  }
+
+  @Test
+  void aValueThatHoldsTheTimeToTheSecondIsNoOmission() {
+    assertNoOmissionWith(now -> "at " + now / SECOND, Long.MAX_VALUE);
+  }
+
+  @Test
+  void aValueThatEndsWhenItSaidIsNoOmission() {
+    assertNoOmissionWith(now -> "period " + now / (20 * SECOND), 20 * SECOND);
+  }
+
+  @Test
+  void aBackendThatFailsOrHasSlowedIsNotChecked() {
+    Server server = start(1, settings -> settings);
+    missesAStep = 5;
+    run(60);
+    assertThat(count(Counter.SPOT_CHECKS)).isPositive();
+
+    server.refused = 0.1;
+    assertNoChecksOnceNoticed();
+    server.refused = 0;
+    server.fetchReplies.delay(10 * MS, 0);
+    assertNoChecksOnceNoticed();
+  }
+
+  private void assertNoChecksOnceNoticed() {
+    run(1);
+    long checks = count(Counter.SPOT_CHECKS);
+    run(40);
+    assertThat(count(Counter.SPOT_CHECKS)).isEqualTo(checks);
+  }
+
+  private void assertNoOmissionWith(LongFunction<String> valueAt, long periodNanos) {
+    start(
+        3,
+        settings ->
+            settings.withSource(
+                batch -> {
+                  Value value = Value.wrap(valueAt.apply(time.now()).getBytes(UTF_8));
+                  for (int i = 0; i < batch.keys().size(); i++) {
+                    if (periodNanos == Long.MAX_VALUE) {
+                      batch.answer(i, value);
+                    } else {
+                      batch.answerExpiring(i, value, periodNanos - time.now() % periodNanos);
+                    }
+                  }
+                }));
+    writesAStep = 0;
+    missesAStep = 5;
+    run(180);
+
+    assertThat(count(Counter.SPOT_CHECKS)).isBetween(50L, count(Counter.FETCHES) / 100);
+    assertThat(count(Counter.OMITTED_CHANGES)).isZero();
+  }
+
+  /** The cell's own judge fails the test on any stale read. */
+  private void assertEveryKeyIsFreshFromNowOn() {
+    run(3);
+    for (Server server : servers) {
+      for (int key = 0; key < KEYS; key += 3) {
+        assertThat(server.read(origin, "key" + key).content).startsWith("v");
+      }
+    }
+  }
+
+  private Server start(int count, UnaryOperator<BackendSettings> settings) {
+    for (int i = 0; i < count; i++) {
+      Server server = cell.start("server" + servers.size(), settings);
+      server.feeds = from -> since -> from.log().changesSince(since).thenApply(this::withOmissions);
+      servers.add(server);
+    }
+    cell.join();
+    return servers.get(0);
+  }
+
+  private Changes withOmissions(Changes all) {
+    List<Key> keys = all.keys().stream().filter(key -> !omitted.getOrDefault(key, false)).toList();
+    return new Changes(all.from(), all.to(), keys, all.ageNanos(), all.more());
+  }
+
+  private void runUntil(BooleanSupplier done, int mostSeconds) {
+    for (int second = 0; second < mostSeconds && !done.getAsBoolean(); second++) {
+      run(1);
+    }
+    assertThat(done.getAsBoolean()).as("within %d s", mostSeconds).isTrue();
+  }
+
+  private void run(int seconds) {
+    for (long nanos = 0; nanos < seconds * SECOND; nanos += STEP_NANOS) {
+      for (int i = 0; i < writesAStep; i++) {
+        String key = anyKey();
+        omitted.put(Key.of(key), cell.random.nextDouble() < omittedShare);
+        origin.write(key);
+      }
+      for (Server server : servers) {
+        List<String> keys = new ArrayList<>();
+        for (int i = 0; i < 20 + missesAStep; i++) {
+          keys.add(i < missesAStep ? "unique" + uniqueKeys++ : anyKey());
+        }
+        lookUp(server, keys);
+      }
+      time.pass(STEP_NANOS);
+    }
+  }
+
+  private String anyKey() {
+    return "key" + cell.random.nextInt(KEYS);
+  }
+
+  /** Goes round the cell's judge, since stale values are expected until the feed is caught. */
+  private void lookUp(Server server, List<String> keys) {
+    Page page = server.engine.openPage();
+    Round round = page.round();
+    keys.forEach(key -> round.lookup(server.backend(origin), Key.of(key), new HeapSink()));
+    round.send(page::close);
+  }
+
+  private boolean disbelieves(Server server) {
+    return measure(server).conditions().containsKey(Condition.FEED_NOT_BELIEVED);
+  }
+
+  private long count(Counter counter) {
+    return servers.stream().mapToLong(server -> measure(server).count(counter)).sum();
+  }
+
+  private BackendMeasurements measure(Server server) {
+    return server.engine.measure().backends().get(origin.name);
+  }
+}
