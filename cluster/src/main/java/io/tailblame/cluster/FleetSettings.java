@@ -1,6 +1,7 @@
 package io.tailblame.cluster;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Identity;
 import io.tailblame.cluster.peer.CellSettings;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,6 +33,11 @@ public record FleetSettings(
 
   public static FleetSettings of(String name, List<Address> controllers) {
     return new FleetSettings(name, controllers, null, null);
+  }
+
+  /** Returns what tells this server's fleet from another. */
+  public Identity identity() {
+    return Identity.ofServer(controllers, cell == null ? List.of() : cell.seeds());
   }
 
   public FleetSettings withStateDirectory(Path directory) {

@@ -4,6 +4,7 @@ import io.tailblame.cluster.ControllerNode;
 import io.tailblame.cluster.control.Controller;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.net.HttpPort;
@@ -21,6 +22,7 @@ final class ControllerRole implements Role {
 
   ControllerRole(Node node, Address listen) {
     this.id = node.id();
+    node.network().identify(Identity.ofController(node.fleet().controllers()));
     this.settings = settings(node.fleet());
     this.controller = node.own(new ControllerNode(node.network(), listen, id, settings));
     this.scheduler = node.scheduler();

@@ -48,6 +48,7 @@ final class FleetServer {
     FleetSettings membership = options.membership(node);
     long capacityBytes = options.capacityBytes(fleet);
     engine = newEngine.apply(capacityBytes);
+    node.network().identify(membership.identity());
     relays =
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
     backends = node.own(new OpenBackends(node, this::open));

@@ -3,6 +3,7 @@ package io.tailblame.server;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.feed.Mirror;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.FeedRoute;
@@ -33,6 +34,7 @@ final class RelayRole implements Role {
     }
     Map<String, Plan> plans = OpenBackends.plan(node, node.fleet());
     this.node = node;
+    node.network().identify(Identity.ofRelay(node.fleet().controllers()));
     this.server = node.own(new FeedServer(node.network(), listen));
     this.backends = node.own(new OpenBackends(node, this::open));
     backends.match(plans);

@@ -56,8 +56,11 @@ public final class Fleet implements AutoCloseable {
   private static Security security(TailblameProperties properties) {
     Security own = naming("tailblame.secret", () -> Security.withSecretIfAny(properties.secret()));
     String second = properties.secondSecret();
-    Security security =
+    Security both =
         second == null ? own : naming("tailblame.second-secret", () -> own.alsoAccepting(second));
+    String fleet = properties.fleetName();
+    Security security =
+        fleet == null ? both : naming("tailblame.fleet-name", () -> both.withFleetName(fleet));
     TailblameProperties.TlsFiles tls = properties.tls();
     return tls == null
         ? security

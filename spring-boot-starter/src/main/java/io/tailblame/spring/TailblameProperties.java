@@ -14,6 +14,7 @@ import org.springframework.util.unit.DataSize;
  *     64MB
  * @param fleetFile the file that the fleet's relays and controllers read. It gives the backends,
  *     addresses and secrets, and needs tailblame-server.
+ * @param fleetName the fleet's name, as the {@code fleet} field of its file gives it
  * @param name this server's name, unique in the fleet and the same after a restart. Setting it
  *     joins the fleet.
  * @param controllers the addresses of the fleet's controllers
@@ -28,6 +29,7 @@ import org.springframework.util.unit.DataSize;
 public record TailblameProperties(
     @Nullable DataSize capacity,
     @Nullable Path fleetFile,
+    @Nullable String fleetName,
     @Nullable String name,
     @DefaultValue List<String> controllers,
     @DefaultValue List<String> relays,
@@ -46,9 +48,14 @@ public record TailblameProperties(
     boolean hasAddresses =
         !controllers.isEmpty() || !relays.isEmpty() || (cell != null && !cell.seeds().isEmpty());
     if (fleetFile != null
-        && (hasAddresses || secret != null || secondSecret != null || tls != null)) {
+        && (hasAddresses
+            || fleetName != null
+            || secret != null
+            || secondSecret != null
+            || tls != null)) {
       throw new IllegalArgumentException(
-          "with tailblame.fleet-file, set controllers, relays, cell seeds, secrets and TLS in that file alone");
+          "with tailblame.fleet-file, set the fleet's name, controllers, relays, cell seeds,"
+              + " secrets and TLS in that file alone");
     }
   }
 

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
@@ -44,6 +45,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
   private final Channel channel;
   private final Protocol protocol;
   private final LinkHandler handler;
+  private final FleetCheck fleet;
   private final Handshake handshake;
   private final boolean dialling;
   private final Pulse pulse = new Pulse();
@@ -59,13 +61,15 @@ final class Connection extends ByteToMessageDecoder implements Link {
       Protocol protocol,
       String name,
       Security security,
+      AtomicReference<Identity> identity,
       boolean dialling,
       LinkHandler handler) {
     this.channel = channel;
     this.protocol = protocol;
     this.handler = handler;
     this.dialling = dialling;
-    this.handshake = new Handshake(protocol, name, security, dialling, this::sendHandshake);
+    this.fleet = new FleetCheck(security.fleetName(), identity);
+    this.handshake = new Handshake(protocol, name, security, fleet, dialling, this::sendHandshake);
     int queueBytes = 2 * protocol.maxFrameBytes();
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(queueBytes, queueBytes));
     channel.pipeline().addLast(new FlushConsolidationHandler(MAX_FRAMES_A_FLUSH, true), this);
@@ -148,7 +152,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
         context
             .executor()
             .scheduleWithFixedDelay(this::beat, firstMillis, BEAT_MILLIS, MILLISECONDS);
-    handshake.start();
+    handshake.start(dialling ? channel.remoteAddress() : channel.localAddress());
   }
 
   private void beat() {
@@ -191,6 +195,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
         handler.opened(this);
       }
     } else if (length > 0) {
+      fleet.verify();
       handler.received(this, frame);
     }
   }

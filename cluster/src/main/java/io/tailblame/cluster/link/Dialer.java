@@ -125,7 +125,14 @@ public final class Dialer implements AutoCloseable {
                 protected void initChannel(Channel channel) {
                   network.security().secureDialled(channel);
                   connection =
-                      new Connection(channel, protocol, name, network.security(), true, handler);
+                      new Connection(
+                          channel,
+                          protocol,
+                          name,
+                          network.security(),
+                          network.identity(),
+                          true,
+                          handler);
                 }
               });
     }

@@ -3,6 +3,7 @@ package io.tailblame.cluster.link;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import java.net.SocketAddress;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * that does the listener give its own proof, so a stranger who dials learns nothing to guess
  * against. The nonces stop replay, the role stops reflection, and the certificate stops a man in
  * the middle. A listener that accepts two secrets answers with the one that the dialler used.
+ *
+ * <p>Once the hellos are proved, a {@link FleetCheck} decides whether the two ends belong together.
  */
 final class Handshake {
   static final int FORMAT = 1;
@@ -30,26 +33,37 @@ final class Handshake {
   private final Security security;
   private final boolean dialling;
   private final Consumer<byte[]> out;
-  private final byte[] ownHello;
+  private final String name;
+  private final FleetCheck fleet;
+  private byte[] ownHello = {};
   private byte @Nullable [] remoteHello;
   private String remoteName = "";
   private int version;
 
   Handshake(
-      Protocol protocol, String name, Security security, boolean dialling, Consumer<byte[]> out) {
+      Protocol protocol,
+      String name,
+      Security security,
+      FleetCheck fleet,
+      boolean dialling,
+      Consumer<byte[]> out) {
+    this.name = name;
+    this.fleet = fleet;
     this.protocol = protocol;
     this.security = security;
     this.dialling = dialling;
     this.out = out;
+  }
+
+  /** Sends the hello. It takes the listener's address, as this end sees it. */
+  void start(@Nullable SocketAddress listening) {
     byte[] nonce = new byte[NONCE_BYTES];
     RANDOM.nextBytes(nonce);
     ByteBuf hello = Unpooled.buffer().writeInt(MAGIC);
     Wire.writeText(hello, protocol.name());
     Wire.writeText(hello, name);
-    ownHello = ByteBufUtil.getBytes(hello.writeByte(protocol.version()).writeBytes(nonce));
-  }
-
-  void start() {
+    fleet.write(hello.writeByte(protocol.version()).writeBytes(nonce), listening);
+    ownHello = ByteBufUtil.getBytes(hello);
     out.accept(ownHello);
   }
 
@@ -75,6 +89,7 @@ final class Handshake {
     if (!dialling) {
       out.accept(shared.sign(LISTENER, ownHello, remoteHello, certificate));
     }
+    fleet.admit();
     return true;
   }
 
@@ -93,7 +108,7 @@ final class Handshake {
     if (version == 0) {
       throw new IllegalArgumentException("the other end knows no format that this one does");
     }
-    hello.skipBytes(NONCE_BYTES);
+    fleet.read(hello.skipBytes(NONCE_BYTES));
   }
 
   String remoteName() {

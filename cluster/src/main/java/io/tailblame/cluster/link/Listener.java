@@ -26,7 +26,14 @@ public final class Listener implements AutoCloseable {
             child ->
                 track(
                     child,
-                    new Connection(child, protocol, name, network.security(), false, handler)));
+                    new Connection(
+                        child,
+                        protocol,
+                        name,
+                        network.security(),
+                        network.identity(),
+                        false,
+                        handler)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

@@ -28,6 +28,7 @@ import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 
 /**
@@ -54,6 +55,7 @@ public final class Network implements AutoCloseable {
   private final IoEventLoopGroup upkeep;
   private final Security security;
   private final Dns dns;
+  private final AtomicReference<Identity> identity = new AtomicReference<>(Identity.UNKNOWN);
 
   /** Has a thread only while a lookup runs, and no dialer runs two at once. */
   private final ExecutorService dnsThreads =
@@ -143,6 +145,17 @@ public final class Network implements AutoCloseable {
 
   public Security security() {
     return security;
+  }
+
+  /**
+   * Says which fleet this process is in, so that its links stay within it. The first call counts.
+   */
+  public void identify(Identity own) {
+    identity.compareAndSet(Identity.UNKNOWN, own);
+  }
+
+  AtomicReference<Identity> identity() {
+    return identity;
   }
 
   /**

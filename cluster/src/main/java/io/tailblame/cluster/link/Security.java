@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Security {
   /** No secret and no TLS, so loopback only. */
-  public static final Security NONE = new Security(List.of(), null);
+  public static final Security NONE = new Security(List.of(), null, "");
 
   /** The shortest secret. Anyone who records a handshake can test guesses at it offline. */
   public static final int MIN_SECRET_CHARS = 16;
@@ -33,15 +33,17 @@ public final class Security {
   private final List<byte[]> secrets;
 
   private final @Nullable Tls tls;
+  private final String fleetName;
 
-  private Security(List<byte[]> secrets, @Nullable Tls tls) {
+  private Security(List<byte[]> secrets, @Nullable Tls tls, String fleetName) {
+    this.fleetName = fleetName;
     this.secrets = secrets;
     this.tls = tls;
   }
 
   /** Returns settings with a secret. White space around it, such as a last newline, is ignored. */
   public static Security withSecret(String secret) {
-    return new Security(List.of(checked(secret)), null);
+    return new Security(List.of(checked(secret)), null, "");
   }
 
   /**
@@ -52,7 +54,7 @@ public final class Security {
     if (!hasSecret()) {
       throw new IllegalArgumentException("there is no secret of its own to add it to; set one");
     }
-    return new Security(List.of(secrets.get(0), checked(secret)), tls);
+    return new Security(List.of(secrets.get(0), checked(secret)), tls, fleetName);
   }
 
   private static byte[] checked(String secret) {
@@ -77,7 +79,22 @@ public final class Security {
   }
 
   public Security withTls(Tls tls) {
-    return new Security(secrets, tls);
+    return new Security(secrets, tls, fleetName);
+  }
+
+  /**
+   * Returns settings that name the fleet. Two processes that both give a name link only if it is
+   * the same. Otherwise their {@link Identity} decides.
+   */
+  public Security withFleetName(String name) {
+    if (!name.matches("[A-Za-z0-9_.-]{1,64}")) {
+      throw new IllegalArgumentException("write up to 64 letters, digits, '.', '-' or '_'");
+    }
+    return new Security(secrets, tls, name);
+  }
+
+  String fleetName() {
+    return fleetName;
   }
 
   /** Starts an accepted connection's pipeline with TLS, if that is on. */
@@ -128,7 +145,7 @@ public final class Security {
   @Nullable Security signerOf(byte[] signature, byte[]... parts) {
     Stream<Security> candidates =
         hasSecret()
-            ? secrets.stream().map(one -> new Security(List.of(one), tls))
+            ? secrets.stream().map(one -> new Security(List.of(one), tls, fleetName))
             : Stream.of(this);
     return candidates
         .filter(each -> MessageDigest.isEqual(signature, each.sign(parts)))

@@ -27,6 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SNIMatcher;
 import javax.net.ssl.SNIServerName;
@@ -66,7 +67,15 @@ class SecurityTest {
       } else {
         security.secureAccepted(channel, ImmediateExecutor.INSTANCE);
       }
-      connection = new Connection(channel, protocol, "end", security, dialling, inbox);
+      connection =
+          new Connection(
+              channel,
+              protocol,
+              "end",
+              security,
+              new AtomicReference<>(Identity.UNKNOWN),
+              dialling,
+              inbox);
       try {
         channel.register();
       } catch (Exception e) {
@@ -92,6 +101,10 @@ class SecurityTest {
       }
       return this;
     }
+  }
+
+  private static FleetCheck anyFleet() {
+    return new FleetCheck("", new AtomicReference<>(Identity.UNKNOWN));
   }
 
   private static void assertRefused(Security dialler, Security listener, String reason) {
@@ -156,10 +169,10 @@ class SecurityTest {
   void refusesAProofMadeForAnotherCertificate() {
     Queue<byte[]> up = new ArrayDeque<>();
     Queue<byte[]> down = new ArrayDeque<>();
-    Handshake dialler = new Handshake(PROTOCOL, "a", FLEET, true, up::add);
-    Handshake listener = new Handshake(PROTOCOL, "b", FLEET, false, down::add);
-    dialler.start();
-    listener.start();
+    Handshake dialler = new Handshake(PROTOCOL, "a", FLEET, anyFleet(), true, up::add);
+    Handshake listener = new Handshake(PROTOCOL, "b", FLEET, anyFleet(), false, down::add);
+    dialler.start(null);
+    listener.start(null);
     dialler.receive(Unpooled.wrappedBuffer(down.remove()), new byte[] {1});
     listener.receive(Unpooled.wrappedBuffer(up.remove()), new byte[] {2});
 

@@ -73,6 +73,7 @@ public record Fleet(
   /** Returns the fields that an edit changed, of those that are read only at the start. */
   List<String> changesNeedingRestart(Fleet edited) {
     return Stream.of(
+            "fleet",
             "cache",
             "secret",
             "second_secret",
@@ -139,6 +140,10 @@ public record Fleet(
     Field second = top.get("second_secret");
     if (second.present()) {
       security = second.parseSecret(security::alsoAccepting);
+    }
+    Field name = top.get("fleet");
+    if (name.present()) {
+      security = name.parse(security::withFleetName);
     }
     Field tls = top.get("tls");
     if (!tls.present()) {

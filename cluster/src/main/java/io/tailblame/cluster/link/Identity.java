@@ -1,0 +1,141 @@
+package io.tailblame.cluster.link;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.data.Key;
+import java.security.SecureRandom;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What tells a process's fleet from another that has the same secret. Immutable.
+ *
+ * <p>Two ends that both {@linkplain Security#withFleetName name} their fleet are judged by the
+ * names alone. Otherwise a fleet is known by its controllers, and a cell with none by its seeds.
+ * See journal/fleet-identity.md.
+ */
+public final class Identity {
+  /** A process that has not said which fleet it is in. Only a name can keep it out. */
+  static final Identity UNKNOWN = new Identity(Role.UNKNOWN, List.of(), List.of(), List.of());
+
+  private static final int MAX_ITEMS = 64;
+  private static final String FIX =
+      ". If the two are of one fleet, give every process the same name with the 'fleet' setting";
+
+  private enum Role {
+    UNKNOWN,
+    SERVER,
+    CONTROLLER,
+    RELAY
+  }
+
+  private final Role role;
+
+  /** Hashes of addresses as they are written, in order. */
+  private final List<Long> controllers;
+
+  private final List<Long> seeds;
+
+  /** A controller's own random number, or those of the controllers that a server last reached. */
+  private final List<Long> reached;
+
+  private Identity(Role role, List<Long> controllers, List<Long> seeds, List<Long> reached) {
+    this.role = role;
+    this.controllers = controllers;
+    this.seeds = seeds;
+    this.reached = reached;
+  }
+
+  public static Identity ofServer(List<Address> controllers, List<Address> seeds) {
+    return new Identity(Role.SERVER, hashes(controllers), hashes(seeds), List.of());
+  }
+
+  public static Identity ofController(List<Address> controllers) {
+    List<Long> self = List.of(new SecureRandom().nextLong());
+    return new Identity(Role.CONTROLLER, hashes(controllers), List.of(), self);
+  }
+
+  public static Identity ofRelay(List<Address> controllers) {
+    return new Identity(Role.RELAY, hashes(controllers), List.of(), List.of());
+  }
+
+  private static List<Long> hashes(List<Address> addresses) {
+    return addresses.stream().map(Identity::hash).distinct().sorted().limit(MAX_ITEMS).toList();
+  }
+
+  /** Hashes an address, so that {@code localhost:7400} and {@code 7400} are alike. */
+  static long hash(Address address) {
+    boolean alias = address.host().equalsIgnoreCase("localhost");
+    Address plain = alias ? Address.loopback(address.port()) : address;
+    return Key.of(plain.toString().toLowerCase(Locale.ROOT)).hash();
+  }
+
+  /** Returns this identity as it is once a link to the other has opened. */
+  Identity afterMeeting(Identity other) {
+    if (role != Role.SERVER
+        || other.role != Role.CONTROLLER
+        || reached.containsAll(other.reached)) {
+      return this;
+    }
+    List<Long> latest =
+        Stream.concat(other.reached.stream(), reached.stream()).limit(MAX_ITEMS).toList();
+    return new Identity(role, controllers, seeds, latest);
+  }
+
+  /**
+   * Returns why the other is taken to be of another fleet, or null if it is not. Both ends come to
+   * the same verdict.
+   *
+   * @param direct whether the link has no tunnel or address translation. If it has, the two ends
+   *     may know the same controllers by different addresses.
+   */
+  @Nullable String conflictWith(Identity other, boolean direct) {
+    String difference = difference(other, direct);
+    return difference == null ? null : "the other end is of another fleet: " + difference + FIX;
+  }
+
+  private @Nullable String difference(Identity other, boolean direct) {
+    if (role == Role.SERVER && other.role == Role.SERVER) {
+      return differenceFromPeer(other);
+    }
+    if (!direct || controllers.isEmpty() || other.controllers.isEmpty()) {
+      return null;
+    }
+    // A fleet that is adding a controller can do without policies for a while, but not its feeds.
+    boolean same =
+        (role == Role.RELAY || other.role == Role.RELAY)
+            ? !Collections.disjoint(controllers, other.controllers)
+            : controllers.equals(other.controllers);
+    return same ? null : "it lists other controllers";
+  }
+
+  private @Nullable String differenceFromPeer(Identity peer) {
+    if (!reached.isEmpty() && !peer.reached.isEmpty()) {
+      return Collections.disjoint(reached, peer.reached) ? "it reports to other controllers" : null;
+    }
+    if (!controllers.equals(peer.controllers)) {
+      return "it lists other controllers";
+    }
+    boolean bySeeds = controllers.isEmpty() && !seeds.isEmpty() && !peer.seeds.isEmpty();
+    return bySeeds && !seeds.equals(peer.seeds) ? "it lists other servers for the cell" : null;
+  }
+
+  @SuppressWarnings("EnumOrdinal") // New roles go last.
+  void write(ByteBuf out) {
+    Wire.writeCount(out, role.ordinal());
+    for (List<Long> items : List.of(controllers, seeds, reached)) {
+      Wire.writeList(out, items, ByteBuf::writeLong);
+    }
+  }
+
+  static Identity read(ByteBuf in) {
+    Role role = Role.values()[Wire.readCount(in, Role.values().length - 1)];
+    return new Identity(role, readItems(in), readItems(in), readItems(in));
+  }
+
+  private static List<Long> readItems(ByteBuf in) {
+    return Wire.readList(in, MAX_ITEMS, ByteBuf::readLong);
+  }
+}

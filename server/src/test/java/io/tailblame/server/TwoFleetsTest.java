@@ -1,0 +1,174 @@
+package io.tailblame.server;
+
+import static io.tailblame.sources.testkit.Child.freePort;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.sun.net.httpserver.HttpServer;
+import io.tailblame.server.Daemon.Running;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** Staging has production's secret, cell and source, and takes over one of its addresses. */
+class TwoFleetsTest {
+  private static final String REFUSED = "the other end is of another fleet";
+
+  @TempDir Path directory;
+  private final Resources running = new Resources();
+  private final CapturedLog log = running.own(new CapturedLog());
+  private final int taken = freePort();
+  private int backendPort;
+  private int started;
+  private int nextKey;
+
+  /** Every value is the name of the fleet that fetched it. */
+  @BeforeEach
+  void startBackend() throws IOException {
+    HttpServer backend =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    backend.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            byte[] value = exchange.getRequestHeaders().getFirst("Authorization").getBytes(UTF_8);
+            exchange.sendResponseHeaders(200, value.length);
+            exchange.getResponseBody().write(value);
+          }
+        });
+    backend.start();
+    running.own(() -> backend.stop(0));
+    backendPort = backend.getAddress().getPort();
+  }
+
+  @AfterEach
+  void stop() {
+    running.close();
+  }
+
+  @Test
+  void aServerThatTheControllerNamedIsReplacedByStagings() throws IOException {
+    String production = withController("production");
+    String staging = withController("staging");
+    RawClient client = client(server("production", production, 0));
+    Running stopped = server("production", production, taken);
+    eventually(
+        () ->
+            readsOnly("production", client)
+                && info(client).matches("(?s).*peer_bytes_sent:\\d{3}.*"));
+    stopped.close();
+
+    server("staging", staging, taken);
+    assertKeptApart(client);
+  }
+
+  @Test
+  void aSeedIsReplacedByStagings() throws IOException {
+    int own = freePort();
+    server("staging", "cells: {default: [" + taken + "]}", taken);
+    assertKeptApart(
+        client(server("production", "cells: {default: [%d, %d]}".formatted(own, taken), own)));
+  }
+
+  @Test
+  void fleetsWhoseFilesDifferOnlyInTheirNames() throws IOException {
+    String cell = "\ncells: {default: [" + taken + "]}";
+    server("staging", "fleet: staging" + cell, taken);
+    assertKeptApart(client(server("production", "fleet: production" + cell, 0)));
+  }
+
+  @Test
+  void aControllerIsReplacedByStagings() throws IOException {
+    start(new ControllerCommand(), "staging", "controllers: [" + taken + "]", "--http 0", taken);
+    RawClient client =
+        client(server("production", "controllers: [%d, %d]".formatted(freePort(), taken), 0));
+
+    eventually(() -> log.text().matches("(?s).*control link to \\S+: " + REFUSED + ".*"));
+    assertThat(log.text()).doesNotContain("Reporting to controller");
+    assertThat(info(client)).contains("policy_version:0/");
+  }
+
+  @Test
+  void aRelayIsReplacedByStagings() throws IOException {
+    String relays = "]\nrelays: [" + taken + "]";
+    start(new RelayCommand(), "staging", "controllers: [" + freePort() + relays, "", taken);
+    server("production", "controllers: [" + freePort() + relays, 0);
+
+    eventually(() -> log.text().matches("(?s).*feed.* link to \\S+: " + REFUSED + ".*"));
+  }
+
+  private void assertKeptApart(RawClient production) {
+    eventually(() -> readsOnly("production", production) && log.text().contains(REFUSED));
+    readsOnly("production", production);
+  }
+
+  private boolean readsOnly(String value, RawClient client) {
+    for (int i = 0; i < 20; i++) {
+      try {
+        assertThat(client.call("GET", "a:" + nextKey++)).isEqualTo(value);
+      } catch (IOException e) {
+        throw new AssertionError(e);
+      }
+    }
+    return true;
+  }
+
+  private static String info(RawClient client) throws IOException {
+    return String.valueOf(client.call("INFO"));
+  }
+
+  /** Starts a controller, and returns the line that lists it. */
+  private String withController(String fleet) throws IOException {
+    int port = freePort();
+    String line = "controllers: [" + port + "]";
+    start(new ControllerCommand(), fleet, line, "--http 0", port);
+    return line;
+  }
+
+  private Running server(String fleet, String fields, int peerPort) throws IOException {
+    return start(new ServerCommand(), fleet, fields, "--peer-listen " + peerPort, 0);
+  }
+
+  private RawClient client(Running server) throws IOException {
+    RawClient client = running.own(new RawClient(server.address().port()));
+    client.call("AUTH", "0123456789abcdef");
+    return client;
+  }
+
+  private Running start(Daemon command, String fleet, String fields, String flags, int port)
+      throws IOException {
+    Path file = directory.resolve("fleet" + ++started + ".yaml");
+    Files.writeString(
+        file,
+        """
+        cache: 16MB
+        secret: 0123456789abcdef
+        deadline: 1.5s
+        %s
+        backends:
+          - name: a
+            type: http
+            source:
+              url: http://127.0.0.1:%d/{key}
+              headers: {Authorization: %s, Tailblame-Dataset: shop}
+        """
+            .formatted(fields, backendPort, fleet));
+    String all = "%s --id node%d --threads 1 --listen %d %s".formatted(file, started, port, flags);
+    Main.configure(new CommandLine(command)).parseArgs(all.strip().split(" "));
+    return running.own(command.open());
+  }
+
+  private static void eventually(Callable<Boolean> condition) {
+    await().atMost(Duration.ofMinutes(1)).until(condition);
+  }
+}
