@@ -14,6 +14,14 @@ public interface ChangeFeed {
    */
   CompletableFuture<Changes> changesSince(@Nullable Position since);
 
+  /**
+   * Returns this feed as read for a {@linkplain Source#dataset dataset}. One that knows that it
+   * follows other data then fails every request. A feed that wraps another must pass the call on.
+   */
+  default ChangeFeed of(String dataset) {
+    return this;
+  }
+
   /** Calls {@link #changesSince}, and returns whatever that throws as a failed future. */
   static CompletableFuture<Changes> ask(ChangeFeed feed, @Nullable Position since) {
     try {

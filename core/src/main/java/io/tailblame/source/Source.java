@@ -29,6 +29,14 @@ public interface Source {
     return false;
   }
 
+  /**
+   * Returns the feed through which to renew its values, given the one that was configured. The
+   * engine calls this once. A source that wraps another must pass the call on.
+   */
+  default ChangeFeed follow(ChangeFeed feed) {
+    return feed.of(dataset());
+  }
+
   /** Returns a source that fetches as this one does, and whose dataset also has {@code part}. */
   default Source withDatasetPart(String part) {
     Source inner = this;
@@ -46,6 +54,11 @@ public interface Source {
       @Override
       public boolean sameHistory(long epoch, long otherEpoch) {
         return inner.sameHistory(epoch, otherEpoch);
+      }
+
+      @Override
+      public ChangeFeed follow(ChangeFeed feed) {
+        return inner.follow(feed);
       }
     };
   }

@@ -39,7 +39,7 @@ public final class FeedFollower {
 
   public FeedFollower(String backend, ChangeFeed feed, Freshness freshness, Scheduler scheduler) {
     this.backend = backend;
-    this.feed = feed;
+    this.feed = freshness.source().follow(feed);
     this.freshness = freshness;
     this.scheduler = scheduler;
   }

@@ -70,6 +70,10 @@ public final class Freshness {
     this.clock = clock;
   }
 
+  Source source() {
+    return source;
+  }
+
   public FeedState feed() {
     return feed;
   }
