@@ -1,6 +1,7 @@
 package io.tailblame.lab.backend;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
@@ -8,10 +9,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 
 /** The process that holds some of a scenario's backends. */
 public final class BackendHost {
   private static final int FORMAT = 1;
+
+  /** A loop can answer the misses of this many pages even while the caches are cold. */
+  private static final int PAGES_A_SECOND_A_LOOP = 2500;
 
   record Plan(int format, Scenario scenario, List<BackendPorts> backends) {}
 
@@ -31,8 +36,14 @@ public final class BackendHost {
       throw new IOException(planFile + " was written by another release");
     }
     Timeline timeline = new Timeline(plan.scenario());
-    for (BackendPorts ports : plan.backends()) {
-      new SimulatedBackend(plan.scenario(), timeline, ports, security, data);
+    int backends = plan.backends().size();
+    double pages =
+        plan.scenario().pages().peakPerSecond() * backends / plan.scenario().backends().size();
+    int loops = (int) Math.min(backends, 1 + pages / PAGES_A_SECOND_A_LOOP);
+    List<Network> networks = Stream.generate(() -> new Network(security, 1)).limit(loops).toList();
+    for (int i = 0; i < backends; i++) {
+      new SimulatedBackend(
+          plan.scenario(), timeline, plan.backends().get(i), networks.get(i % loops), data);
     }
     System.out.println("ready");
     new CountDownLatch(1).await();

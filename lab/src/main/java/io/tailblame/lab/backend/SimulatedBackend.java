@@ -6,7 +6,6 @@ import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.Network;
-import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
 import io.tailblame.lab.backend.Rows.Kind;
@@ -30,7 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend of a scenario, on its own ports. All of it runs on its own one thread.
+ * One backend of a scenario, on its own ports. All of it runs on the one loop of the network that
+ * it is given, which must be closed before it is.
  *
  * <p>A fetch reads its row on arrival and answers when the queue says so. That is the earliest read
  * that a source may make, so it gives a change the most time to overtake the fetch.
@@ -41,6 +41,9 @@ final class SimulatedBackend implements Closeable {
   private static final long NOT_STARTED = Long.MAX_VALUE;
   private static final int HEADING_BYTES = 128;
   private static final int MAX_UNREPORTED_DUPLICATES = 1000;
+
+  /** Answers leave at the nearest point of this grid, so that many share one waking. */
+  private static final long GRID_NANOS = 500_000;
 
   private final int index;
   private final long deadlineNanos;
@@ -58,7 +61,7 @@ final class SimulatedBackend implements Closeable {
   private long unreportedBytes;
 
   SimulatedBackend(
-      Scenario scenario, Timeline timeline, BackendPorts ports, Security security, Path directory)
+      Scenario scenario, Timeline timeline, BackendPorts ports, Network network, Path directory)
       throws IOException {
     this.index = ports.backend();
     BackendSpec spec = scenario.backends().get(index);
@@ -68,7 +71,7 @@ final class SimulatedBackend implements Closeable {
     this.rows = new Rows(directory.resolve("backend-" + index + ".rows"));
     this.table = new Table(spec.name(), new Keyspace(scenario, timeline, index), rows);
     this.watch = new FetchWatch(spec.name(), this::duplicate);
-    this.network = new Network(security, 1);
+    this.network = network;
     network.listen(ports.fetch(), Messages.PROTOCOL, spec.name(), this::received);
     if (spec.feed()) {
       new FeedServer(network, ports.feed()).offer(spec.name(), this::changesSince);
@@ -136,7 +139,8 @@ final class SimulatedBackend implements Closeable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // Never cancelled.
   private void after(long nanos, Runnable task) {
-    network.loops().schedule(task, nanos, NANOSECONDS);
+    long offGridNanos = Math.floorMod(Clock.SYSTEM.nanos() + nanos + GRID_NANOS / 2, GRID_NANOS);
+    network.loops().schedule(task, nanos + GRID_NANOS / 2 - offGridNanos, NANOSECONDS);
   }
 
   private void serve(Fetch fetch) {
@@ -199,7 +203,6 @@ final class SimulatedBackend implements Closeable {
 
   @Override
   public void close() throws IOException {
-    network.close();
     rows.close();
   }
 

@@ -17,12 +17,15 @@ import java.util.function.LongToIntFunction;
  * two others is caught wherever the splice falls.
  */
 public final class Values {
-  /** What {@link #versionOf} returns for bytes that are no version of the key. */
-  public static final long WRONG = -1;
+  /** One version of one key. */
+  public record Version(long key, long number) {}
+
+  /** What {@link #identify} returns for bytes that are no version of any key. */
+  public static final Version WRONG = new Version(-1, -1);
 
   private static final int PLACE_BITS = 16;
   private static final int MAX_FILL_BYTES = 1 << 20;
-  private static final int MAX_VERSION_DIGITS = 18;
+  private static final int MAX_DIGITS = 18;
   private static final byte[] LETTERS = letters();
 
   private final byte[] prefix;
@@ -36,13 +39,35 @@ public final class Values {
     this.sizeBytes = sizeBytes;
   }
 
+  /** Returns the most bytes that {@link #writeName} writes. */
+  public int maxNameBytes() {
+    return prefix.length + 2 * MAX_DIGITS;
+  }
+
   /**
-   * Writes the name by which a server knows {@code key}, as a bulk string of the Redis protocol.
+   * Writes the name by which a server knows {@code key}, as a bulk string of the Redis protocol,
+   * and returns where it ends.
    */
-  public void writeName(long key, ByteBuf out) {
-    String digits = Long.toString(key);
-    out.writeCharSequence("$" + (prefix.length + digits.length()) + "\r\n", US_ASCII);
-    out.writeBytes(prefix).writeCharSequence(digits + "\r\n", US_ASCII);
+  public int writeName(long key, byte[] out, int start) {
+    out[start] = '$';
+    int at = endLine(out, writeNumber(prefix.length + digitCount(key), out, start + 1));
+    System.arraycopy(prefix, 0, out, at, prefix.length);
+    return endLine(out, writeNumber(key, out, at + prefix.length));
+  }
+
+  private static int writeNumber(long number, byte[] out, int start) {
+    int end = start + digitCount(number);
+    long rest = number;
+    for (int at = end - 1; at >= start; at--, rest /= 10) {
+      out[at] = (byte) ('0' + rest % 10);
+    }
+    return end;
+  }
+
+  private static int endLine(byte[] out, int at) {
+    out[at] = '\r';
+    out[at + 1] = '\n';
+    return at + 2;
   }
 
   /** Writes one version of a key's value. A size too small for the heading is raised to fit it. */
@@ -53,35 +78,38 @@ public final class Values {
     out.writeBytes(LETTERS, place(key, version), fillBytes);
   }
 
-  /** Returns which version of {@code key} the first {@code length} bytes are, or {@link #WRONG}. */
-  public long versionOf(long key, byte[] bytes, int length) {
-    int keyEnd = prefix.length + digitCount(key);
-    if (length < keyEnd + 4
-        || !Arrays.equals(bytes, 0, prefix.length, prefix, 0, prefix.length)
-        || bytes[keyEnd] != ':'
-        || bytes[keyEnd + 1] != 'v') {
+  /** Returns which key and version these bytes are, byte for byte, or {@link #WRONG}. */
+  public Version identify(byte[] bytes, int from, int to) {
+    int keyStart = from + prefix.length;
+    if (keyStart > to || !Arrays.equals(bytes, from, keyStart, prefix, 0, prefix.length)) {
       return WRONG;
     }
-    long rest = key;
-    for (int at = keyEnd - 1; at >= prefix.length; at--, rest /= 10) {
-      if (bytes[at] != '0' + rest % 10) {
-        return WRONG;
-      }
-    }
-    int versionStart = keyEnd + 2;
-    int limit = Math.min(length - 1, versionStart + MAX_VERSION_DIGITS);
-    int at = versionStart;
-    long version = 0;
-    while (at < limit && bytes[at] >= '0' && bytes[at] <= '9') {
-      version = version * 10 + (bytes[at++] - '0');
-    }
-    if (at - versionStart != digitCount(version) || bytes[at++] != ':') {
+    long key = numberBeforeColon(bytes, keyStart, to);
+    int versionStart = keyStart + digitCount(key) + 2;
+    if (key < 0 || versionStart > to || bytes[versionStart - 1] != 'v') {
       return WRONG;
     }
+    long version = numberBeforeColon(bytes, versionStart, to);
+    if (version < 0) {
+      return WRONG;
+    }
+    int fillStart = versionStart + digitCount(version) + 1;
     int place = place(key, version);
-    return Arrays.equals(bytes, at, length, LETTERS, place, place + fillBytes(key, at))
-        ? version
+    int fillEnd = place + fillBytes(key, fillStart - from);
+    return Arrays.equals(bytes, fillStart, to, LETTERS, place, fillEnd)
+        ? new Version(key, version)
         : WRONG;
+  }
+
+  /** Returns -1 unless a number with no leading zeros, and then a colon, starts here. */
+  private static long numberBeforeColon(byte[] bytes, int from, int to) {
+    int limit = Math.min(to - 1, from + MAX_DIGITS);
+    int at = from;
+    long number = 0;
+    while (at < limit && bytes[at] >= '0' && bytes[at] <= '9') {
+      number = number * 10 + (bytes[at++] - '0');
+    }
+    return at - from == digitCount(number) && bytes[at] == ':' ? number : -1;
   }
 
   private int fillBytes(long key, int headingBytes) {

@@ -2,9 +2,11 @@ package io.tailblame.lab.bench;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tailblame.cluster.link.Address;
 import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.check.Verdict;
 import io.tailblame.lab.flags.RunFlags;
+import io.tailblame.lab.fleet.AppPlan;
 import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Link;
@@ -19,6 +21,7 @@ import io.tailblame.lab.load.PageLoad;
 import io.tailblame.lab.load.PageLoad.Lateness;
 import io.tailblame.lab.load.RemoteLoad;
 import io.tailblame.lab.load.Run;
+import io.tailblame.lab.load.Sidecars;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.server.config.Units;
@@ -106,10 +109,8 @@ final class Bench {
       throws InterruptedException {
     List<InetSocketAddress> servers = clients(fleet, tap);
     ExecutorService sender = Executors.newSingleThreadExecutor();
-    try (Stage stage = new Stage(layout, fleet, tap, slackNanos);
-        Load load = load(stage.run(), servers);
-        Outages outages =
-            new Outages(layout.isSpread() ? servers : List.of(), stage.run().checker().faults());
+    try (Stage stage = new Stage(setup, fleet, tap, slackNanos);
+        Load load = load(stage, servers);
         Meter meter = new Meter(scenario, stage.run().elapsedNanos(), fleet::cpuTime);
         Charts charts = new Charts(layout, fleet, stage.run(), report)) {
       Charts.announce(layout);
@@ -128,15 +129,19 @@ final class Bench {
       Lateness lateness = outcome(pages);
       extras.putAll(load.figures());
       extras.put("acknowledged_writes", stage.writes().acknowledged());
-      if (outages.count() > 0) {
-        extras.put("server_deaths", outages.count());
+      if (stage.outages().count() > 0) {
+        extras.put("server_deaths", stage.outages().count());
       }
       extras.putAll(disturbance.end());
       extras.put("longest_page_ms", NANOSECONDS.toMillis(run.checker().longestPageNanos()));
       Verdict verdict = run.checker().verdict();
       Summary summary = run.scores().summary(verdict);
-      addCost(new Cost(meter.used(), scenario.durationNanos(), summary.lookupsPerSecond()));
-      addSubset("undisturbed", run.undisturbed().summary(verdict), summary);
+      if (!layout.isSpread()) {
+        addCost(new Cost(meter.used(), scenario.durationNanos(), summary.lookupsPerSecond()));
+      }
+      Summary healthy = run.undisturbed().summary(verdict);
+      extras.put("healthy_windows_over_goal", healthy.windowsOverGoal());
+      addSubset("undisturbed", healthy, summary);
       addSubset("unfailed", run.unfailed().summary(verdict), summary);
       addLateness(lateness, verdict);
       return summary;
@@ -145,13 +150,19 @@ final class Bench {
     }
   }
 
-  private Load load(Run run, List<InetSocketAddress> servers) {
+  private Load load(Stage stage, List<InetSocketAddress> servers) {
     LoadPlan plan = new LoadPlan(layout);
     String secret = Stage.secret(layout);
-    return plan.hosts().isEmpty()
-        ? new PageLoad(run, servers, secret, plan.threads(), disturbance::connected)
-        : new RemoteLoad(
-            run, plan.digest(), plan.hosts().stream().map(plan::address).toList(), secret);
+    if (setup.embedded()) {
+      List<Address> apps = layout.nodes(Role.SERVER).stream().map(layout::client).toList();
+      return new RemoteLoad(stage.run(), AppPlan.DIGEST, apps, null, stage.watch()::judge);
+    }
+    if (plan.hosts().isEmpty()) {
+      Sidecars sidecars = new Sidecars(servers, secret, stage.balancer(), disturbance::connected);
+      return new PageLoad(stage.run(), sidecars, plan.threads());
+    }
+    List<Address> posts = plan.hosts().stream().map(plan::address).toList();
+    return new RemoteLoad(stage.run(), plan.digest(), posts, secret, stage.watch()::judge);
   }
 
   /** Returns what the load returned, or throws what made it fail. */

@@ -1,6 +1,7 @@
 package io.tailblame.lab.bench;
 
 import io.tailblame.allocator.Allocators;
+import io.tailblame.lab.app.App;
 import io.tailblame.lab.chaos.Chaos;
 import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.flags.RunFlags;
@@ -34,6 +35,11 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean chaos;
 
   @Option(
+      names = "--embedded",
+      description = "Runs each server inside the process that makes its pages, as an app would.")
+  private boolean embedded;
+
+  @Option(
       names = "--faketime",
       paramLabel = "FILE",
       description = "libfaketimeMT.so.1, with which --chaos also makes wall clocks jump.")
@@ -50,6 +56,12 @@ public final class BenchCommand implements Callable<Integer> {
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     String policy = flags.policy(Allocators.NAMES);
     long slackNanos = slack == null ? Bench.USUAL_SLACK_NANOS : RunFlags.nanos("--slack", slack);
+    if (embedded) {
+      if (chaos) {
+        throw new ConfigException("--embedded: it cannot be used with --chaos");
+      }
+      fleet.embed(scenario, App.TAILBLAME);
+    }
     if (chaos) {
       fleet.suitChaos(scenario);
     }

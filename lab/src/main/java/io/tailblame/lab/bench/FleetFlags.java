@@ -3,14 +3,17 @@ package io.tailblame.lab.bench;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.app.App;
 import io.tailblame.lab.fleet.Launch;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Ports;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
@@ -119,6 +122,22 @@ final class FleetFlags {
       description = "With --servers-on: the machines that send the pages. Default: that of bench.")
   private List<String> loadHosts = new ArrayList<>();
 
+  private Launch.@Nullable Embedding app;
+
+  /** Puts each server, with the cache of this name, inside an app that makes its own pages. */
+  void embed(Scenario scenario, String cache) {
+    if (jars != null || !serverHosts.isEmpty()) {
+      throw new ConfigException("--embedded: it cannot be used with --jars or --servers-on");
+    }
+    if (scenario.events().stream()
+        .map(Event::effect)
+        .anyMatch(effect -> effect.hitsServers() || effect == Event.Effect.SPLIT_SERVERS)) {
+      throw new ConfigException(
+          "--embedded: an app makes its own pages, so no event may stop or split servers");
+    }
+    app = new Launch.Embedding(App.class, cache);
+  }
+
   /** Where no flag says otherwise, asks for two processes of every role. */
   void suitChaos(Scenario scenario) {
     relays = requireNonNullElse(relays, 2);
@@ -158,7 +177,7 @@ final class FleetFlags {
     if (jars != null && !Files.isDirectory(jars)) {
       throw new ConfigException("--jars: " + jars + " is no directory; name a release's lib");
     }
-    return new Launch(List.copyOf(javaOptions), jars, cpus == null ? List.of() : range(cpus));
+    return new Launch(List.copyOf(javaOptions), jars, cpus == null ? List.of() : range(cpus), app);
   }
 
   private static List<Integer> range(String text) {
@@ -233,10 +252,7 @@ final class FleetFlags {
           "a fleet on several machines needs a secret; set %s to the same %d or more characters on each"
               .formatted(Setup.SECRET_VARIABLE, Security.MIN_SECRET_CHARS));
     }
-    if (scenario.events().stream().anyMatch(event -> !event.effect().hitsBackends())) {
-      throw new ConfigException(
-          "events: on several machines only those with 'backends' can be played; remove the rest");
-    }
+    checkSpreadEvents(scenario);
     Map<Role, List<String>> hosts = new EnumMap<>(Role.class);
     counts
         .keySet()
@@ -248,6 +264,27 @@ final class FleetFlags {
     int clients = scenario.servers();
     int first = firstPort(clients + new Layout(scenario, counts, hosts, 0, 0).otherPorts());
     return new Layout(scenario, counts, hosts, first, first + clients);
+  }
+
+  /** Only a machine that sends pages is told the time, so only its servers can be deployed. */
+  private void checkSpreadEvents(Scenario scenario) {
+    if (scenario.events().stream()
+        .map(Event::effect)
+        .anyMatch(effect -> !effect.hitsBackends() && effect != Event.Effect.DEPLOY_SERVERS)) {
+      throw new ConfigException(
+          "events: on several machines only deploy_servers and those with 'backends' can be played");
+    }
+    new Timeline(scenario)
+        .deploys().stream()
+            .flatMap(deploy -> deploy.groups().stream().flatMap(List::stream))
+            .map(server -> serverHosts.get(server % serverHosts.size()))
+            .filter(host -> !loadHosts.contains(host))
+            .findFirst()
+            .ifPresent(
+                host -> {
+                  throw new ConfigException(
+                      "--load-on: list " + host + ", whose server is deployed");
+                });
   }
 
   private int firstPort(int needed) {

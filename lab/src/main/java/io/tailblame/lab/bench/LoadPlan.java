@@ -3,13 +3,17 @@ package io.tailblame.lab.bench;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.lab.fleet.HealthCheck;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.load.Balancer;
 import io.tailblame.lab.load.LoadPost;
+import io.tailblame.lab.scenario.Timeline;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 
 /**
@@ -17,7 +21,7 @@ import java.util.stream.Collectors;
  * any, as an app's would; the other servers are dealt out in turn.
  */
 record LoadPlan(Layout layout) {
-  private static final int PAGES_A_SECOND_A_THREAD = 2000;
+  private static final int PAGES_A_SECOND_A_THREAD = 4000;
 
   /** A slow server needs a new connection for each page, which costs far more than the page. */
   private static final int FEWEST_THREADS = 4;
@@ -44,12 +48,13 @@ record LoadPlan(Layout layout) {
             .filter(server -> sender(server).equals(host))
             .map(Node::index)
             .collect(Collectors.toUnmodifiableSet());
-    return new LoadPost.Part(
-        layout.scenario(),
-        digest(),
-        servers.stream().map(layout::client).map(Layout::socket).toList(),
-        own::contains,
-        threads());
+    return new LoadPost.Part(layout.scenario(), digest(), own::contains, threads());
+  }
+
+  /** On several machines a server may die at any time, so its health is checked. */
+  Balancer balancer(Timeline timeline) {
+    IntPredicate ready = server -> HealthCheck.isReady(layout.admin(Node.server(server)));
+    return new Balancer(layout.scenario(), timeline, layout.isSpread() ? ready : null);
   }
 
   private String sender(Node server) {

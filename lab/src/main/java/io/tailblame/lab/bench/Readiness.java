@@ -4,10 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.lab.fleet.FleetException;
+import io.tailblame.lab.fleet.HealthCheck;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.traffic.Resp;
 import io.tailblame.time.Clock;
 import java.io.BufferedReader;
@@ -34,8 +36,9 @@ final class Readiness {
 
   private Readiness() {}
 
-  static void await(Layout layout, List<Node> nodes, ProcessFleet fleet, @Nullable String secret)
+  static void await(Setup setup, List<Node> nodes, ProcessFleet fleet, @Nullable String secret)
       throws InterruptedException {
+    Layout layout = setup.layout();
     List<String> page = new ArrayList<>(List.of("MGET"));
     layout.scenario().backends().forEach(backend -> page.add(backend.name() + ":0"));
     for (Node node : nodes) {
@@ -44,10 +47,14 @@ final class Readiness {
             node.toString(),
             () -> {
               fleet.requireAlive();
-              if (node.role() == Role.SERVER) {
+              if (node.role() != Role.SERVER) {
+                connect(Layout.socket(layout.link(node))).close();
+              } else if (setup.embedded()) {
+                connect(Layout.socket(layout.client(node))).close();
+              } else if (HealthCheck.isReady(layout.admin(node))) {
                 ask(Layout.socket(layout.client(node)), secret, page);
               } else {
-                connect(Layout.socket(layout.link(node))).close();
+                throw new IOException("/ready does not say so");
               }
             });
       }

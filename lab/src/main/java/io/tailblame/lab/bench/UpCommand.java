@@ -12,14 +12,19 @@ import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Router;
 import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.load.Balancer;
 import io.tailblame.lab.load.LoadPost;
+import io.tailblame.lab.load.Sidecars;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -75,17 +80,36 @@ public final class UpCommand implements Callable<Integer> {
       if (layout.isSpread()) {
         // The clock of a fleet on several machines is started by the bench that drives it.
         String secret = Stage.secret(layout);
-        Readiness.await(layout, setup.localNodes(), fleet, secret);
-        try (LoadPost post =
-            sendsPages ? new LoadPost(load.part(host), load.address(host), secret) : null) {
-          return serve(setup, fleet, restartNanos);
-        }
+        Readiness.await(setup, setup.localNodes(), fleet, secret);
+        return sendsPages
+            ? serveWithPages(setup, fleet, secret, restartNanos)
+            : serve(setup, fleet, restartNanos);
       }
-      try (Stage stage = new Stage(layout, fleet, tap, 0)) {
+      try (Stage stage = new Stage(setup, fleet, tap, 0)) {
         return serve(setup, fleet, restartNanos);
       }
     } catch (FleetException e) {
       return Bench.failed(e);
+    }
+  }
+
+  private static int serveWithPages(
+      Setup setup, ProcessFleet fleet, @Nullable String secret, long restartNanos)
+      throws InterruptedException {
+    Layout layout = setup.layout();
+    LoadPlan load = new LoadPlan(layout);
+    Timeline timeline = new Timeline(layout.scenario());
+    List<InetSocketAddress> servers =
+        layout.nodes(Role.SERVER).stream().map(fleet::clientAddress).toList();
+    try (Balancer balancer = load.balancer(timeline);
+        LoadPost post =
+            new LoadPost(
+                load.part(setup.host()),
+                load.address(setup.host()),
+                new Sidecars(servers, secret, balancer, (channel, server) -> {}));
+        Deploys deploys = new Deploys(layout, fleet, balancer, null)) {
+      deploys.play(timeline, post::awaitStart);
+      return serve(setup, fleet, restartNanos);
     }
   }
 

@@ -92,6 +92,11 @@ public final class Checker {
     }
   }
 
+  /** Counts replies that were verified elsewhere, and that no acknowledged write had replaced. */
+  public void currentReads(long count) {
+    checkedReads.add(count);
+  }
+
   /** Counts a reply that is no version of the key that was asked for. */
   public void wrongValue(int server, int backend, long key, String got, long arrivedNanos) {
     checkedReads.increment();

@@ -9,6 +9,7 @@ import java.io.BufferedReader;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStreamReader;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
@@ -25,7 +26,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +38,10 @@ public final class PolicyWatch implements AutoCloseable {
   /** An answer grows with the backends, so servers that have very many are asked less often. */
   private static final long MILLIS_A_BACKEND = 5;
 
+  /** So are the servers of a large fleet, or the asking would be a good part of their work. */
+  private static final long MILLIS_A_SERVER = 10;
+
+  private static final long MAX_INTERVAL_MILLIS = 2000;
   private static final int TIMEOUT_MILLIS = 1000;
   private static final Pattern VERSION = Pattern.compile("policy_version:(\\d+)/(.*)/(-?\\d+)");
   private static final Pattern CAPACITY = Pattern.compile("capacity_bytes:(\\d+)");
@@ -51,16 +55,36 @@ public final class PolicyWatch implements AutoCloseable {
       PolicyVersion version,
       long capacityBytes,
       Map<String, Long> targetBytes,
+      long heldBytes,
       long peerBytesSent) {}
 
   private final Checker checker;
+  private final long intervalMillis;
+  private final Listener listener;
   private final @Nullable String secret;
   private final LongAdder peerBytesSent = new LongAdder();
   private final Map<Integer, Status> latest = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> polls = new ArrayList<>();
 
-  public PolicyWatch(List<InetSocketAddress> servers, @Nullable String secret, Checker checker) {
+  /** Hears how each attempt to ask went, on that server's own thread. */
+  public interface Listener {
+    Listener NONE = new Listener() {};
+
+    default void answered(int server, long askedNanos) {}
+
+    /** The server's port refused the connection. */
+    default void refused(int server) {}
+  }
+
+  public PolicyWatch(
+      List<InetSocketAddress> servers,
+      @Nullable String secret,
+      Checker checker,
+      Listener listener) {
+    this.listener = listener;
+    this.intervalMillis =
+        Math.max(INTERVAL_MILLIS, Math.min(MAX_INTERVAL_MILLIS, MILLIS_A_SERVER * servers.size()));
     this.secret = secret;
     this.checker = checker;
     for (int i = 0; i < servers.size(); i++) {
@@ -99,10 +123,15 @@ public final class PolicyWatch implements AutoCloseable {
         while (true) {
           long askedNanos = Clock.SYSTEM.nanos();
           socket.getOutputStream().write(Resp.request(List.of("INFO")));
-          int backends = judge(server, readBulk(in), askedNanos).targetBytes().size();
-          Thread.sleep(Math.max(INTERVAL_MILLIS, MILLIS_A_BACKEND * backends));
+          Status status = parse(readBulk(in), askedNanos);
+          judge(server, status);
+          listener.answered(server, askedNanos);
+          Thread.sleep(Math.max(intervalMillis, MILLIS_A_BACKEND * status.targetBytes().size()));
         }
-      } catch (IOException deadOrPaused) {
+      } catch (ConnectException dead) {
+        listener.refused(server);
+        Thread.sleep(INTERVAL_MILLIS);
+      } catch (IOException silent) {
         Thread.sleep(INTERVAL_MILLIS);
       }
     }
@@ -123,26 +152,32 @@ public final class PolicyWatch implements AutoCloseable {
     return Optional.ofNullable(in.readLine()).orElseThrow(EOFException::new);
   }
 
-  private Status judge(int server, String info, long askedNanos) {
+  private static Status parse(String info, long askedNanos) {
     MatchResult policy = find(VERSION, info).get(0);
-    PolicyVersion version =
-        new PolicyVersion(number(policy, 1), policy.group(2), number(policy, 3));
-    long capacityBytes = number(find(CAPACITY, info).get(0), 1);
     List<MatchResult> backends = find(BACKEND, info);
-    checker.policySeen(server, version, askedNanos);
+    Map<String, Long> targets = new TreeMap<>();
+    backends.forEach(backend -> targets.put(backend.group(1), number(backend, 2)));
+    return new Status(
+        askedNanos,
+        new PolicyVersion(number(policy, 1), policy.group(2), number(policy, 3)),
+        number(find(CAPACITY, info).get(0), 1),
+        targets,
+        backends.stream().mapToLong(backend -> number(backend, 3)).sum(),
+        number(find(PEER_BYTES, info).get(0), 1));
+  }
+
+  /** Judges what a server said. Call it in order for each server. */
+  public void judge(int server, Status status) {
+    checker.policySeen(server, status.version(), status.askedNanos());
     checker.sharesSeen(
         server,
-        backends.stream().mapToLong(backend -> number(backend, 2)).sum(),
-        backends.stream().mapToLong(backend -> number(backend, 3)).sum(),
-        capacityBytes,
-        askedNanos);
-    Map<String, Long> targets =
-        backends.stream().collect(Collectors.toMap(each -> each.group(1), each -> number(each, 2)));
-    long sent = number(find(PEER_BYTES, info).get(0), 1);
-    Status status = new Status(askedNanos, version, capacityBytes, new TreeMap<>(targets), sent);
+        status.targetBytes().values().stream().mapToLong(Long::longValue).sum(),
+        status.heldBytes(),
+        status.capacityBytes(),
+        status.askedNanos());
     Status before = latest.put(server, status);
-    peerBytesSent.add(before == null ? 0 : Math.max(0, sent - before.peerBytesSent()));
-    return status;
+    peerBytesSent.add(
+        before == null ? 0 : Math.max(0, status.peerBytesSent() - before.peerBytesSent()));
   }
 
   private static List<MatchResult> find(Pattern pattern, String info) {

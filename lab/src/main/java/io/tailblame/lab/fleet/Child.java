@@ -15,9 +15,7 @@ public final class Child {
   private Child() {}
 
   public static void main(String[] arguments) throws InterruptedException {
-    Thread watch = new Thread(Child::endWithParent, "parent-watch");
-    watch.setDaemon(true);
-    watch.start();
+    endWithParent();
     if (!arguments[0].equals("backends")) {
       Main.main(arguments);
       return;
@@ -31,12 +29,20 @@ public final class Child {
     }
   }
 
-  private static void endWithParent() {
+  /** Makes this process, and any that it starts, end when its standard input does. */
+  public static void endWithParent() {
+    Thread watch = new Thread(Child::awaitParent, "parent-watch");
+    watch.setDaemon(true);
+    watch.start();
+  }
+
+  private static void awaitParent() {
     try {
       System.in.transferTo(OutputStream.nullOutputStream());
     } catch (IOException e) {
       System.err.println("tailblame: lost the parent: " + e);
     }
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
     Runtime.getRuntime().halt(0);
   }
 }

@@ -64,7 +64,12 @@ final class CommandLines {
     this.heapMb = Math.max(LEAST_HEAP_MB, Math.min(SHIPPED_HEAP_MB, partMb));
   }
 
-  List<String> of(Node node, Path file, Path data) {
+  /**
+   * Returns the command of a node whose own file has been written.
+   *
+   * @param id what it goes by in the fleet
+   */
+  List<String> of(Node node, String id, Path file, Path data) throws IOException {
     List<String> words = new ArrayList<>();
     List<Integer> cpus = setup.launch().cpus();
     if (node.role().isCache() && !cpus.isEmpty()) {
@@ -73,12 +78,28 @@ final class CommandLines {
     }
     words.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     words.addAll(javaOptions(node.role()));
+    Launch.Embedding app = setup.launch().app();
+    if (app != null && node.role() == Role.SERVER) {
+      Path plan = file.resolveSibling("app.json");
+      new AppPlan(
+              app.cache(),
+              setup.layout(),
+              node.index(),
+              setup.pooled(),
+              threadsEach,
+              String.valueOf(file.getParent()))
+          .write(plan);
+      words.add("-XX:ActiveProcessorCount=" + threadsEach);
+      words.addAll(List.of(app.main().getName(), plan.toString()));
+      return words;
+    }
     words.add(Child.class.getName());
     words.add(node.role().label());
     words.add(file.toString());
     if (node.role() == Role.BACKENDS) {
       words.add(data.toString());
     } else {
+      words.add("--id=" + id);
       words.addAll(flags(node, data));
     }
     return words;
@@ -120,7 +141,6 @@ final class CommandLines {
   private List<String> flags(Node node, Path data) {
     Layout layout = setup.layout();
     List<String> flags = new ArrayList<>();
-    flags.add("--id=" + node);
     flags.add("--http=" + layout.admin(node));
     if (node.role() != Role.SERVER) {
       flags.add("--listen=" + layout.link(node));
@@ -132,7 +152,7 @@ final class CommandLines {
     if (setup.pooled()) {
       flags.add("--peer-listen=" + layout.link(node));
       flags.add("--advertise=" + files.peerAddress(node));
-      flags.add("--cell=" + FleetFiles.cell(layout.scenario(), node));
+      flags.add("--cell=" + layout.cell(node));
     }
     return flags;
   }

@@ -14,6 +14,12 @@ public interface Fleet {
   /** Ends the process with SIGKILL, and waits until it has gone. */
   void kill(Node node);
 
+  /** Sends SIGTERM, and waits until the process has gone. It is killed if the grace runs out. */
+  void stop(Node node, long graceNanos) throws InterruptedException;
+
+  /** Gives a dead server a new id and no files, as on a new machine. It keeps its ports. */
+  void replace(Node server);
+
   /** Starts a dead node on its old ports and disk, without waiting for it to be ready. */
   void start(Node node);
 

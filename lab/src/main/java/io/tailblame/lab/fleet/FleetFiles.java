@@ -25,7 +25,6 @@ import java.util.Map;
  * {@link Router} may give each its own way to the others.
  */
 final class FleetFiles {
-  private static final int MAX_CELL_SERVERS = 64;
 
   private record Route(Link link, Address target) {}
 
@@ -41,11 +40,6 @@ final class FleetFiles {
     this.layout = setup.layout();
     this.scenario = layout.scenario();
     this.router = router;
-  }
-
-  /** Returns a server's cell. Cells are as few and as equal as they can be. */
-  static String cell(Scenario scenario, Node server) {
-    return "cell-" + server.index() % ((scenario.servers() - 1) / MAX_CELL_SERVERS + 1);
   }
 
   void write(Node node, Path file) throws IOException {
@@ -91,7 +85,7 @@ final class FleetFiles {
     Map<String, List<String>> cells = new LinkedHashMap<>();
     for (Node server : layout.nodes(Role.SERVER)) {
       cells
-          .computeIfAbsent(cell(scenario, server), name -> new ArrayList<>())
+          .computeIfAbsent(layout.cell(server), name -> new ArrayList<>())
           .add(peerAddress(server));
     }
     return cells;

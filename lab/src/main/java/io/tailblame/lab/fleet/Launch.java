@@ -10,8 +10,13 @@ import org.jspecify.annotations.Nullable;
  * @param javaOptions for the servers, after the usual ones
  * @param jars a directory with the jars of another release, to run in place of this one's
  * @param cpus the processors to keep them on, or none for all that this process may use
+ * @param app what runs in place of each sidecar, if servers are embedded
  */
-public record Launch(List<String> javaOptions, @Nullable Path jars, List<Integer> cpus) {
+public record Launch(
+    List<String> javaOptions, @Nullable Path jars, List<Integer> cpus, @Nullable Embedding app) {
+  /** An app whose main class takes the file of an {@link AppPlan}, and the cache that it embeds. */
+  public record Embedding(Class<?> main, String cache) {}
+
   /** Returns how many processors they share. */
   int cores() {
     return cpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : cpus.size();

@@ -1,5 +1,6 @@
 package io.tailblame.lab.fleet;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.lab.backend.BackendPorts;
 import io.tailblame.lab.scenario.Scenario;
@@ -27,6 +28,7 @@ public record Layout(
   public static final String LOOPBACK = "127.0.0.1";
 
   private static final List<Role> ADMINISTERED = List.of(Role.SERVER, Role.CONTROLLER, Role.RELAY);
+  private static final int MAX_CELL_SERVERS = 64;
   private static final int PORTS_A_NODE = 2;
   private static final int PORTS_A_BACKEND = 3;
 
@@ -47,6 +49,7 @@ public record Layout(
   }
 
   /** Returns whether the processes are on named machines, rather than all on loopback. */
+  @JsonIgnore
   public boolean isSpread() {
     return !hosts.isEmpty();
   }
@@ -64,6 +67,11 @@ public record Layout(
 
   public Address admin(Node node) {
     return new Address(host(node), link(node).port() + 1);
+  }
+
+  /** Returns a server's cell. Cells are as few and as equal as they can be. */
+  public String cell(Node server) {
+    return "cell-" + server.index() % ((count(Role.SERVER) - 1) / MAX_CELL_SERVERS + 1);
   }
 
   /** Returns the process that holds a backend. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The process of one node, through its kills, pauses and restarts. Any thread may call it. */
@@ -29,6 +30,8 @@ final class NodeProcess {
   private @Nullable Process process;
   private @Nullable Process freezer;
   private boolean retired;
+  private boolean stopping;
+  private long stoppingCpuNanos;
   private long earlierCpuNanos;
   private long earlierCompilingNanos;
 
@@ -62,10 +65,30 @@ final class NodeProcess {
     if (process != null) {
       earlierCpuNanos = cpuNanos();
       earlierCompilingNanos = compilingNanos();
+      List<ProcessHandle> helpers = process.descendants().toList();
       process.destroyForcibly().onExit().join();
+      helpers.forEach(ProcessHandle::destroyForcibly);
       process = null;
+      stopping = false;
+      stoppingCpuNanos = 0;
       resume();
     }
+  }
+
+  /** Sends SIGTERM, and returns the process to wait for. Call {@link #kill} afterwards. */
+  synchronized @Nullable Process signalToStop() {
+    if (process != null) {
+      stopping = true;
+      stoppingCpuNanos = cpuNanos(process.toHandle());
+      // The process's own destroy() would also close its input, which halts it.
+      process.toHandle().destroy();
+    }
+    return process;
+  }
+
+  /** Sets the command of its next start. */
+  synchronized void setCommand(List<String> command) {
+    builder.command(command);
   }
 
   /** Kills the process, and refuses to start another. */
@@ -107,7 +130,7 @@ final class NodeProcess {
 
   /** Returns whether the process has ended without being killed from here. */
   synchronized boolean hasDied() {
-    return process != null && !process.isAlive();
+    return process != null && !process.isAlive() && !stopping;
   }
 
   /** Returns 0 if there is no process. */
@@ -115,10 +138,16 @@ final class NodeProcess {
     return process == null ? 0 : process.pid();
   }
 
-  /** Returns the processor time of all the node's processes so far. */
+  /** Returns the processor time so far of all the node's processes, and of those they started. */
   synchronized long cpuNanos() {
     return earlierCpuNanos
-        + (process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos());
+        + (process == null ? 0 : Math.max(stoppingCpuNanos, cpuNanos(process.toHandle())));
+  }
+
+  private static long cpuNanos(ProcessHandle process) {
+    return Stream.concat(Stream.of(process), process.descendants())
+        .mapToLong(each -> each.info().totalCpuDuration().orElse(Duration.ZERO).toNanos())
+        .sum();
   }
 
   /** Returns the part of that time which went to the JIT compilers. */

@@ -1,5 +1,7 @@
 package io.tailblame.lab.fleet;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -10,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,12 +25,15 @@ import org.jspecify.annotations.Nullable;
  * if it is temporary.
  */
 public final class ProcessFleet implements Fleet, AutoCloseable {
-  private static final String FLEET_FILE = "fleet.yaml";
+  static final String FLEET_FILE = "fleet.yaml";
+  static final String DATA = "data";
 
   private final Layout layout;
   private final Function<Node, Map<String, String>> environment;
   private final Path directory;
   private final Map<Node, NodeProcess> processes = new LinkedHashMap<>();
+  private final CommandLines commands;
+  private final AtomicInteger replacements = new AtomicInteger();
   private boolean keepFiles;
 
   /**
@@ -48,14 +54,16 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     this.layout = setup.layout();
     this.environment = environment;
     FleetFiles files = new FleetFiles(setup, router);
-    CommandLines commands = new CommandLines(setup, files);
+    commands = new CommandLines(setup, files);
     files.write(Node.DRIVER, fleetFile());
     for (Node node : setup.localNodes()) {
       Path data = Files.createDirectories(dataDirectory(node));
       Path file = data.resolveSibling(node.role() == Role.BACKENDS ? "plan.json" : FLEET_FILE);
       files.write(node, file);
       processes.put(
-          node, new NodeProcess(commands.of(node, file, data), folder(node), layout.isSpread()));
+          node,
+          new NodeProcess(
+              commands.of(node, node.toString(), file, data), folder(node), layout.isSpread()));
     }
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
     processes.keySet().forEach(this::start);
@@ -115,6 +123,33 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
   }
 
   @Override
+  public void stop(Node node, long graceNanos) throws InterruptedException {
+    Process stopping = process(node).signalToStop();
+    if (stopping != null) {
+      stopping.waitFor(graceNanos, NANOSECONDS);
+      process(node).kill();
+    }
+  }
+
+  @Override
+  public void replace(Node server) {
+    String id = server + "." + replacements.incrementAndGet();
+    Path data = dataDirectory(server);
+    try {
+      delete(data);
+      Files.createDirectories(data);
+      process(server).setCommand(commands.of(server, id, data.resolveSibling(FLEET_FILE), data));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns whether a node's process is on this machine. */
+  public boolean holds(Node node) {
+    return processes.containsKey(node);
+  }
+
+  @Override
   public void start(Node node) {
     process(node).start(environment.apply(node));
   }
@@ -131,7 +166,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
 
   @Override
   public Path dataDirectory(Node node) {
-    return folder(node).resolve("data");
+    return folder(node).resolve(DATA);
   }
 
   @Override
@@ -154,10 +189,16 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
   @Override
   public synchronized void close() {
     processes.values().forEach(NodeProcess::retire);
-    if (keepFiles || !Files.exists(directory)) {
+    if (!keepFiles) {
+      delete(directory);
+    }
+  }
+
+  private static void delete(Path tree) {
+    if (!Files.exists(tree)) {
       return;
     }
-    try (Stream<Path> files = Files.walk(directory)) {
+    try (Stream<Path> files = Files.walk(tree)) {
       for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
         Files.delete(file);
       }

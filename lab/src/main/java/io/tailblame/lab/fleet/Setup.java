@@ -18,6 +18,10 @@ public record Setup(Layout layout, String host, String policy, boolean pooled, L
     return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
   }
 
+  public boolean embedded() {
+    return launch.app() != null;
+  }
+
   public List<Node> localNodes() {
     return layout.nodes().stream().filter(node -> layout.host(node).equals(host)).toList();
   }

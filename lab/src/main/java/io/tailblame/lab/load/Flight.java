@@ -1,10 +1,46 @@
 package io.tailblame.lab.load;
 
 import io.tailblame.lab.traffic.PageRequest;
+import java.util.Arrays;
 
 /**
- * A page that has been written to a server.
- *
- * @param server not the page's own, if that one refused the connection
+ * A page that has been sent to a server, and the versions that it has got. For one thread at a
+ * time.
  */
-record Flight(PageRequest page, int server, long sentNanos) {}
+final class Flight {
+  /** Stands for the version of a lookup that got none. */
+  static final long NONE = -1;
+
+  final PageRequest page;
+
+  /** Not the page's own, if that one refused the connection. */
+  final int server;
+
+  final long sentNanos;
+  final long[] versions;
+
+  /** When the last of its values came. */
+  long arrivedNanos;
+
+  /** The lookups that got a value, right or wrong. */
+  int answered;
+
+  Flight(PageRequest page, int server, long sentNanos) {
+    this.page = page;
+    this.server = server;
+    this.sentNanos = sentNanos;
+    this.versions = new long[page.lookups()];
+    Arrays.fill(versions, NONE);
+  }
+
+  /** Passes on a lookup that got a version. */
+  void report(int lookup, Outcomes to) {
+    to.read(
+        server,
+        page.backends()[lookup],
+        page.ids()[lookup],
+        versions[lookup],
+        sentNanos,
+        arrivedNanos);
+  }
+}

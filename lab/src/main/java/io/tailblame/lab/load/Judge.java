@@ -7,6 +7,7 @@ import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.time.Clock;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /** Verifies replies, and passes them and their pages on to be checked and scored. Thread-safe. */
 final class Judge {
@@ -14,11 +15,16 @@ final class Judge {
 
   private final Schedule schedule;
   private final Outcomes outcomes;
+  private final Consumer<Flight> reads;
   private final Values[] values;
 
-  Judge(Schedule schedule, Outcomes outcomes) {
+  /**
+   * Takes, in {@code reads}, each flight that will get no more values, to judge their freshness.
+   */
+  Judge(Schedule schedule, Outcomes outcomes, Consumer<Flight> reads) {
     this.schedule = schedule;
     this.outcomes = outcomes;
+    this.reads = reads;
     this.values = new Values[schedule.scenario().backends().size()];
     Arrays.setAll(
         values,
@@ -36,29 +42,44 @@ final class Judge {
     return values[backend];
   }
 
-  /** Judges the value that one lookup got, which is the first {@code length} bytes. */
-  void value(Flight flight, int lookup, byte[] bytes, int length, long arrivedNanos) {
-    int backend = flight.page().backends()[lookup];
-    long id = flight.page().ids()[lookup];
-    long version = values[backend].versionOf(id, bytes, length);
-    if (version == Values.WRONG) {
-      String start = new String(bytes, 0, Math.min(length, QUOTED_BYTES), ISO_8859_1);
-      wrong(flight, lookup, length + " bytes from '" + start.replaceAll("\\P{Print}", "?") + "'");
+  /** Verifies the bytes that one lookup got. */
+  void value(Flight flight, int lookup, byte[] bytes, int from, int to) {
+    Values.Version got = values[flight.page.backends()[lookup]].identify(bytes, from, to);
+    if (got.key() >= 0) {
+      value(flight, lookup, got);
     } else {
-      outcomes.read(flight.server(), backend, id, version, flight.sentNanos(), arrivedNanos);
+      String start = new String(bytes, from, Math.min(to - from, QUOTED_BYTES), ISO_8859_1);
+      flight.answered++;
+      wrong(
+          flight, lookup, to - from + " bytes from '" + start.replaceAll("\\P{Print}", "?") + "'");
+    }
+  }
+
+  /** Takes what {@link Values#identify} made of the bytes that one lookup got. */
+  void value(Flight flight, int lookup, Values.Version got) {
+    flight.answered++;
+    if (got.key() == flight.page.ids()[lookup]) {
+      flight.versions[lookup] = got.number();
+    } else {
+      wrong(flight, lookup, got.key() < 0 ? "damaged bytes" : "the value of key " + got.key());
     }
   }
 
   void wrong(Flight flight, int lookup, String got) {
-    PageRequest page = flight.page();
+    PageRequest page = flight.page;
     outcomes.wrong(
-        flight.server(), page.backends()[lookup], page.ids()[lookup], got, Clock.SYSTEM.nanos());
+        flight.server, page.backends()[lookup], page.ids()[lookup], got, Clock.SYSTEM.nanos());
+  }
+
+  /** Passes on the reads of a flight that will get no more. */
+  void landed(Flight flight) {
+    reads.accept(flight);
   }
 
   /** Ends a page that was sent, whether it was answered, cut off or given up on. */
   void ended(Flight flight, int failedLookups, long endedNanos) {
-    outcomes.ended(flight.server(), flight.sentNanos(), endedNanos);
-    score(flight.page(), flight.server(), failedLookups);
+    outcomes.ended(flight.server, flight.sentNanos, endedNanos);
+    score(flight.page, flight.server, failedLookups);
   }
 
   void score(PageRequest page, int server, int failedLookups) {
@@ -71,16 +92,13 @@ final class Judge {
     outcomes.scored(page.server(), page.arrivalNanos(), 0, 0, 0);
   }
 
-  void noteSending(PageRequest page, boolean late) {
-    outcomes.due(page.arrivalNanos());
-    if (late) {
-      outcomes.late(page.arrivalNanos());
-    }
+  void late(PageRequest page) {
+    outcomes.late(page.arrivalNanos());
   }
 
   /** Fails a page that this process had no room to send. */
   void unsent(PageRequest page) {
-    outcomes.late(page.arrivalNanos());
+    late(page);
     score(page, page.server(), page.lookups());
   }
 }

@@ -3,36 +3,30 @@ package io.tailblame.lab.load;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tailblame.cluster.link.Wire;
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.policy.PolicyVersion;
+import java.util.Map;
+import java.util.TreeMap;
 
-/**
- * Writes outcomes down, for another machine to judge. Any thread may call it.
- *
- * <p>Reads are nearly all of it, and those of one page mostly share a server and both instants. So
- * these are written once, ahead of the reads that they apply to.
- */
+/** Writes outcomes down, for another process to judge. Any thread may call it. */
 final class OutcomeLog implements Outcomes {
   /** Over 10 s of all that one machine can send. */
   static final int MAX_BYTES = 64 << 20;
 
-  private static final byte DUE = 1;
+  private static final byte CURRENT = 1;
   private static final byte LATE = 2;
-  private static final byte REPLY = 3;
+  private static final byte STATUS = 3;
   private static final byte READ = 4;
   private static final byte WRONG = 5;
   private static final byte ENDED = 6;
   private static final byte SCORED = 7;
 
-  private record Reply(int server, long sentNanos, long arrivedNanos) {}
-
-  private static final Reply NO_REPLY = new Reply(-1, 0, 0);
-
   private final ByteBuf out = Unpooled.buffer();
-  private Reply reply = NO_REPLY;
   private boolean overflowed;
 
   @Override
-  public synchronized void due(long dueNanos) {
-    begin(DUE).writeLong(dueNanos);
+  public synchronized void currentReads(long count) {
+    begin(CURRENT).writeLong(count);
   }
 
   @Override
@@ -43,14 +37,10 @@ final class OutcomeLog implements Outcomes {
   @Override
   public synchronized void read(
       int server, int backend, long id, long version, long sentNanos, long arrivedNanos) {
-    Reply current = new Reply(server, sentNanos, arrivedNanos);
-    if (!current.equals(reply)) {
-      reply = current;
-      begin(REPLY).writeInt(server).writeLong(sentNanos).writeLong(arrivedNanos);
-    }
-    Wire.writeCount(begin(READ), backend);
-    writeSmall(id);
-    writeSmall(version);
+    begin(READ).writeShort(server).writeShort(backend);
+    Numbers.write(out, id);
+    Numbers.write(out, version);
+    out.writeLong(sentNanos).writeLong(arrivedNanos);
   }
 
   @Override
@@ -71,23 +61,41 @@ final class OutcomeLog implements Outcomes {
     out.writeInt(lookups).writeInt(failedLookups);
   }
 
+  @Override
+  public synchronized void status(int server, PolicyWatch.Status status) {
+    PolicyVersion version = status.version();
+    begin(STATUS).writeInt(server).writeLong(status.askedNanos()).writeLong(version.counter());
+    Wire.writeText(out, version.controller());
+    out.writeLong(version.incarnation()).writeLong(status.capacityBytes());
+    out.writeInt(status.targetBytes().size());
+    status
+        .targetBytes()
+        .forEach(
+            (backend, bytes) -> {
+              Wire.writeText(out, backend);
+              out.writeLong(bytes);
+            });
+    out.writeLong(status.heldBytes()).writeLong(status.peerBytesSent());
+  }
+
+  private static PolicyWatch.Status readStatus(ByteBuf in, long offsetNanos) {
+    long askedNanos = in.readLong() + offsetNanos;
+    PolicyVersion version = new PolicyVersion(in.readLong(), Wire.readText(in), in.readLong());
+    long capacityBytes = in.readLong();
+    Map<String, Long> targets = new TreeMap<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      targets.put(Wire.readText(in), in.readLong());
+    }
+    return new PolicyWatch.Status(
+        askedNanos, version, capacityBytes, targets, in.readLong(), in.readLong());
+  }
+
   private ByteBuf begin(byte type) {
     if (out.writerIndex() > MAX_BYTES) {
       overflowed = true;
       out.clear();
     }
     return out.writeByte(type);
-  }
-
-  /** Writes a number from 0 to 2^62, in few bytes if it is small. */
-  private void writeSmall(long number) {
-    Wire.writeCount(out, (int) (number >>> 31));
-    Wire.writeCount(out, (int) (number & Integer.MAX_VALUE));
-  }
-
-  private static long readSmall(ByteBuf in) {
-    return (long) Wire.readCount(in, Integer.MAX_VALUE) << 31
-        | Wire.readCount(in, Integer.MAX_VALUE);
   }
 
   /** Returns whether outcomes were ever dropped, because nobody took them. */
@@ -99,29 +107,25 @@ final class OutcomeLog implements Outcomes {
   synchronized byte[] take() {
     byte[] bytes = new byte[out.readableBytes()];
     out.readBytes(bytes).clear();
-    reply = NO_REPLY;
     return bytes;
   }
 
   /** Passes on what {@link #take} returned, with {@code offsetNanos} added to each instant. */
   static void replay(ByteBuf in, long offsetNanos, Outcomes to) {
-    Reply reply = NO_REPLY;
     while (in.isReadable()) {
       byte type = in.readByte();
       switch (type) {
-        case DUE -> to.due(in.readLong());
+        case CURRENT -> to.currentReads(in.readLong());
         case LATE -> to.late(in.readLong());
-        case REPLY ->
-            reply =
-                new Reply(in.readInt(), in.readLong() + offsetNanos, in.readLong() + offsetNanos);
+        case STATUS -> to.status(in.readInt(), readStatus(in, offsetNanos));
         case READ ->
             to.read(
-                reply.server(),
-                Wire.readCount(in, Integer.MAX_VALUE),
-                readSmall(in),
-                readSmall(in),
-                reply.sentNanos(),
-                reply.arrivedNanos());
+                in.readUnsignedShort(),
+                in.readUnsignedShort(),
+                Numbers.read(in),
+                Numbers.read(in),
+                in.readLong() + offsetNanos,
+                in.readLong() + offsetNanos);
         case WRONG ->
             to.wrong(
                 in.readInt(),

@@ -1,18 +1,20 @@
 package io.tailblame.lab.load;
 
+import io.tailblame.lab.check.PolicyWatch;
+
 /**
  * Takes what becomes of pages. Any thread may call it. A page's {@code dueNanos} counts from the
  * start of the scenario, and every other instant is on the caller's clock.
  */
 interface Outcomes {
-  /** A page's time came. */
-  void due(long dueNanos);
-
   /** The load was late in sending a page, or had no room for it. */
   void late(long dueNanos);
 
   /** A lookup got, byte for byte, this version of its key. */
   void read(int server, int backend, long id, long version, long sentNanos, long arrivedNanos);
+
+  /** So many lookups got, byte for byte, a version that no acknowledged write had replaced. */
+  void currentReads(long count);
 
   /** A lookup got something that is no version of its key. */
   void wrong(int server, int backend, long id, String got, long arrivedNanos);
@@ -21,4 +23,7 @@ interface Outcomes {
   void ended(int server, long sentNanos, long endedNanos);
 
   void scored(int server, long dueNanos, long latencyNanos, int lookups, int failedLookups);
+
+  /** An embedded server, which has no port to be asked on, had this policy and these shares. */
+  void status(int server, PolicyWatch.Status status);
 }

@@ -7,9 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.util.concurrent.Future;
 import io.tailblame.data.Value;
+import io.tailblame.lab.backend.Values;
 import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.lab.traffic.Resp;
 import io.tailblame.time.Clock;
@@ -25,14 +26,13 @@ import org.jspecify.annotations.Nullable;
  * reply from a server that has just woken is the likeliest of all to be stale.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
-final class PageConnection extends ByteToMessageDecoder {
-  private static final long GIVE_UP_AFTER_DEADLINE_NANOS = SECONDS.toNanos(3);
+final class PageConnection extends ChannelInboundHandlerAdapter {
   private static final long HANG_UP_NANOS = SECONDS.toNanos(30);
-  private static final int USUAL_NAME_BYTES = 32;
+  private static final byte[] NOTHING = {};
   private static final int BEFORE_ARRAY = -1;
   private static final long NOT_A_NUMBER = Long.MIN_VALUE;
 
-  private final Lane lane;
+  private final RedisLane lane;
   private final Judge judge;
   private final int server;
   private @Nullable String unsentSecret;
@@ -42,9 +42,13 @@ final class PageConnection extends ByteToMessageDecoder {
   private @Nullable Future<?> timer;
   private boolean scored;
   private int lookup;
-  private int answered;
 
-  PageConnection(Lane lane, Judge judge, int server, @Nullable String secret) {
+  /** The start of an element that has not all arrived is the first {@code keptBytes} of this. */
+  private byte[] kept = NOTHING;
+
+  private int keptBytes;
+
+  PageConnection(RedisLane lane, Judge judge, int server, @Nullable String secret) {
     this.lane = lane;
     this.judge = judge;
     this.server = server;
@@ -58,92 +62,115 @@ final class PageConnection extends ByteToMessageDecoder {
 
   void send(PageRequest page) {
     ChannelHandlerContext channel = requireNonNull(context);
-    ByteBuf out = channel.alloc().ioBuffer(USUAL_NAME_BYTES * (page.lookups() + 1));
+    int namesBytes = 0;
+    byte[] names = lane.scratch(0);
+    for (int i = 0; i < page.lookups(); i++) {
+      Values values = judge.values(page.backends()[i]);
+      names = lane.scratch(namesBytes + values.maxNameBytes());
+      namesBytes = values.writeName(page.ids()[i], names, namesBytes);
+    }
+    String heading = "*" + (page.lookups() + 1) + "\r\n$4\r\nMGET\r\n";
+    ByteBuf out = channel.alloc().ioBuffer(heading.length() + namesBytes);
     if (unsentSecret != null) {
       out.writeBytes(Resp.request(List.of("AUTH", unsentSecret)));
       unsentSecret = null;
       awaitingAuth = true;
     }
-    out.writeCharSequence("*" + (page.lookups() + 1) + "\r\n$4\r\nMGET\r\n", US_ASCII);
-    for (int i = 0; i < page.lookups(); i++) {
-      judge.values(page.backends()[i]).writeName(page.ids()[i], out);
-    }
+    out.writeCharSequence(heading, US_ASCII);
+    out.writeBytes(names, 0, namesBytes);
     scored = false;
     lookup = BEFORE_ARRAY;
-    answered = 0;
-    long patienceNanos = judge.schedule().scenario().deadlineNanos() + GIVE_UP_AFTER_DEADLINE_NANOS;
+    long patienceNanos = judge.schedule().scenario().deadlineNanos() + Lane.GIVE_UP_NANOS;
     timer = channel.executor().schedule(this::giveUp, patienceNanos, NANOSECONDS);
     flight = new Flight(page, server, Clock.SYSTEM.nanos());
     channel.writeAndFlush(out, channel.voidPromise());
   }
 
+  void close() {
+    requireNonNull(context).close();
+  }
+
   @Override
-  protected void decode(ChannelHandlerContext channel, ByteBuf in, List<Object> unused) {
-    long arrivedNanos = Clock.SYSTEM.nanos();
-    while (in.isReadable()) {
-      Flight current = flight;
-      if (current == null) {
-        in.skipBytes(in.readableBytes());
-        channel.close();
+  public void channelRead(ChannelHandlerContext channel, Object message) {
+    ByteBuf in = (ByteBuf) message;
+    int end = keptBytes + in.readableBytes();
+    byte[] bytes = lane.scratch(end);
+    System.arraycopy(kept, 0, bytes, 0, keptBytes);
+    in.readBytes(bytes, keptBytes, in.readableBytes()).release();
+    keptBytes = 0;
+    Flight current = flight;
+    if (current == null) {
+      close();
+      return;
+    }
+    current.arrivedNanos = Clock.SYSTEM.nanos();
+    int at = 0;
+    while (lookup < current.page.lookups()) {
+      int next = readElement(current, bytes, at, end);
+      if (next == at) {
+        keep(bytes, at, end);
         return;
       }
-      if (!readElement(current, in, arrivedNanos)) {
-        return;
-      }
-      if (lookup == current.page().lookups()) {
-        boolean seemsLate =
-            arrivedNanos - current.sentNanos() > judge.schedule().scenario().deadlineNanos();
-        score(seemsLate ? Arrival.ofLastBytes(channel.channel(), arrivedNanos) : arrivedNanos);
-        end();
-        if (!lane.keep(this, server)) {
-          channel.close();
-        }
-      }
+      at = next;
+    }
+    long arrivedNanos = current.arrivedNanos;
+    boolean seemsLate =
+        arrivedNanos - current.sentNanos > judge.schedule().scenario().deadlineNanos();
+    end(seemsLate ? Arrival.ofLastBytes(channel.channel(), arrivedNanos) : arrivedNanos);
+    if (at < end || !lane.keep(this, server)) {
+      close();
     }
   }
 
-  /** Consumes one line or value, or returns false if it has not all arrived. */
-  private boolean readElement(Flight current, ByteBuf in, long arrivedNanos) {
-    int start = in.readerIndex();
-    int next = in.indexOf(start, in.writerIndex(), (byte) '\n') + 1;
-    if (next == 0) {
-      return false;
+  private void keep(byte[] bytes, int from, int to) {
+    keptBytes = to - from;
+    if (kept.length < keptBytes) {
+      kept = new byte[2 * keptBytes];
     }
-    byte type = in.getByte(start);
-    long number = number(in, start + 1, next - 2);
+    System.arraycopy(bytes, from, kept, 0, keptBytes);
+  }
+
+  /**
+   * Takes one line or value, and returns where the next starts: here, if it has not all arrived.
+   */
+  private int readElement(Flight current, byte[] bytes, int start, int end) {
+    int next = start;
+    do {
+      if (next == end) {
+        return start;
+      }
+    } while (bytes[next++] != '\n');
+    byte type = bytes[start];
+    long number = number(bytes, start + 1, next - 2);
     if (awaitingAuth) {
       awaitingAuth = false;
     } else if (type == '-') {
-      lookup = lookup == BEFORE_ARRAY ? current.page().lookups() : lookup + 1;
-    } else if (lookup == BEFORE_ARRAY && type == '*' && number == current.page().lookups()) {
+      lookup = lookup == BEFORE_ARRAY ? current.page.lookups() : lookup + 1;
+    } else if (lookup == BEFORE_ARRAY && type == '*' && number == current.page.lookups()) {
       lookup = 0;
     } else if (lookup >= 0 && type == '$' && number == -1) {
       judge.wrong(current, lookup++, "nil");
     } else if (lookup >= 0 && type == '$' && number >= 0 && number <= Value.MAX_BYTES) {
-      int length = (int) number;
-      if (in.writerIndex() < next + length + 2) {
-        return false;
+      int valueEnd = next + (int) number;
+      if (end < valueEnd + 2) {
+        return start;
       }
-      byte[] bytes = lane.scratch(length);
-      in.getBytes(next, bytes, 0, length);
-      judge.value(current, lookup++, bytes, length, arrivedNanos);
-      answered++;
-      next += length + 2;
+      judge.value(current, lookup++, bytes, next, valueEnd);
+      return valueEnd + 2;
     } else {
       judge.wrong(current, Math.max(0, lookup), "a reply that does not fit the request");
-      end();
-      requireNonNull(context).close();
-      return false;
+      end(Clock.SYSTEM.nanos());
+      close();
+      return start;
     }
-    in.readerIndex(next);
-    return true;
+    return next;
   }
 
-  private static long number(ByteBuf in, int from, int to) {
-    boolean negative = from < to && in.getByte(from) == '-';
+  private static long number(byte[] bytes, int from, int to) {
+    boolean negative = from < to && bytes[from] == '-';
     long number = 0;
     for (int at = negative ? from + 1 : from; at < to; at++) {
-      int digit = in.getByte(at) - '0';
+      int digit = bytes[at] - '0';
       if (digit < 0 || digit > 9 || number > Integer.MAX_VALUE) {
         return NOT_A_NUMBER;
       }
@@ -161,12 +188,15 @@ final class PageConnection extends ByteToMessageDecoder {
   private void score(long endedNanos) {
     if (flight != null && !scored) {
       scored = true;
-      lane.ended(flight, flight.page().lookups() - answered, endedNanos);
+      lane.ended(flight, flight.page.lookups() - flight.answered, endedNanos);
     }
   }
 
-  private void end() {
-    score(Clock.SYSTEM.nanos());
+  private void end(long endedNanos) {
+    if (flight != null) {
+      judge.landed(flight);
+    }
+    score(endedNanos);
     flight = null;
     if (timer != null) {
       timer.cancel(false);
@@ -174,9 +204,11 @@ final class PageConnection extends ByteToMessageDecoder {
   }
 
   @Override
-  public void channelInactive(ChannelHandlerContext channel) throws Exception {
-    super.channelInactive(channel);
-    end();
+  public void channelInactive(ChannelHandlerContext channel) {
+    if (flight != null && !scored) {
+      lane.broke(server);
+    }
+    end(Clock.SYSTEM.nanos());
     lane.forget(this, server);
   }
 

@@ -12,16 +12,18 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Wire;
+import io.tailblame.lab.check.PolicyWatch;
 import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.load.PageLoad.Lateness;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has a run's pages sent by {@link LoadPost}s on other machines, and judges their outcomes here.
+ * Has a run's pages sent by {@link LoadPost}s in other processes, and judges their outcomes here.
  * One thread calls it; each post is followed on one event loop.
  *
  * <p>Latencies and deadlines are spans of one post's clock. Staleness compares a post's read with a
@@ -29,10 +31,10 @@ import org.jspecify.annotations.Nullable;
  * this clock. Doubt about the clocks can thus make a read look staler, and never fresher.
  */
 public final class RemoteLoad implements Load {
-  private static final long ASK_MILLIS = 50;
+  private static final long ASK_MILLIS = 100;
   private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
   private static final int ASK_BYTES = 32;
-  private static final int THREADS = 2;
+  private static final int POSTS_A_THREAD = 16;
 
   private final Run run;
   private final long plan;
@@ -41,12 +43,22 @@ public final class RemoteLoad implements Load {
   private final List<Post> posts;
   private final LongAccumulator clockErrorNanos = new LongAccumulator(Math::max, 0);
 
-  /** Starts the posts, which must have been given the same {@link LoadPost.Part#plan}. */
-  public RemoteLoad(Run run, long plan, List<Address> addresses, @Nullable String secret) {
+  /**
+   * Starts the posts, which must have been given the same {@link LoadPost.Part#plan}.
+   *
+   * @param statuses takes what embedded servers say of their policy and shares
+   */
+  public RemoteLoad(
+      Run run,
+      long plan,
+      List<Address> addresses,
+      @Nullable String secret,
+      BiConsumer<Integer, PolicyWatch.Status> statuses) {
     this.run = run;
     this.plan = plan;
-    this.tally = new Tally(run);
-    this.network = new Network(Security.withSecretIfAny(secret), THREADS);
+    this.tally = new Tally(run, statuses);
+    this.network =
+        new Network(Security.withSecretIfAny(secret), 1 + addresses.size() / POSTS_A_THREAD);
     this.posts = addresses.stream().map(Post::new).toList();
   }
 
@@ -57,7 +69,7 @@ public final class RemoteLoad implements Load {
       posts.forEach(Post::requireSound);
       MILLISECONDS.sleep(ASK_MILLIS);
     }
-    return tally.lateness();
+    return tally.finish();
   }
 
   @Override
@@ -77,6 +89,8 @@ public final class RemoteLoad implements Load {
     private final Dialer dialer;
     private final ClockOffset offset = new ClockOffset();
     private @Nullable Link link;
+    private WriteLog.Place told = run.writes().end();
+    private WriteLog.Place telling = told;
     private long batchNumber;
     private long askedNanos;
     private volatile long heardNanos = Clock.SYSTEM.nanos();
@@ -93,7 +107,7 @@ public final class RemoteLoad implements Load {
       if (silent || !refusal.isEmpty()) {
         throw new FleetException(
             "the load on %s failed, so the scores are void: %s"
-                .formatted(address.host(), silent ? "it does not answer" : refusal));
+                .formatted(address, silent ? "it does not answer" : refusal));
       }
     }
 
@@ -105,12 +119,14 @@ public final class RemoteLoad implements Load {
 
     private void ask(Link on) {
       if (on.equals(link) && !ended) {
+        telling = run.writes().end();
         askedNanos = Clock.SYSTEM.nanos();
         on.send(
             ASK_BYTES,
             out -> {
               out.writeLong(plan).writeLong(run.originNanos());
               out.writeLong(run.elapsedNanos()).writeLong(batchNumber);
+              WriteLog.copy(told, telling, out);
             });
       }
     }
@@ -133,6 +149,7 @@ public final class RemoteLoad implements Load {
         clockErrorNanos.accumulate(offset.errorSince(beganNanos));
         OutcomeLog.replay(frame, offset.atMostSince(beganNanos), tally);
       }
+      told = telling;
       batchNumber++;
       ended = last;
       loop.schedule(() -> ask(from), ASK_MILLIS, MILLISECONDS);

@@ -21,6 +21,7 @@ public record Run(
     Scores scores,
     Scores undisturbed,
     Scores unfailed,
+    WriteLog writes,
     long originNanos) {
 
   public Run(Scenario scenario, Timeline timeline, Checker checker, long originNanos) {
@@ -31,6 +32,7 @@ public record Run(
         new Scores(scenario),
         new Scores(scenario),
         new Scores(scenario),
+        new WriteLog(),
         originNanos);
   }
 
@@ -43,7 +45,7 @@ public record Run(
     schedule().await(nanos);
   }
 
-  Schedule schedule() {
+  public Schedule schedule() {
     return new Schedule(scenario, timeline, originNanos);
   }
 }

@@ -10,13 +10,13 @@ import java.util.concurrent.locks.LockSupport;
  *
  * @param originNanos when it began, on this process's {@link Clock#SYSTEM}
  */
-record Schedule(Scenario scenario, Timeline timeline, long originNanos) {
+public record Schedule(Scenario scenario, Timeline timeline, long originNanos) {
   long elapsedNanos() {
     return Clock.SYSTEM.nanos() - originNanos;
   }
 
   /** Waits until a time in the scenario. */
-  void await(long nanos) throws InterruptedException {
+  public void await(long nanos) throws InterruptedException {
     for (long left = nanos - elapsedNanos(); left > 0; left = nanos - elapsedNanos()) {
       LockSupport.parkNanos(left);
       if (Thread.interrupted()) {

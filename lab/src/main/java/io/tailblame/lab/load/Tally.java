@@ -1,27 +1,48 @@
 package io.tailblame.lab.load;
 
-import io.tailblame.lab.load.PageLoad.Lateness;
-import java.util.concurrent.atomic.LongAdder;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
-/** Hands outcomes, timed on this process's clock, to the checker and the scores. Thread-safe. */
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.lab.load.PageLoad.Lateness;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
+
+/**
+ * Hands outcomes, timed on this process's clock, to the checker and the scores. Thread-safe.
+ *
+ * <p>A server on another machine is seen to have died only some time later. So whether a fault
+ * excuses a slow page is decided after a wait.
+ */
 final class Tally implements Outcomes {
+  private static final long EXCUSE_WAIT_NANOS = SECONDS.toNanos(8);
+
+  private record Undecided(long dueNanos, Runnable decide) {}
+
   private final Run run;
+  private final BiConsumer<Integer, PolicyWatch.Status> statuses;
   private final LongAdder scoredPages = new LongAdder();
   private final LongAdder latePages = new LongAdder();
   private final LongAdder lateWarmupPages = new LongAdder();
+  private final Deque<Undecided> undecided = new ArrayDeque<>();
 
-  Tally(Run run) {
+  Tally(Run run, BiConsumer<Integer, PolicyWatch.Status> statuses) {
     this.run = run;
-  }
-
-  @Override
-  public void due(long dueNanos) {
-    scoredPages.add(dueNanos >= run.scenario().warmupNanos() ? 1 : 0);
+    this.statuses = statuses;
   }
 
   @Override
   public void late(long dueNanos) {
     (dueNanos >= run.scenario().warmupNanos() ? latePages : lateWarmupPages).increment();
+  }
+
+  void reads(Flight flight) {
+    for (int i = 0; i < flight.versions.length; i++) {
+      if (flight.versions[i] != Flight.NONE) {
+        flight.report(i, this);
+      }
+    }
   }
 
   @Override
@@ -31,28 +52,63 @@ final class Tally implements Outcomes {
   }
 
   @Override
+  public void currentReads(long count) {
+    run.checker().currentReads(count);
+  }
+
+  @Override
   public void wrong(int server, int backend, long id, String got, long arrivedNanos) {
     run.checker().wrongValue(server, backend, id, got, arrivedNanos);
   }
 
   @Override
   public void ended(int server, long sentNanos, long endedNanos) {
-    run.checker().pageEnded(server, sentNanos, endedNanos);
+    decide(endedNanos - sentNanos, () -> run.checker().pageEnded(server, sentNanos, endedNanos));
   }
 
   @Override
   public void scored(int server, long dueNanos, long latencyNanos, int lookups, int failedLookups) {
+    scoredPages.add(dueNanos >= run.scenario().warmupNanos() ? 1 : 0);
     run.scores().page(server, dueNanos, latencyNanos, lookups, failedLookups);
     if (failedLookups == 0) {
       run.unfailed().page(server, dueNanos, latencyNanos, lookups, 0);
     }
     long fromNanos = run.originNanos() + dueNanos;
-    if (!run.checker().faults().wasHit(server, fromNanos, fromNanos + latencyNanos)) {
-      run.undisturbed().page(server, dueNanos, latencyNanos, lookups, failedLookups);
+    decide(
+        failedLookups > 0 ? Long.MAX_VALUE : latencyNanos,
+        () -> {
+          if (!run.checker().faults().wasHit(server, fromNanos, fromNanos + latencyNanos)) {
+            run.undisturbed().page(server, dueNanos, latencyNanos, lookups, failedLookups);
+          }
+        });
+  }
+
+  @Override
+  public void status(int server, PolicyWatch.Status status) {
+    statuses.accept(server, status);
+  }
+
+  private void decide(long tookNanos, Runnable decision) {
+    if (tookNanos <= Math.min(run.scenario().goalNanos(), run.scenario().deadlineNanos())) {
+      decision.run();
+      return;
+    }
+    long nanos = run.elapsedNanos();
+    synchronized (this) {
+      undecided.add(new Undecided(nanos + EXCUSE_WAIT_NANOS, decision));
+      decideUpTo(nanos);
     }
   }
 
-  Lateness lateness() {
+  private synchronized void decideUpTo(long nanos) {
+    while (!undecided.isEmpty() && undecided.element().dueNanos() <= nanos) {
+      undecided.remove().decide().run();
+    }
+  }
+
+  /** Decides what is left, once every page has ended, and returns how late the load was. */
+  Lateness finish() {
+    decideUpTo(Long.MAX_VALUE);
     return new Lateness(
         Math.min(1, latePages.sum() / Math.max(1.0, scoredPages.doubleValue())),
         lateWarmupPages.sum());

@@ -130,6 +130,7 @@ public final class Writes implements AutoCloseable {
     public void acknowledged(long id, long version, long arrivedNanos) {
       acknowledged.increment();
       run.checker().acknowledged(backend, id, version, arrivedNanos);
+      run.writes().add(backend, id, version);
     }
 
     @Override

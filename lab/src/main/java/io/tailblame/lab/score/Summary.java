@@ -36,7 +36,12 @@ public record Summary(
 
   private static final int FORMAT_VERSION = 1;
   private static final Set<String> SHARES =
-      Set.of("windows_over_goal", "slow_pages", "miss_ratio", "failed_pages");
+      Set.of(
+          "windows_over_goal",
+          "healthy_windows_over_goal",
+          "slow_pages",
+          "miss_ratio",
+          "failed_pages");
 
   /** Returns 0 if no promise was broken, whatever the latency, and otherwise 1. */
   public int exitCode() {

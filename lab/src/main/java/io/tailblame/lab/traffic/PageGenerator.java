@@ -6,6 +6,7 @@ import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import java.util.Arrays;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,29 +60,54 @@ public final class PageGenerator implements Workload {
       return null;
     }
     long product = products.draw(random);
-    lookups = 0;
-    for (int backend = 0; backend < specs.length; backend++) {
-      if (random.nextDouble() < specs[backend].onPages()) {
-        addLookups(backend, product, nanos);
+    drawLookups(product, nanos, random);
+    return page(nanos, router.route(product, nanos, random));
+  }
+
+  /**
+   * Returns the next page that is wanted, or null at the end. It draws no lookups for the others,
+   * so each of many senders can afford to pick its own from the whole stream. A page is the same
+   * whoever picks it, but is not one of those that {@link #next()} makes.
+   *
+   * @param wanted is asked once for each page, with its server
+   */
+  public @Nullable PageRequest next(IntPredicate wanted) {
+    for (long nanos = arrivals.next(); nanos != Arrivals.ENDED; nanos = arrivals.next()) {
+      long product = products.draw(random);
+      int server = router.route(product, nanos, random);
+      long seed = random.nextLong();
+      if (wanted.test(server)) {
+        drawLookups(product, nanos, new SplittableRandom(seed));
+        return page(nanos, server);
       }
     }
-    int server = router.route(product, nanos, random);
+    return null;
+  }
+
+  private PageRequest page(long nanos, int server) {
     return new PageRequest(
         nanos, server, Arrays.copyOf(backends, lookups), Arrays.copyOf(ids, lookups));
   }
 
-  private void addLookups(int backend, long product, long nanos) {
+  private void drawLookups(long product, long nanos, SplittableRandom dice) {
+    lookups = 0;
+    for (int backend = 0; backend < specs.length; backend++) {
+      if (dice.nextDouble() < specs[backend].onPages()) {
+        addLookups(backend, product, nanos, dice);
+      }
+    }
+  }
+
+  private void addLookups(int backend, long product, long nanos, SplittableRandom dice) {
     BackendSpec spec = specs[backend];
-    int count = (int) (spec.lookups() * timeline.traffic(backend, nanos) + random.nextDouble());
+    int count = (int) (spec.lookups() * timeline.traffic(backend, nanos) + dice.nextDouble());
     if (lookups + count > ids.length) {
       backends = Arrays.copyOf(backends, 2 * (lookups + count));
       ids = Arrays.copyOf(ids, backends.length);
     }
     for (int i = 0; i < count; i++) {
       long rank =
-          i == 0 && spec.byProduct()
-              ? (product - 1) % spec.keys() + 1
-              : ranks[backend].draw(random);
+          i == 0 && spec.byProduct() ? (product - 1) % spec.keys() + 1 : ranks[backend].draw(dice);
       backends[lookups] = backend;
       ids[lookups++] = keyspaces[backend].idOf(rank, nanos);
     }

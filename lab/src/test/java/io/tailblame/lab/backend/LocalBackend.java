@@ -15,6 +15,7 @@ import java.util.List;
 /** A scenario's first backend, on sockets but in this process, with a server's way to it. */
 public final class LocalBackend implements AutoCloseable {
   private final Network network = new Network(Security.NONE, 1);
+  private final Network own = new Network(Security.NONE, 1);
   private final Scenario scenario;
   private final BackendPorts ports;
   private final SimulatedBackend backend;
@@ -23,8 +24,7 @@ public final class LocalBackend implements AutoCloseable {
     int port = Ports.findFree(3);
     this.scenario = scenario;
     this.ports = new BackendPorts(0, Address.loopback(port), Address.loopback(port + 1), port + 2);
-    this.backend =
-        new SimulatedBackend(scenario, new Timeline(scenario), ports, Security.NONE, directory);
+    this.backend = new SimulatedBackend(scenario, new Timeline(scenario), ports, own, directory);
   }
 
   public Address address() {
@@ -41,6 +41,7 @@ public final class LocalBackend implements AutoCloseable {
   @Override
   public void close() throws IOException {
     network.close();
+    own.close();
     backend.close();
   }
 }

@@ -14,6 +14,8 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 
 class ValuesTest {
+  private static final long WRONG = -1;
+
   private final Values values = new Values("reviews", key -> 100);
 
   private static byte[] make(Values values, long key, long version) {
@@ -23,7 +25,8 @@ class ValuesTest {
   }
 
   private long versionOf(long key, byte[] bytes) {
-    return values.versionOf(key, bytes, bytes.length);
+    Values.Version version = values.identify(bytes, 0, bytes.length);
+    return version.key() == key ? version.number() : WRONG;
   }
 
   @Test
@@ -38,7 +41,7 @@ class ValuesTest {
       @ForAll @IntRange(min = 1, max = 1 << 20) int size) {
     Values sized = new Values("a", any -> size);
     byte[] bytes = make(sized, key, version);
-    assertThat(sized.versionOf(key, bytes, bytes.length)).isEqualTo(version);
+    assertThat(sized.identify(bytes, 0, bytes.length)).isEqualTo(new Values.Version(key, version));
   }
 
   @Test
@@ -47,19 +50,18 @@ class ValuesTest {
     for (int at = 0; at < good.length; at++) {
       byte[] bad = good.clone();
       bad[at] ^= 1;
-      assertThat(versionOf(17, bad)).as("byte %d", at).isEqualTo(Values.WRONG);
-      assertThat(versionOf(17, Arrays.copyOf(good, at))).isEqualTo(Values.WRONG);
+      assertThat(versionOf(17, bad)).as("byte %d", at).isEqualTo(WRONG);
+      assertThat(versionOf(17, Arrays.copyOf(good, at))).isEqualTo(WRONG);
     }
-    assertThat(versionOf(17, Arrays.copyOf(good, good.length + 1))).isEqualTo(Values.WRONG);
+    assertThat(versionOf(17, Arrays.copyOf(good, good.length + 1))).isEqualTo(WRONG);
   }
 
   @Test
   void catchesAnotherKeyBackendOrTheTailOfAnotherVersion() {
-    assertThat(versionOf(17, make(values, 171, 0))).isEqualTo(Values.WRONG);
-    assertThat(versionOf(17, make(new Values("ratings", key -> 100), 17, 0)))
-        .isEqualTo(Values.WRONG);
+    assertThat(versionOf(17, make(values, 171, 0))).isEqualTo(WRONG);
+    assertThat(versionOf(17, make(new Values("ratings", key -> 100), 17, 0))).isEqualTo(WRONG);
     byte[] torn = make(values, 17, 2);
     System.arraycopy(make(values, 17, 1), 80, torn, 80, 20);
-    assertThat(versionOf(17, torn)).isEqualTo(Values.WRONG);
+    assertThat(versionOf(17, torn)).isEqualTo(WRONG);
   }
 }

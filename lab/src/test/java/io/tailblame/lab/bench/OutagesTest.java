@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.FaultLog;
+import io.tailblame.lab.check.PolicyWatch;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -15,10 +16,13 @@ class OutagesTest {
   @Test
   @Timeout(60)
   void excusesAServerThatHasDiedAndNotOneThatIsSilent() throws Exception {
-    FaultLog faults = new Checker(List.of("a"), 1, 0).faults();
+    Checker checker = new Checker(List.of("a"), 1, 0);
+    FaultLog faults = checker.faults();
+    Outages outages = new Outages(faults);
     try (ServerSocket silent = listen();
         ServerSocket dying = listen();
-        Outages outages = new Outages(List.of(address(silent), address(dying)), faults)) {
+        PolicyWatch watch =
+            new PolicyWatch(List.of(address(silent), address(dying)), null, checker, outages)) {
       dying.close();
       while (outages.count() == 0) {
         Thread.sleep(10);

@@ -18,6 +18,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -56,8 +57,8 @@ class RealProcessesTest {
 
   @Test
   void benchPlaysEveryKindOfEventAndBreaksNoPromise() throws IOException {
-    String file =
-        scenario(
+    JsonNode scores =
+        bench(
             """
               - {at: 1s, for: 1s, backends: [a], slowdown: 5}
               - {at: 1s, for: 1s, backends: [a], traffic: 2}
@@ -69,18 +70,35 @@ class RealProcessesTest {
               - {at: 4s, for: 1s, controller_down: true}
               - {at: 1s, for: 500ms, pause_servers: 1}
               - {at: 4s, for: 2s, restart_servers: 1}
-            """);
-    Path json = directory.resolve("scores.json");
-    String[] arguments = {"bench", file, "--controllers=1", "--slack=2500ms", "--json=" + json};
+            """,
+            "--controllers=1");
 
-    assertThat(Main.run(Lab.commandLine(), arguments)).isZero();
-
-    JsonNode scores = new ObjectMapper().readTree(json.toFile());
     assertThat(scores.get("checked_reads").asLong()).isGreaterThan(100);
     assertThat(scores.get("failed_pages").asDouble()).as("b was down").isBetween(0.05, 0.99);
     assertThat(scores.get("acknowledged_writes").asLong()).isPositive();
     assertThat(scores.get("turnover_s").asDouble()).isPositive();
+  }
+
+  @Test
+  void embeddedServersAreCheckedAndCounted() throws IOException {
+    JsonNode scores = bench("  - {at: 1s, for: 1s, backends: [a], slowdown: 5}\n", "--embedded");
+
+    assertThat(scores.get("checked_reads").asLong()).isGreaterThan(100);
+    assertThat(scores.get("max_staleness_ms").asDouble()).isPositive();
+    assertThat(scores.get("peer_bytes_per_lookup").asDouble()).isPositive();
+    assertThat(scores.get("cpu_us_per_lookup").asDouble()).isPositive();
+  }
+
+  private JsonNode bench(String events, String... flags) throws IOException {
+    Path json = directory.resolve("scores.json");
+    List<String> arguments =
+        new ArrayList<>(List.of("bench", scenario(events), "--slack=2500ms", "--json=" + json));
+    arguments.addAll(List.of(flags));
+
+    assertThat(Main.run(Lab.commandLine(), arguments.toArray(String[]::new))).isZero();
+
     assertThat(ProcessHandle.current().children()).isEmpty();
+    return new ObjectMapper().readTree(json.toFile());
   }
 
   @Test

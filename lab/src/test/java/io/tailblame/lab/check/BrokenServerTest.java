@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.backend.LocalBackend;
 import io.tailblame.lab.check.BrokenServer.Flaw;
+import io.tailblame.lab.load.Loads;
 import io.tailblame.lab.load.PageLoad;
 import io.tailblame.lab.load.Run;
 import io.tailblame.lab.load.Writes;
@@ -93,14 +94,14 @@ class BrokenServerTest {
     Checker checker = new Checker(List.of("a"), SCENARIO.deadlineNanos(), SLACK_NANOS);
     try (LocalBackend backend = new LocalBackend(SCENARIO, directory);
         BrokenServer server = new BrokenServer(flaw, SCENARIO.cacheBytes(), backend.connect());
-        PolicyWatch watch = new PolicyWatch(List.of(server.address()), null, checker)) {
+        PolicyWatch watch =
+            new PolicyWatch(List.of(server.address()), null, checker, PolicyWatch.Listener.NONE)) {
       offer(2, server, watch);
       offer(1, server, watch);
       long originNanos = Clock.SYSTEM.nanos() + SECONDS.toNanos(1);
       Run run = new Run(SCENARIO, new Timeline(SCENARIO), checker, originNanos);
       try (Writes writes = new Writes(run, Security.NONE, List.of(backend.address()));
-          PageLoad load =
-              new PageLoad(run, List.of(server.address()), null, 1, (channel, to) -> {})) {
+          PageLoad load = new PageLoad(run, Loads.to(SCENARIO, List.of(server.address())), 1)) {
         writes.start();
         load.call();
       }

@@ -11,6 +11,7 @@ import io.tailblame.lab.backend.LocalBackend;
 import io.tailblame.lab.check.BrokenServer.Flaw;
 import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.load.LoadPost;
+import io.tailblame.lab.load.Loads;
 import io.tailblame.lab.load.RemoteLoad;
 import io.tailblame.lab.load.Run;
 import io.tailblame.lab.load.Writes;
@@ -63,14 +64,22 @@ class RemoteLoadTest {
         LoadPost second = post(1, List.of(sound.address(), stale.address()));
         Writes writes = new Writes(run, Security.NONE, List.of(backend.address()));
         RemoteLoad load =
-            new RemoteLoad(run, PLAN, List.of(first.address(), second.address()), null)) {
+            new RemoteLoad(
+                run,
+                PLAN,
+                List.of(first.address(), second.address()),
+                null,
+                (server, status) -> {})) {
       writes.start();
       load.call();
     }
     PageGenerator pages = new PageGenerator(SCENARIO, run.timeline(), 0, 1);
     assertThat(run.scores().window(0).pages())
-        .isEqualTo(Stream.generate(pages::next).takeWhile(Objects::nonNull).count());
+        .isEqualTo(
+            Stream.generate(() -> pages.next(server -> true)).takeWhile(Objects::nonNull).count());
     Verdict verdict = run.checker().verdict();
+    assertThat(verdict.checkedReads())
+        .isEqualTo(run.scores().window(0).pages() - run.scores().window(0).failedPages());
     assertThat(verdict.violations().get(Violation.STALE)).isPositive();
     assertThat(verdict.evidence())
         .filteredOn(account -> account.startsWith("stale"))
@@ -80,7 +89,8 @@ class RemoteLoadTest {
   @Test
   void aPostWithAnotherPlanVoidsTheRun() {
     try (LoadPost post = post(0, List.of());
-        RemoteLoad load = new RemoteLoad(run, PLAN + 1, List.of(post.address()), null)) {
+        RemoteLoad load =
+            new RemoteLoad(run, PLAN + 1, List.of(post.address()), null, (server, status) -> {})) {
       assertThatThrownBy(load::call)
           .isInstanceOf(FleetException.class)
           .hasMessageContaining("another scenario or other flags");
@@ -89,8 +99,8 @@ class RemoteLoadTest {
 
   private static LoadPost post(int own, List<InetSocketAddress> servers) {
     return new LoadPost(
-        new LoadPost.Part(SCENARIO, PLAN, servers, server -> server == own, 1),
+        new LoadPost.Part(SCENARIO, PLAN, server -> server == own, 1),
         Address.loopback(0),
-        null);
+        Loads.to(SCENARIO, servers));
   }
 }

@@ -3,6 +3,9 @@ package io.tailblame.lab.load;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.policy.PolicyVersion;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class OutcomeLogTest {
@@ -30,7 +33,11 @@ class OutcomeLogTest {
   }
 
   private static void play(Outcomes to, long offsetNanos) {
-    to.due(1);
+    to.currentReads(1);
+    to.status(
+        2,
+        new PolicyWatch.Status(
+            offsetNanos + 3, new PolicyVersion(4, "c", 5), 6, Map.of("a", 7L), 8, 9));
     to.late(2);
     to.read(3, 4, 5, 6, offsetNanos + 7, offsetNanos + 8);
     to.read(9, 200, 60_000_000_000L, 999_999_999_999_999_999L, offsetNanos - 7, offsetNanos + 8);

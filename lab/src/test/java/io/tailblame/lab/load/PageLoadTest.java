@@ -94,10 +94,8 @@ class PageLoadTest {
         PageLoad load =
             new PageLoad(
                 run,
-                List.of((InetSocketAddress) server.getLocalSocketAddress()),
-                null,
-                1,
-                (channel, to) -> {})) {
+                Loads.to(SCENARIO, List.of((InetSocketAddress) server.getLocalSocketAddress())),
+                1)) {
       threads.submit(
           () -> {
             while (true) {

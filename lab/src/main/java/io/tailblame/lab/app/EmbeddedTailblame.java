@@ -1,0 +1,120 @@
+package io.tailblame.lab.app;
+
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Page;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.PeerMessage.Reply;
+import io.tailblame.internal.stats.Measurements;
+import io.tailblame.lab.backend.Values;
+import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.lab.fleet.AppPlan;
+import io.tailblame.lab.fleet.Layout;
+import io.tailblame.lab.load.AppCache;
+import io.tailblame.lab.scenario.BackendSpec;
+import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.Timeline;
+import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.lab.traffic.PageRequest;
+import io.tailblame.server.EmbeddedServer;
+import io.tailblame.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** This project's cache, through the API that an app has. */
+final class EmbeddedTailblame implements AppCache {
+  private final EmbeddedServer server;
+  private final List<BackendCache<Values.Version>> backends = new ArrayList<>();
+
+  EmbeddedTailblame(AppPlan plan) {
+    Layout layout = plan.layout();
+    EmbeddedServer.Builder builder =
+        EmbeddedServer.builder(plan.fleetFile(), plan.node().toString())
+            .stateDirectory(plan.dataDirectory());
+    if (plan.pooled()) {
+      builder.peerListen(layout.link(plan.node()).toString()).cell(layout.cell(plan.node()));
+    }
+    server = builder.open();
+    Scenario scenario = layout.scenario();
+    Timeline timeline = new Timeline(scenario);
+    for (BackendSpec spec : scenario.backends()) {
+      Keyspace keys = new Keyspace(scenario, timeline, backends.size());
+      backends.add(
+          server
+              .cache()
+              .existingBackend(spec.name(), codec(new Values(spec.name(), keys::sizeBytes))));
+    }
+  }
+
+  /** Verifies a value where an app would parse it. */
+  private static Codec<Values.Version> codec(Values values) {
+    return Codec.borrowing(
+        version -> {
+          throw new UnsupportedOperationException("only the backends make values");
+        },
+        (bytes, length) -> values.identify(bytes, 0, length));
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored") // Each lookup's own failure is looked at.
+  public void lookUp(PageRequest request, Reply reply) {
+    Page page = server.cache().openPage();
+    List<CompletableFuture<Optional<Values.Version>>> lookups = new ArrayList<>(request.lookups());
+    List<CompletableFuture<?>> misses = new ArrayList<>();
+    for (int i = 0; i < request.lookups(); i++) {
+      var lookup = page.get(backends.get(request.backends()[i]), Long.toString(request.ids()[i]));
+      lookups.add(lookup);
+      if (!lookup.isDone()) {
+        misses.add(lookup);
+      }
+    }
+    CompletableFuture.allOf(misses.toArray(CompletableFuture[]::new))
+        .whenComplete(
+            (done, failure) -> {
+              page.close();
+              answer(lookups, reply);
+            });
+    page.send();
+  }
+
+  private static void answer(
+      List<CompletableFuture<Optional<Values.Version>>> lookups, Reply reply) {
+    for (int i = 0; i < lookups.size(); i++) {
+      if (!lookups.get(i).isCompletedExceptionally()) {
+        Optional<Values.Version> version = lookups.get(i).join();
+        if (version.isPresent()) {
+          reply.value(i, version.get());
+        } else {
+          reply.absent(i);
+        }
+      }
+    }
+    reply.end();
+  }
+
+  @Override
+  public Optional<PolicyWatch.Status> status() {
+    long askedNanos = Clock.SYSTEM.nanos();
+    Engine engine = server.cache().engine();
+    Measurements now = engine.measure();
+    Map<String, Long> targets = new TreeMap<>();
+    now.backends().forEach((name, backend) -> targets.put(name, backend.usage().targetBytes()));
+    return Optional.of(
+        new PolicyWatch.Status(
+            askedNanos,
+            engine.policy().version(),
+            now.capacityBytes(),
+            targets,
+            now.backends().values().stream().mapToLong(each -> each.usage().heldBytes()).sum(),
+            server.peerBytesSent()));
+  }
+
+  @Override
+  public void close() {
+    server.close();
+  }
+}

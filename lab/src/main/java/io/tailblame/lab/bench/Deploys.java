@@ -1,0 +1,116 @@
+package io.tailblame.lab.bench;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.cluster.link.Address;
+import io.tailblame.lab.check.Checker;
+import io.tailblame.lab.check.FaultLog;
+import io.tailblame.lab.fleet.HealthCheck;
+import io.tailblame.lab.fleet.Layout;
+import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.ProcessFleet;
+import io.tailblame.lab.load.Balancer;
+import io.tailblame.lab.load.Schedule;
+import io.tailblame.lab.scenario.Deploy;
+import io.tailblame.lab.scenario.Timeline;
+import io.tailblame.time.Clock;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays {@code deploy_servers} and {@code replace_servers}, on threads of its own.
+ *
+ * <p>On several machines each plays them all, from its own scenario file. It stops and starts its
+ * own servers, and keeps in step by asking the others' whether they are ready.
+ */
+final class Deploys implements AutoCloseable {
+  /** Lets every machine take a server out of rotation before its own machine signals it. */
+  private static final long SPREAD_LEAD_MILLIS = 300;
+
+  private final Layout layout;
+  private final ProcessFleet fleet;
+  private final Balancer balancer;
+  private final @Nullable Checker checker;
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private volatile @Nullable Throwable failure;
+
+  /** Takes a checker to tell of each outage, unless that is on another machine. */
+  Deploys(Layout layout, ProcessFleet fleet, Balancer balancer, @Nullable Checker checker) {
+    this.layout = layout;
+    this.fleet = fleet;
+    this.balancer = balancer;
+    this.checker = checker;
+  }
+
+  /** Returns at once, and plays the deploys once the run has started. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure is kept for close().
+  void play(Timeline timeline, Callable<Schedule> start) {
+    for (Deploy deploy : timeline.deploys()) {
+      threads.submit(() -> play(deploy, start.call()));
+    }
+  }
+
+  private Void play(Deploy deploy, Schedule schedule) throws InterruptedException {
+    schedule.await(deploy.startNanos());
+    for (List<Integer> group : deploy.groups()) {
+      List<Callable<Void>> cycles = new ArrayList<>();
+      group.forEach(server -> cycles.add(() -> cycle(Node.server(server), deploy)));
+      for (Future<Void> cycle : threads.invokeAll(cycles)) {
+        try {
+          cycle.get();
+        } catch (ExecutionException e) {
+          failure = threads.isShutdown() ? failure : e.getCause();
+        }
+      }
+    }
+    return null;
+  }
+
+  private Void cycle(Node server, Deploy deploy) throws InterruptedException {
+    Address http = layout.admin(server);
+    long beganNanos = Clock.SYSTEM.nanos();
+    FaultLog.Entry fault =
+        checker == null
+            ? null
+            : checker.faults().hit(server.index(), "deploy " + server, beganNanos);
+    balancer.withhold(server.index());
+    if (fleet.holds(server)) {
+      MILLISECONDS.sleep(layout.isSpread() ? SPREAD_LEAD_MILLIS : 0);
+      fleet.stop(server, Deploy.GRACE_NANOS);
+      if (deploy.newMachines()) {
+        fleet.replace(server);
+        if (checker != null) {
+          checker.diskLost(server.index(), Clock.SYSTEM.nanos());
+        }
+      }
+      NANOSECONDS.sleep(deploy.downNanos());
+      fleet.start(server);
+    } else {
+      HealthCheck.await(() -> !HealthCheck.isReady(http));
+    }
+    HealthCheck.await(() -> HealthCheck.isReady(http));
+    balancer.restore(server.index());
+    if (fault != null) {
+      fault.end(Clock.SYSTEM.nanos());
+      System.out.printf(
+          "  deployed %s in %.1f s%n", server, (Clock.SYSTEM.nanos() - beganNanos) / 1e9);
+    }
+    return null;
+  }
+
+  /** Stops playing. It throws if a deploy failed, since the run was then not the scenario. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+    if (failure != null) {
+      throw new IllegalStateException("a deploy could not be played", failure);
+    }
+  }
+}
