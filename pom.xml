@@ -92,6 +92,11 @@
         <version>1.18.0</version>
       </dependency>
       <dependency>
+        <groupId>net.java.dev.jna</groupId>
+        <artifactId>jna</artifactId>
+        <version>5.18.1</version>
+      </dependency>
+      <dependency>
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
@@ -157,6 +162,10 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <!-- A server that a test starts must leave nothing behind, unless the test gives it a place. -->
+          <environmentVariables>
+            <TAILBLAME_SHARED_MEMORY>off</TAILBLAME_SHARED_MEMORY>
+          </environmentVariables>
           <properties>
             <configurationParameters>
               jqwik.seeds.whenfixed = ALLOW

@@ -9,6 +9,7 @@ import java.security.SecureRandom;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -107,6 +108,7 @@ public final class Tailblame implements AutoCloseable {
   public static final class Builder {
     private long capacityBytes;
     private @Nullable Executor executor;
+    private LongFunction<ArenaStore> store = ArenaStore::new;
 
     private Builder() {}
 
@@ -128,6 +130,12 @@ public final class Tailblame implements AutoCloseable {
       return this;
     }
 
+    /** Sets what makes the store from the capacity. This is for tailblame's own modules. */
+    public Builder store(LongFunction<ArenaStore> store) {
+      this.store = store;
+      return this;
+    }
+
     public Tailblame build() {
       if (capacityBytes <= 0) {
         throw new IllegalStateException("set capacityBytes to the memory that the cache may use");
@@ -135,7 +143,7 @@ public final class Tailblame implements AutoCloseable {
       MemoryCheck.requireRoomFor(capacityBytes);
       int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
       return new Tailblame(
-          new ArenaStore(capacityBytes), executor == null ? new ForkJoinPool(threads) : executor);
+          store.apply(capacityBytes), executor == null ? new ForkJoinPool(threads) : executor);
     }
   }
 }

@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.FeedFollower;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.KeptEntries;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.freshness.SpotChecks;
@@ -30,6 +31,7 @@ public final class Backend {
   final BackendRecorder recorder;
   final Freshness freshness;
   final FlightTable flights;
+  final KeptEntries kept;
   final CatchUp catchUp;
   final Scheduler scheduler;
   final Hop hop = new Hop();
@@ -42,7 +44,7 @@ public final class Backend {
   Backend(BackendSettings settings, Store store, BackendRecorder recorder, Scheduler scheduler) {
     this.settings = settings;
     this.dataset = Key.of(settings.source().dataset()).hash();
-    this.partition = store.open(settings.name());
+    this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
     this.scheduler = scheduler;
     SpotChecks checks = new SpotChecks(settings.name(), recorder);
@@ -58,6 +60,7 @@ public final class Backend {
             scheduler);
     this.flights = new FlightTable(settings, recorder, scheduler);
     this.addedNanos = scheduler.nanos();
+    this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
     this.catchUp = new CatchUp(this, addedNanos);
     ChangeFeed feed = settings.feed();
     this.follower =

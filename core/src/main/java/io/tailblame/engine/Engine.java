@@ -192,6 +192,11 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  /** Returns whether entries from the last process are waiting for their feeds to catch up. */
+  public boolean isReplaying() {
+    return backends.values().stream().anyMatch(each -> each.kept.isReplaying(scheduler.nanos()));
+  }
+
   public Store store() {
     return store;
   }
@@ -217,10 +222,11 @@ public final class Engine implements AutoCloseable {
     }
   }
 
-  /** Removes every backend and stops the timers. */
+  /** Removes every backend and stops the timers. The store may keep their entries. */
   @Override
   public synchronized void close() {
     closed = true;
+    backends.values().forEach(backend -> backend.kept.keep());
     backends.keySet().forEach(this::removeBackend);
   }
 }

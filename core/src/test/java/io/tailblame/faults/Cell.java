@@ -1,6 +1,7 @@
 package io.tailblame.faults;
 
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.store.ArenaStore;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -38,7 +39,12 @@ final class Cell {
 
   /** Starts a server for every origin, in place of any other of that name. */
   Server start(String name, double clockSpeed, UnaryOperator<BackendSettings> settings) {
-    Server server = new Server(this, name, new Host(time, clockSpeed), settings);
+    return start(name, clockSpeed, new ArenaStore(Server.CAPACITY_BYTES), settings);
+  }
+
+  Server start(
+      String name, double clockSpeed, ArenaStore store, UnaryOperator<BackendSettings> settings) {
+    Server server = new Server(this, name, new Host(time, clockSpeed), store, settings);
     Server old = servers.put(name, server);
     if (old != null) {
       old.host.kill();

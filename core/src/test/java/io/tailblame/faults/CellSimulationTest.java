@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
@@ -47,6 +48,7 @@ class CellSimulationTest {
   private long longestDeadlineNanos;
   private long policies;
   private boolean ownEpochs;
+  private boolean cleanStops;
 
   static LongStream seeds() {
     long first = Long.getLong("seed.first", 1);
@@ -85,6 +87,14 @@ class CellSimulationTest {
     keepsThePromisesAndRecovers(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void doesSoWhenServersKeepTheirMemory(long seed) {
+    cleanStops = true;
+    ownEpochs = seed % 2 == 0;
+    keepsThePromisesAndRecovers(seed);
+  }
+
   private List<Runnable> faults() {
     Server server = anyServer();
     Origin origin = any(origins);
@@ -110,7 +120,9 @@ class CellSimulationTest {
 
   private void start(String name) {
     double clockSpeed = random.nextDouble(0.996, 1.004);
-    Server server = cell.start(name, clockSpeed, this::settings);
+    Server old = cleanStops ? cell.servers.get(name) : null;
+    ArenaStore store = old == null ? new ArenaStore(Server.CAPACITY_BYTES) : old.stop();
+    Server server = cell.start(name, clockSpeed, store, this::settings);
     routeFeeds(server, cell.origins.get("relayed"));
     server.pool.setMembers(NAMES);
   }

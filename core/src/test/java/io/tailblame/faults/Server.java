@@ -90,7 +90,12 @@ final class Server {
   private final Map<String, String> aliases = new HashMap<>();
   private final Map<String, String> trueNames = new HashMap<>();
 
-  Server(Cell cell, String name, Host host, UnaryOperator<BackendSettings> settings) {
+  Server(
+      Cell cell,
+      String name,
+      Host host,
+      ArenaStore store,
+      UnaryOperator<BackendSettings> settings) {
     this.cell = cell;
     this.name = name;
     this.host = host;
@@ -98,7 +103,7 @@ final class Server {
     fetchReplies = cell.wire();
     feedRequests = cell.wire();
     feedReplies = cell.wire();
-    engine = new Engine(new ArenaStore(CAPACITY_BYTES), host, cell.random.nextLong());
+    engine = new Engine(store, host, cell.random.nextLong());
     pool = engine.joinCell(name, this::sendToPeer);
     for (Origin origin : cell.origins.values()) {
       engine.addBackend(
@@ -106,6 +111,15 @@ final class Server {
               BackendSettings.of(origin.name, sourceOf(origin))
                   .withFeed(since -> changesSince(origin, since))));
     }
+  }
+
+  /** Stops cleanly, and returns the store that the next process on this machine would find. */
+  ArenaStore stop() {
+    engine.close();
+    host.kill();
+    ArenaStore store = (ArenaStore) engine.store();
+    byte[] layout = store.save();
+    return layout == null ? new ArenaStore(CAPACITY_BYTES) : store.restore(layout);
   }
 
   /** Sends a page of one backend's keys. */

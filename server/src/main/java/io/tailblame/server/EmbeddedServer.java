@@ -38,8 +38,12 @@ public final class EmbeddedServer implements AutoCloseable {
         new FleetServer(
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
-            capacityBytes -> {
-              Tailblame built = Tailblame.builder().capacityBytes(capacityBytes).build();
+            store -> {
+              Tailblame built =
+                  Tailblame.builder()
+                      .capacityBytes(store.capacityBytes())
+                      .store(bytes -> store)
+                      .build();
               opened.set(resources.own(built));
               return built.engine();
             });
@@ -80,6 +84,7 @@ public final class EmbeddedServer implements AutoCloseable {
     private final Path file;
     private final String id;
     private @Nullable Path state;
+    private @Nullable String sharedMemory;
     private @Nullable Long capacityBytes;
     private @Nullable String cell;
     private @Nullable Address peerListen;
@@ -93,6 +98,15 @@ public final class EmbeddedServer implements AutoCloseable {
     /** Sets where to keep the last policy across restarts. */
     public Builder stateDirectory(Path directory) {
       this.state = directory;
+      return this;
+    }
+
+    /**
+     * Sets the directory, in a tmpfs, in which the cache outlives {@link EmbeddedServer#close}, or
+     * {@code off}. The default is {@code /dev/shm}.
+     */
+    public Builder sharedMemory(String place) {
+      this.sharedMemory = place;
       return this;
     }
 
@@ -124,13 +138,14 @@ public final class EmbeddedServer implements AutoCloseable {
     }
 
     /**
-     * Opens the server. It waits for no backend, relay, controller or peer.
+     * Opens the server. It waits for no backend, relay, controller or peer, except for up to 5 s
+     * while feeds catch up with a cache that it has reattached.
      *
      * @throws ConfigException if the file or an option is wrong, with the place and the fix
      */
     public EmbeddedServer open() {
       ServerOptions options =
-          new ServerOptions(state, capacityBytes, cell, peerListen, advertise, "");
+          new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "");
       return Resources.opening(resources -> new EmbeddedServer(file, id, options, resources));
     }
   }

@@ -3,10 +3,12 @@ package io.tailblame.server;
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.feed.FeedClient;
+import io.tailblame.cluster.memory.CacheMemory;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Fleet;
@@ -16,7 +18,8 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongFunction;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class FleetServer {
   private static final Logger LOG = LoggerFactory.getLogger(FleetServer.class);
+  private static final long REPLAY_POLL_NANOS = 5_000_000;
 
   private final Node node;
   private final ServerOptions options;
@@ -38,24 +42,35 @@ final class FleetServer {
   /**
    * Opens it, leaving everything to the node to close.
    *
-   * @param newEngine is given the capacity in bytes, once the file and options have been checked
+   * @param newEngine is given the store, once the file and options have been checked
    */
-  FleetServer(Node node, ServerOptions options, LongFunction<Engine> newEngine) {
+  FleetServer(Node node, ServerOptions options, Function<ArenaStore, Engine> newEngine) {
     this.node = node;
     this.options = options;
     Fleet fleet = node.fleet();
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = options.membership(node);
     long capacityBytes = options.capacityBytes(fleet);
-    engine = newEngine.apply(capacityBytes);
+    CacheMemory memory =
+        node.own(CacheMemory.open(options.sharedMemory(), node.id(), capacityBytes));
+    engine = newEngine.apply(memory.store());
     node.network().identify(membership.identity());
     relays =
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
     backends = node.own(new OpenBackends(node, this::open));
+    node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
     backends.match(plans);
+    awaitReplay();
     member = node.own(FleetMember.join(engine, node.network(), membership));
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
     warnIfLeftOutOfPool(fleet);
+  }
+
+  /** Pages and peers wait, or they would fetch what is about to be a hit. */
+  private void awaitReplay() {
+    while (engine.isReplaying()) {
+      LockSupport.parkNanos(REPLAY_POLL_NANOS);
+    }
   }
 
   Engine engine() {

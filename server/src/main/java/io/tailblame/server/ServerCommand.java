@@ -29,6 +29,12 @@ final class ServerCommand extends Daemon {
   private @Nullable Path state;
 
   @Option(
+      names = "--shared-memory",
+      paramLabel = "DIRECTORY|off",
+      description = "A tmpfs in which the cache outlives a clean stop. Default: /dev/shm.")
+  private @Nullable String sharedMemory;
+
+  @Option(
       names = "--capacity",
       paramLabel = "SIZE",
       converter = Capacity.class,
@@ -74,6 +80,8 @@ final class ServerCommand extends Daemon {
   @Override
   Role start(Node node) {
     return new ServerRole(
-        node, new ServerOptions(state, capacityBytes, cell, peerListen, advertise, "--"), listen);
+        node,
+        new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "--"),
+        listen);
   }
 }

@@ -14,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What differs from one server of a fleet to the next, and so is not in the file.
  *
+ * @param sharedMemory where the cache outlives the process, as {@code CacheMemory.open} takes it
  * @param capacityOverride its capacity in bytes, if that differs from the file's
  * @param prefix what goes before an option's name in a message: two hyphens on a command line
  */
 record ServerOptions(
     @Nullable Path state,
+    @Nullable String sharedMemory,
     @Nullable Long capacityOverride,
     @Nullable String cell,
     @Nullable Address peerListen,

@@ -31,11 +31,10 @@ final class ServerRole implements Role {
                 clients -> status(clients).info()));
   }
 
-  private Engine newEngine(long capacityBytes) {
+  private Engine newEngine(ArenaStore store) {
     Rehearsal.runOnce(node.fleet().security(), node.scheduler());
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
-    return node.own(
-        new Engine(new ArenaStore(capacityBytes), timers, new SecureRandom().nextLong()));
+    return node.own(new Engine(store, timers, new SecureRandom().nextLong()));
   }
 
   @Override

@@ -213,6 +213,20 @@ public final class Freshness {
     feed = feed.restartedAt(first, nowNanos);
   }
 
+  /** Goes on from where an earlier process was. See {@link KeptEntries}. */
+  void resumeAt(Position position) {
+    synchronized (applying) {
+      restartAt(position);
+      feed = FeedState.NONE.restartedAt(position, Lease.NO_EVIDENCE);
+    }
+  }
+
+  void whileFeedStandsStill(Consumer<FeedState> action) {
+    synchronized (applying) {
+      action.accept(feed);
+    }
+  }
+
   private synchronized void note(RecentChanges.KeySet keys, Position to) {
     changes.add(keys, to.offset(), clock.nanos());
   }

@@ -74,7 +74,10 @@ public enum Counter {
   OMITTED_CHANGES,
 
   /** Values that took the place of an entry lost in a feed's reset. */
-  REFILLS;
+  REFILLS,
+
+  /** Entries that came from this server's last process, through shared memory. */
+  REATTACHED;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.

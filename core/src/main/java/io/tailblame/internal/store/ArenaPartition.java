@@ -4,7 +4,9 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.store.Table.Outcome;
+import java.util.BitSet;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Reader}). Writers
@@ -17,6 +19,15 @@ final class ArenaPartition implements Partition {
   /** A write gives up after this many evictions, as when other writers keep taking the space. */
   private static final int MAX_ATTEMPTS = 100_000;
 
+  enum State {
+    /** It came from an earlier process, and nobody has opened it. Its entries may be evicted. */
+    INHERITED,
+    OPEN,
+    /** Its entries stand still, to be saved. */
+    KEPT,
+    CLOSED
+  }
+
   final String backend;
   final Index index;
   final Slabs slabs;
@@ -28,7 +39,8 @@ final class ArenaPartition implements Partition {
   private final Table table;
   private final Reader reader;
 
-  private boolean closed;
+  private volatile State state = State.OPEN;
+  private volatile byte[] note = {};
 
   ArenaPartition(String backend, Memory memory, Ledger ledger, Upkeep upkeep, boolean standIns) {
     this.backend = backend;
@@ -72,7 +84,7 @@ final class ArenaPartition implements Partition {
     Outcome outcome;
     boolean batchEnded;
     synchronized (this) {
-      if (closed) {
+      if (closed()) {
         return;
       }
       table.resize();
@@ -85,7 +97,7 @@ final class ArenaPartition implements Partition {
       int bytes = attempt < MAX_ATTEMPTS ? evictFor(account) : 0;
       freedBytes += bytes;
       synchronized (this) {
-        if (closed || bytes == 0) {
+        if (closed() || bytes == 0) {
           remove(key);
           return;
         }
@@ -118,7 +130,7 @@ final class ArenaPartition implements Partition {
   }
 
   private synchronized int evict(Tier tier) {
-    if (closed) {
+    if (closed()) {
       return 0;
     }
     int bytes = table.evict(number(tier));
@@ -141,12 +153,12 @@ final class ArenaPartition implements Partition {
   }
 
   private synchronized boolean resize() {
-    return !closed && table.resize();
+    return !closed() && table.resize();
   }
 
   /** Ages some keys and looks again at what would be evicted next, whether or not it has writes. */
   synchronized void tend() {
-    if (!closed) {
+    if (!closed()) {
       table.resize();
       table.ranking.sweep();
       table.pickVictim(0);
@@ -174,16 +186,61 @@ final class ArenaPartition implements Partition {
   }
 
   private long find(Key key) {
-    return index.buckets() == 0 ? Index.NONE : index.find(key);
+    return closed() || index.buckets() == 0 ? Index.NONE : index.find(key);
   }
 
   @Override
   public synchronized void close() {
-    if (!closed) {
-      closed = true;
-      table.clear();
-      ledger.close(this);
+    if (!closed()) {
+      discard();
     }
+  }
+
+  /** Gives the space back, even if its entries were being kept. */
+  synchronized void discard() {
+    state = State.CLOSED;
+    table.clear();
+    ledger.close(this);
+  }
+
+  private boolean closed() {
+    return state == State.KEPT || state == State.CLOSED;
+  }
+
+  State state() {
+    return state;
+  }
+
+  @Override
+  public synchronized void keep(LongUnaryOperator restamp, Supplier<byte[]> note) {
+    if (!closed()) {
+      slabs.restampAll(restamp);
+      this.note = note.get();
+      state = State.KEPT;
+    }
+  }
+
+  @Override
+  public byte[] note() {
+    return note.clone();
+  }
+
+  /** Writes a kept partition's layout. Reads find nothing afterwards. */
+  synchronized void save(Layout out) {
+    out.putBytes(note);
+    table.save(out);
+    index.hide();
+  }
+
+  synchronized void load(Layout in, BitSet unclaimed) {
+    state = State.INHERITED;
+    note = in.getBytes();
+    table.load(in, unclaimed);
+  }
+
+  /** Opens an inherited partition. */
+  synchronized void adopt() {
+    state = State.OPEN;
   }
 
   /**

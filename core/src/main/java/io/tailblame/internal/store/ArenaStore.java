@@ -1,11 +1,20 @@
 package io.tailblame.internal.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailblame.data.Key;
+import io.tailblame.internal.store.ArenaPartition.State;
 import io.tailblame.policy.Allocation;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A store in one fixed arena outside the heap, which holds the entries and their index alike.
@@ -22,6 +31,9 @@ public final class ArenaStore implements Store {
   /** The largest capacity. */
   public static final long MAX_CAPACITY_BYTES = 4L << 40;
 
+  /** The size of the pieces that {@link #over} takes. */
+  public static final int CHUNK_BYTES = 1 << Memory.FIXED_CHUNK_SHIFT;
+
   private final Memory memory;
   private final Ledger ledger;
   private final Upkeep upkeep;
@@ -34,7 +46,7 @@ public final class ArenaStore implements Store {
    *     allows less
    */
   public ArenaStore(long capacityBytes) {
-    this(capacityBytes, false);
+    this(capacityBytes, false, Memory.fixed(capacityBytes, segmentShift(capacityBytes)));
   }
 
   /**
@@ -43,24 +55,39 @@ public final class ArenaStore implements Store {
    * in 35 bytes. It takes direct memory as it fills, about 70 bytes an entry.
    */
   public static ArenaStore sizesOnly(long capacityBytes) {
-    return new ArenaStore(capacityBytes, true);
+    int segmentShift = Math.min(segmentShift(capacityBytes), 13);
+    int chunkShift = clamp(log2(capacityBytes) - 5, 16, 25);
+    return new ArenaStore(capacityBytes, true, Memory.growing(chunkShift, segmentShift));
   }
 
-  private ArenaStore(long capacityBytes, boolean standIns) {
+  /**
+   * Returns an empty store in memory that the caller has mapped.
+   *
+   * @param chunks at least {@code capacityBytes} in all, and {@link #CHUNK_BYTES} in each but the
+   *     last
+   */
+  public static ArenaStore over(List<ByteBuffer> chunks, long capacityBytes) {
+    return new ArenaStore(capacityBytes, false, Memory.over(chunks, segmentShift(capacityBytes)));
+  }
+
+  private ArenaStore(long capacityBytes, boolean standIns, Memory memory) {
+    this.standIns = standIns;
+    this.ledger = new Ledger(capacityBytes, segmentShift(capacityBytes));
+    this.upkeep = new Upkeep(ledger);
+    this.memory = memory;
+  }
+
+  /** Each slab wastes half a segment, so segments are small: 256 B to 64 KB. */
+  private static int segmentShift(long capacityBytes) {
     if (capacityBytes < MIN_CAPACITY_BYTES || capacityBytes > MAX_CAPACITY_BYTES) {
       throw new IllegalArgumentException(
           "a cache's capacity must be from 16 KB to 4 TB, not " + capacityBytes + " bytes");
     }
-    // Each slab wastes half a segment, so segments are small: 256 B to 64 KB.
-    int capacityShift = 63 - Long.numberOfLeadingZeros(capacityBytes);
-    int segmentShift = clamp(capacityShift - 16, 8, 16);
-    this.standIns = standIns;
-    this.ledger = new Ledger(capacityBytes, segmentShift);
-    this.upkeep = new Upkeep(ledger);
-    this.memory =
-        standIns
-            ? Memory.growing(clamp(capacityShift - 5, 16, 25), Math.min(segmentShift, 13))
-            : Memory.fixed(capacityBytes >>> segmentShift << segmentShift, segmentShift);
+    return clamp(log2(capacityBytes) - 16, 8, 16);
+  }
+
+  private static int log2(long value) {
+    return 63 - Long.numberOfLeadingZeros(value);
   }
 
   private static int clamp(int value, int least, int most) {
@@ -73,13 +100,80 @@ public final class ArenaStore implements Store {
   }
 
   @Override
-  public synchronized Partition open(String backend) {
-    if (partitions().stream().anyMatch(open -> open.backend.equals(backend))) {
-      throw new IllegalStateException("backend " + backend + " already has an open partition");
+  public Partition open(String backend) {
+    return reopen(backend, note -> false);
+  }
+
+  @Override
+  public synchronized Partition reopen(String backend, Predicate<byte[]> usable) {
+    for (ArenaPartition earlier : partitions()) {
+      if (earlier.backend.equals(backend)) {
+        if (earlier.state() == State.OPEN) {
+          throw new IllegalStateException("backend " + backend + " already has an open partition");
+        }
+        if (earlier.state() == State.INHERITED && usable.test(earlier.note())) {
+          earlier.adopt();
+          return earlier;
+        }
+        earlier.discard();
+      }
     }
+    return add(backend);
+  }
+
+  private ArenaPartition add(String backend) {
     ArenaPartition partition = new ArenaPartition(backend, memory, ledger, upkeep, standIns);
     ledger.open(partition.accounts());
     return partition;
+  }
+
+  /**
+   * Ends the store, and returns the layout that {@link #restore} needs to find the partitions that
+   * were {@linkplain Partition#keep kept}, or null if they have no entry. Others are discarded.
+   */
+  public synchronized byte @Nullable [] save() {
+    partitions().stream()
+        .filter(each -> each.state() != State.KEPT)
+        .forEach(ArenaPartition::discard);
+    boolean empty = partitions().stream().allMatch(kept -> kept.slabs.entries() == 0);
+    Layout tables = new Layout();
+    for (ArenaPartition kept : partitions()) {
+      tables.putBytes(kept.backend.getBytes(UTF_8));
+      kept.save(tables);
+    }
+    if (empty) {
+      return null;
+    }
+    // The checksum comes after the readers have been turned away, since they count their uses.
+    Layout out = new Layout();
+    out.putLong(capacityBytes());
+    memory.save(out);
+    out.putBytes(tables.written());
+    return out.written();
+  }
+
+  /**
+   * Returns a store in this one's memory, with the partitions of a saved layout waiting to be
+   * {@linkplain #reopen reopened}. This store must not be used again, unless that fails.
+   *
+   * @throws IllegalArgumentException if the layout is not that of the memory as it now is
+   */
+  public ArenaStore restore(byte[] layout) {
+    Layout in = new Layout(layout);
+    if (in.getLong() != capacityBytes()) {
+      throw new IllegalArgumentException("it has another capacity");
+    }
+    ArenaStore restored = new ArenaStore(capacityBytes(), standIns, memory.again());
+    BitSet unclaimed = restored.memory.load(in);
+    Layout tables = new Layout(in.getBytes());
+    Set<String> backends = new HashSet<>();
+    while (!tables.atEnd()) {
+      String backend = new String(tables.getBytes(), UTF_8);
+      Layout.require(backends.add(backend));
+      restored.add(backend).load(tables, unclaimed);
+    }
+    Layout.require(in.atEnd() && unclaimed.isEmpty());
+    return restored;
   }
 
   @Override
@@ -97,7 +191,7 @@ public final class ArenaStore implements Store {
 
   @Override
   public Scan scan(Tier tier) {
-    return new ArenaScan(partitions(), ArenaPartition.number(tier));
+    return new ArenaScan(openPartitions(), ArenaPartition.number(tier));
   }
 
   @Override
@@ -105,9 +199,13 @@ public final class ArenaStore implements Store {
     Map<String, Usage> usage = new TreeMap<>();
     // This stops segments changing hands. The counts of entries may be one write behind.
     synchronized (ledger) {
-      partitions().forEach(partition -> usage.put(partition.backend, partition.usage()));
+      openPartitions().forEach(partition -> usage.put(partition.backend, partition.usage()));
     }
     return usage;
+  }
+
+  private List<ArenaPartition> openPartitions() {
+    return partitions().stream().filter(partition -> partition.state() == State.OPEN).toList();
   }
 
   private List<ArenaPartition> partitions() {

@@ -81,6 +81,17 @@ final class Demand {
     }
   }
 
+  void save(Layout out) {
+    out.putFloats(uses);
+    out.putFloats(watchedRounds);
+  }
+
+  void load(Layout in) {
+    in.getFloats(uses);
+    in.getFloats(watchedRounds);
+    learn(1);
+  }
+
   private static float weight(int level) {
     return Math.max(0.5f, History.count(level));
   }

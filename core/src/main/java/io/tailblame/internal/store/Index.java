@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 
 /**
  * One partition's hash table of {@link Slot}s, in the arena. A bucket is a cache line of eight. A
@@ -213,9 +214,26 @@ final class Index extends Region {
   /** Drops every bucket. All entries may then be reused. */
   void clear() {
     truncate(0);
+    hide();
+  }
+
+  /** Makes every read find nothing from now on, and leaves the arena as it is. */
+  void hide() {
+    setBuckets(0);
     for (int stripe = 0; stripe < VERSIONS; stripe++) {
       advanceVersion(stripe);
     }
+  }
+
+  void save(Layout out) {
+    out.putInt(buckets());
+    saveSegments(out);
+  }
+
+  void load(Layout in, BitSet unclaimed) {
+    int buckets = in.getCount(MAX_BUCKETS);
+    loadSegments(in, start(buckets), unclaimed);
+    setBuckets(buckets);
   }
 
   private void setBuckets(int buckets) {

@@ -7,7 +7,12 @@ import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 
 /**
  * Off-heap memory, handed out in equal segments. An address is a segment's number times its size,
@@ -18,7 +23,9 @@ final class Memory {
   private static final VarHandle WORD =
       MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final int CACHE_LINE_BYTES = 64;
-  private static final int FIXED_CHUNK_SHIFT = 28;
+  private static final int CHECKSUM_PIECE_BYTES = 4 << 20;
+
+  static final int FIXED_CHUNK_SHIFT = 28;
 
   final int segmentShift;
   private final int chunkShift;
@@ -28,16 +35,23 @@ final class Memory {
   private int returnedCount;
   private int neverUsed;
 
-  private Memory(int segmentShift, int chunkShift, long initialBytes) {
+  private Memory(int segmentShift, int chunkShift, ByteBuffer[] chunks) {
     this.segmentShift = segmentShift;
     this.chunkShift = chunkShift;
-    long chunkBytes = 1L << chunkShift;
-    // The JDK zeroes each chunk, which on one thread would take many seconds for a large arena.
-    this.chunks =
-        IntStream.range(0, (int) ((initialBytes + chunkBytes - 1) >>> chunkShift))
-            .parallel()
-            .mapToObj(i -> allocate((int) Math.min(chunkBytes, initialBytes - i * chunkBytes)))
-            .toArray(ByteBuffer[]::new);
+    this.chunks = chunks;
+  }
+
+  /** Uses memory that the caller has mapped, in chunks of {@code 1 << FIXED_CHUNK_SHIFT} bytes. */
+  static Memory over(List<ByteBuffer> chunks, int segmentShift) {
+    return new Memory(
+        segmentShift,
+        FIXED_CHUNK_SHIFT,
+        chunks.stream().map(c -> c.order(ByteOrder.LITTLE_ENDIAN)).toArray(ByteBuffer[]::new));
+  }
+
+  /** Returns the same bytes, with every segment unused. */
+  Memory again() {
+    return new Memory(segmentShift, chunkShift, chunks);
   }
 
   /** Takes all of {@code bytes} now. The caller must never hold more segments than fit in it. */
@@ -51,7 +65,14 @@ final class Memory {
               .formatted(bytes >> 20, machineBytes >> 20));
     }
     try {
-      return new Memory(segmentShift, FIXED_CHUNK_SHIFT, bytes);
+      long chunkBytes = 1L << FIXED_CHUNK_SHIFT;
+      // The JDK zeroes each chunk, which on one thread would take many seconds for a large arena.
+      return over(
+          IntStream.range(0, (int) ((bytes + chunkBytes - 1) / chunkBytes))
+              .parallel()
+              .mapToObj(i -> allocate((int) Math.min(chunkBytes, bytes - i * chunkBytes)))
+              .toList(),
+          segmentShift);
     } catch (OutOfMemoryError e) {
       long megabytes = (bytes >> 20) + 1;
       throw new IllegalStateException(
@@ -64,7 +85,7 @@ final class Memory {
 
   /** Takes memory a chunk at a time, as segments are asked for. */
   static Memory growing(int chunkShift, int segmentShift) {
-    return new Memory(segmentShift, chunkShift, 1L << chunkShift);
+    return new Memory(segmentShift, chunkShift, new ByteBuffer[] {allocate(1 << chunkShift)});
   }
 
   private static ByteBuffer allocate(int bytes) {
@@ -92,6 +113,55 @@ final class Memory {
     for (int i = to - 1; i >= from; i--) {
       returned[returnedCount++] = segments[i];
     }
+  }
+
+  /** Writes which segments are unused, and a checksum of all that have ever been used. */
+  synchronized void save(Layout out) {
+    out.putInt(neverUsed);
+    out.putInt(returnedCount);
+    for (int i = 0; i < returnedCount; i++) {
+      out.putInt(returned[i]);
+    }
+    out.putLong(checksum());
+  }
+
+  /** Reads that, and returns the segments in use, each of which some region must then claim. */
+  synchronized BitSet load(Layout in) {
+    neverUsed = in.getCount(Stream.of(chunks).mapToLong(ByteBuffer::limit).sum() >>> segmentShift);
+    returnedCount = in.getCount(neverUsed);
+    returned = new int[returnedCount];
+    BitSet unclaimed = new BitSet();
+    unclaimed.set(0, neverUsed);
+    Arrays.setAll(returned, i -> claim(in, unclaimed));
+    if (in.getLong() != checksum()) {
+      throw new IllegalArgumentException("its contents have changed since it was saved");
+    }
+    return unclaimed;
+  }
+
+  /** Reads a segment's number, and strikes it off. */
+  static int claim(Layout in, BitSet unclaimed) {
+    int segment = in.getCount(Integer.MAX_VALUE);
+    Layout.require(unclaimed.get(segment));
+    unclaimed.clear(segment);
+    return segment;
+  }
+
+  /** Sums the CRCs of pieces, each weighted by its place, so that all cores can share the work. */
+  private long checksum() {
+    long usedBytes = (long) neverUsed << segmentShift;
+    int pieceBytes = Math.min(CHECKSUM_PIECE_BYTES, 1 << chunkShift);
+    return LongStream.range(0, (usedBytes + pieceBytes - 1) / pieceBytes)
+        .parallel()
+        .map(
+            piece -> {
+              long start = piece * pieceBytes;
+              int length = (int) Math.min(pieceBytes, usedBytes - start);
+              CRC32C crc = new CRC32C();
+              crc.update(chunk(start).slice(offset(start), length));
+              return crc.getValue() * (2 * piece + 1);
+            })
+        .sum();
   }
 
   ByteBuffer chunk(long address) {

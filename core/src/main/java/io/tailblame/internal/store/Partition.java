@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 
 /**
  * One backend's entries. An entry is a key, a value and a stamp: a non-negative number whose
@@ -41,4 +42,19 @@ public interface Partition {
 
   /** Gives the space back. Later writes are ignored, and no other partition sees these entries. */
   void close();
+
+  /**
+   * Closes it, but leaves its entries for the next process if the store's memory outlives this one.
+   *
+   * @param restamp gives each entry's stamp in the next process. Several threads call it.
+   * @param note is called afterwards, for what that process will get from {@link #note}
+   */
+  default void keep(LongUnaryOperator restamp, Supplier<byte[]> note) {
+    close();
+  }
+
+  /** Returns the note that came with its entries from an earlier process, or no bytes if none. */
+  default byte[] note() {
+    return new byte[0];
+  }
 }

@@ -78,6 +78,16 @@ final class Ranking {
     return rates;
   }
 
+  void save(Layout out) {
+    out.putInt(sweepBucket);
+    Arrays.stream(demands).forEach(demand -> demand.save(out));
+  }
+
+  void load(Layout in) {
+    sweepBucket = in.getCount(Index.MAX_BUCKETS);
+    Arrays.stream(demands).forEach(demand -> demand.load(in));
+  }
+
   /** Takes note that a slot which is not live is about to be overwritten. */
   void forget(long slot) {
     if (slot != Slot.EMPTY) {

@@ -6,6 +6,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * A run of bytes that grows and shrinks at its end, laid over segments that need not be adjacent.
@@ -31,7 +32,7 @@ class Region {
   }
 
   final void setLength(long bytes) {
-    int wanted = (int) ((bytes + (1 << segmentShift) - 1) >>> segmentShift);
+    int wanted = (int) segmentsFor(bytes);
     if (wanted > segmentCount) {
       if (wanted > segments.length) {
         segments = Arrays.copyOf(segments, Integer.highestOneBit(wanted - 1) * 2);
@@ -44,6 +45,27 @@ class Region {
       }
     }
     segmentCount = wanted;
+  }
+
+  private long segmentsFor(long bytes) {
+    return (bytes + (1 << segmentShift) - 1) >>> segmentShift;
+  }
+
+  final void saveSegments(Layout out) {
+    for (int i = 0; i < segmentCount; i++) {
+      out.putInt(segments[i]);
+    }
+  }
+
+  /** Takes up the segments that were saved for so many bytes. */
+  final void loadSegments(Layout in, long bytes, BitSet unclaimed) {
+    Layout.require(segmentsFor(bytes) <= unclaimed.length());
+    segmentCount = (int) segmentsFor(bytes);
+    int[] table = new int[Integer.highestOneBit(Math.max(1, 2 * segmentCount - 1))];
+    for (int i = 0; i < segmentCount; i++) {
+      table[i] = Memory.claim(in, unclaimed);
+    }
+    segments = table;
   }
 
   /** Loads the head of the table that {@link #address} uses. */

@@ -3,6 +3,7 @@ package io.tailblame.internal.store;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import java.util.BitSet;
 
 /**
  * The entries of one backend, tier and size class, packed with no gaps: the last entry moves into
@@ -69,6 +70,16 @@ final class Slab extends Region {
     }
     put(valueStart, bytes, 0, bytes.length);
     return count++;
+  }
+
+  void save(Layout out) {
+    out.putInt(count);
+    saveSegments(out);
+  }
+
+  void load(Layout in, BitSet unclaimed) {
+    count = in.getCount(Slot.MAX_ORDINAL);
+    loadSegments(in, start(count), unclaimed);
   }
 
   void copyLastTo(int ordinal) {

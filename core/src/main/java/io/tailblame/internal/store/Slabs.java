@@ -2,7 +2,11 @@ package io.tailblame.internal.store;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import java.util.BitSet;
+import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +88,42 @@ final class Slabs {
       index.replace(position, Slot.withOrdinal(index.get(position), ordinal));
     }
     truncate(slab, Slot.tier(slot), last);
+  }
+
+  /** Replaces the stamp of every entry. Several threads share the work. */
+  void restampAll(LongUnaryOperator change) {
+    Stream.of(slabs).filter(Objects::nonNull).toList().parallelStream()
+        .forEach(
+            slab -> {
+              for (int ordinal = 0; ordinal < slab.count(); ordinal++) {
+                slab.setStamp(ordinal, change.applyAsLong(slab.stamp(ordinal)));
+              }
+            });
+  }
+
+  void save(Layout out) {
+    out.putLong(liveBytes);
+    for (int id = 0; id < slabs.length; id++) {
+      Slab slab = slabs[id];
+      if (slab != null) {
+        out.putInt(id);
+        slab.save(out);
+      }
+    }
+    out.putInt(slabs.length);
+  }
+
+  void load(Layout in, BitSet unclaimed) {
+    liveBytes = in.getLong();
+    for (int id = in.getCount(slabs.length); id < slabs.length; id = in.getCount(slabs.length)) {
+      int tier = id / SizeClass.COUNT;
+      Layout.require(slabs[id] == null && id % SizeClass.COUNT != 0);
+      Slab slab = new Slab(memory, id % SizeClass.COUNT, standIns);
+      slab.load(in, unclaimed);
+      Layout.require(ledger.tryGrow(accounts[tier], 0, (long) slab.count() * slab.entryBytes));
+      slabs[id] = slab;
+      entriesByTier[tier] += slab.count();
+    }
   }
 
   void clear() {

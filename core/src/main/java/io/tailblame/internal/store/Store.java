@@ -3,6 +3,7 @@ package io.tailblame.internal.store;
 import io.tailblame.data.Key;
 import io.tailblame.policy.Allocation;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * A fixed capacity, split among backends. Neither the targets nor the bytes held ever sum to more
@@ -13,6 +14,14 @@ public interface Store {
 
   /** Returns an empty partition for a backend that has no open one. */
   Partition open(String backend);
+
+  /**
+   * Opens a backend's partition with the entries that an earlier process {@linkplain Partition#keep
+   * kept}, if there are any and {@code usable} accepts their note. Otherwise it is empty.
+   */
+  default Partition reopen(String backend, Predicate<byte[]> usable) {
+    return open(backend);
+  }
 
   /** Replaces the split, which starts as {@link Allocation#SHARED}. It also binds later opens. */
   void allocate(Allocation allocation);

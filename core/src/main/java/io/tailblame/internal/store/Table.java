@@ -2,6 +2,7 @@ package io.tailblame.internal.store;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import java.util.BitSet;
 import java.util.function.DoubleSupplier;
 
 /**
@@ -260,6 +261,21 @@ final class Table {
     index.clear();
     ledger.shrink(accounts[0], indexBytes, 0);
     slabs.clear();
+  }
+
+  void save(Layout out) {
+    out.putInt(targetBuckets);
+    index.save(out);
+    slabs.save(out);
+    ranking.save(out);
+  }
+
+  void load(Layout in, BitSet unclaimed) {
+    targetBuckets = in.getCount(Index.MAX_BUCKETS);
+    index.load(in, unclaimed);
+    Layout.require(ledger.tryGrow(accounts[0], 0, Index.start(index.buckets())));
+    slabs.load(in, unclaimed);
+    ranking.load(in);
   }
 
   /** Returns the writes so far. The count is here to be off the cache lines that readers need. */

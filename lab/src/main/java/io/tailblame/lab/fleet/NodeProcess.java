@@ -2,6 +2,7 @@ package io.tailblame.lab.fleet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.cluster.memory.CacheMemory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -29,6 +30,7 @@ final class NodeProcess {
   private final Path pidFile;
   private @Nullable Process process;
   private @Nullable Process freezer;
+  private @Nullable ScratchMemory memory;
   private boolean retired;
   private boolean stopping;
   private long stoppingCpuNanos;
@@ -53,6 +55,10 @@ final class NodeProcess {
       return;
     }
     builder.environment().putAll(environment);
+    if (memory == null && ScratchMemory.isPossible()) {
+      memory = new ScratchMemory();
+      builder.environment().put(CacheMemory.VARIABLE, memory.directory.toString());
+    }
     try {
       process = builder.start();
       Files.writeString(pidFile, process.pid() + "\n");
@@ -95,6 +101,15 @@ final class NodeProcess {
   synchronized void retire() {
     retired = true;
     kill();
+    loseSharedMemory();
+  }
+
+  /** Removes the cache file of a node that is not running, as moving to a new machine would. */
+  synchronized void loseSharedMemory() {
+    if (memory != null) {
+      memory.close();
+      memory = null;
+    }
   }
 
   synchronized void pause() {

@@ -138,6 +138,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     try {
       delete(data);
       Files.createDirectories(data);
+      process(server).loseSharedMemory();
       process(server).setCommand(commands.of(server, id, data.resolveSibling(FLEET_FILE), data));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -10,6 +10,7 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.PeerMessage.Wanted;
 import io.tailblame.engine.Pool;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Usage;
 import io.tailblame.lab.check.FaultLog;
@@ -32,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** One server's machine: its disk, its faults, and whichever run of its process is alive. */
 final class SimServer {
   private static final long AUDIT_NANOS = 1_000_000_000L;
-  private static final long DRAIN_POLL_NANOS = 10_000_000;
+  private static final long POLL_NANOS = 10_000_000;
 
   /** One run of the process. */
   @SuppressWarnings("ArrayRecordComponent") // Read for every lookup.
@@ -69,6 +70,10 @@ final class SimServer {
   private final Queue<Runnable> laterDeploys = new ArrayDeque<>();
   private String name;
   private Policy saved = Policy.INITIAL;
+
+  /** What a clean stop left in shared memory, for the next process. */
+  private @Nullable Store kept;
+
   private int starts;
   private @Nullable Run run;
 
@@ -93,7 +98,7 @@ final class SimServer {
     tally = new Tally(backends.size());
     machine.repeat(0, AUDIT_NANOS, this::audit);
     for (Spell spell : world.timeline.spells(Effect.RESTART_SERVERS, index)) {
-      scheduleFault(spell, "killed", this::kill);
+      scheduleFault(spell, "killed", this::losePower);
     }
     for (Spell spell : world.timeline.spells(Effect.PAUSE_SERVERS, index)) {
       scheduleFault(spell, "paused", this::followTimeline);
@@ -160,7 +165,8 @@ final class SimServer {
   private void start() {
     Host host = machine.spawn();
     long incarnation = Seeds.derive(world.scenario.seed(), name, starts++);
-    Store store = world.setup.stores().apply(world.scenario.cacheBytes());
+    Store store = kept != null ? kept : world.setup.stores().apply(world.scenario.cacheBytes());
+    kept = null;
     // Its ticks keep the phase of the first, and each is as much work as several pages.
     Engine engine = host.gathering(() -> new Engine(store, host, incarnation));
     apply(engine, saved);
@@ -174,12 +180,16 @@ final class SimServer {
     run = new Run(host, engine, added, reporter, pool);
     control.startReports(this, run, incarnation);
     audit();
-    onStarted(this::becameReady);
+    onStarted(run, this::becameReady);
   }
 
   /** What a process does between its start and saying that it is ready for pages. */
-  private static void onStarted(Runnable ready) {
-    ready.run();
+  private static void onStarted(Run current, Runnable ready) {
+    if (current.engine().isReplaying()) {
+      current.host().schedule(POLL_NANOS, () -> onStarted(current, ready));
+    } else {
+      ready.run();
+    }
   }
 
   /** What a process does between SIGTERM and its exit. */
@@ -188,7 +198,7 @@ final class SimServer {
       control.sendLastReport(this, current);
       exit.run();
     } else {
-      current.host().schedule(DRAIN_POLL_NANOS, () -> onSigterm(current, exit));
+      current.host().schedule(POLL_NANOS, () -> onSigterm(current, exit));
     }
   }
 
@@ -209,7 +219,22 @@ final class SimServer {
             kill();
           }
         });
-    receive(current -> onSigterm(current, this::kill));
+    receive(current -> onSigterm(current, () -> exit(current)));
+  }
+
+  /** Ends the process cleanly. The baselines' stores keep nothing. */
+  private void exit(Run current) {
+    current.engine().close();
+    if (current.engine().store() instanceof ArenaStore store) {
+      byte[] layout = store.save();
+      kept = layout == null ? null : store.restore(layout);
+    }
+    kill();
+  }
+
+  private void losePower() {
+    kept = null;
+    kill();
   }
 
   private void restartAfter(Deploying stopped) {
@@ -228,6 +253,7 @@ final class SimServer {
   private void moveToNewMachine() {
     name = "server-" + index + "." + starts;
     saved = Policy.INITIAL;
+    kept = null;
     world.checker.diskLost(index, machine.nanos());
     if (world.setup.allocator().pooling()) {
       cell.members.announce(this);

@@ -2,6 +2,7 @@ package io.tailblame.lab.versus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.cluster.memory.CacheMemory;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;
@@ -65,6 +66,7 @@ final class Contender implements AutoCloseable {
     this.log = Files.createTempFile("versus-", ".log");
     ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
     builder.environment().putAll(environment);
+    builder.environment().put(CacheMemory.VARIABLE, CacheMemory.OFF); // It is killed at the end.
     long launchedNanos = System.nanoTime();
     this.process = builder.redirectOutput(log.toFile()).start();
     this.killer = new Thread(process::destroyForcibly);

@@ -120,8 +120,8 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"deploy_servers", "replace_servers"})
-  void aDeployFailsNoPage(String effect) {
+  @CsvSource({"deploy_servers, 4", "replace_servers, 8"})
+  void aDeployFailsNoPageAndOnlyANewMachineNeedsANewStore(String effect, int stores) {
     stepNanos = VirtualTime.SHORT_STEP_NANOS;
     Scenario scenario = Scenarios.withEvents("at: 6s, for: 1s, at_a_time: 2, " + effect + ": 4");
     AtomicInteger starts = new AtomicInteger();
@@ -135,7 +135,7 @@ class SimulationTest {
                   return ArenaStore.sizesOnly(bytes);
                 })
             .run(windows::add);
-    assertThat(starts).hasValue(8);
+    assertThat(starts).hasValue(stores);
     assertThat(summary.failedPages()).isZero();
     assertThat(summary.verdict().evidence()).isEmpty();
   }

@@ -32,7 +32,14 @@ final class Stack implements AutoCloseable {
     startTailblame(controller, "controller", "--http", "" + dashboardPort);
     for (int i = 0; i < servers.size(); i++) {
       startTailblame(
-          servers.get(i), "server", "--peer-listen", "0", "--http", "" + statusPorts.get(i));
+          servers.get(i),
+          "server",
+          "--shared-memory",
+          "off",
+          "--peer-listen",
+          "0",
+          "--http",
+          "" + statusPorts.get(i));
     }
   }
 

@@ -1,0 +1,118 @@
+package io.tailblame.cluster.memory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One user's cache files, in a directory that no other user can enter. */
+final class CacheDirectory {
+  /** A file that has waited for this long is not used, and any server that starts deletes it. */
+  static final Duration LONGEST_WAIT = Duration.ofHours(1);
+
+  private static final Logger LOG = LoggerFactory.getLogger(CacheDirectory.class);
+  private static final Set<PosixFilePermission> PRIVATE =
+      PosixFilePermissions.fromString("rwx------");
+  private static final String SUFFIX = ".cache";
+
+  /** A server that is starting beside this one locks each file for a moment, to look at it. */
+  private static final int LOCK_ATTEMPTS = 20;
+
+  private static final long LOCK_PAUSE_NANOS = MILLISECONDS.toNanos(25);
+
+  private final Path directory;
+
+  /** Opens this user's directory in {@code parent}, which it creates if need be. */
+  CacheDirectory(Path parent) throws IOException {
+    int user = Libc.geteuid();
+    directory = parent.resolve("tailblame-" + Integer.toUnsignedString(user));
+    try {
+      Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(PRIVATE));
+    } catch (FileAlreadyExistsException e) {
+      // Anyone may have made it, so it is checked below.
+    }
+    PosixFileAttributes found =
+        Files.readAttributes(directory, PosixFileAttributes.class, NOFOLLOW_LINKS);
+    if (!found.isDirectory()
+        || !found.permissions().equals(PRIVATE)
+        || !Files.getAttribute(directory, "unix:uid", NOFOLLOW_LINKS).equals(user)) {
+      throw new IOException(directory + " is not a directory of this user's alone; remove it");
+    }
+  }
+
+  SharedFile lock(String server) throws IOException {
+    Path path = directory.resolve(URLEncoder.encode(server, UTF_8) + SUFFIX);
+    for (int attempt = 0; attempt < LOCK_ATTEMPTS; attempt++) {
+      SharedFile file = SharedFile.tryLock(path);
+      if (file != null) {
+        return file;
+      }
+      LockSupport.parkNanos(LOCK_PAUSE_NANOS);
+    }
+    throw new IOException("another process with the id " + server + " is using " + path);
+  }
+
+  static boolean waitedTooLong(SharedFile file) throws IOException {
+    Instant savedAt = Files.getLastModifiedTime(file.path).toInstant();
+    return savedAt.plus(LONGEST_WAIT).isBefore(Instant.now());
+  }
+
+  /**
+   * Deletes the files that crashed servers left and those that have waited too long. If the machine
+   * then lacks {@code neededBytes}, it deletes those of stopped servers until it has them.
+   */
+  void sweep(long neededBytes) throws IOException {
+    sweep(file -> !Trailer.ends(file) || waitedTooLong(file), "its server is long gone or crashed");
+    sweep(file -> availableBytes() < neededBytes, "this server needs the memory");
+  }
+
+  @FunctionalInterface
+  private interface Unwanted {
+    boolean test(SharedFile file) throws IOException;
+  }
+
+  private void sweep(Unwanted unwanted, String reason) throws IOException {
+    try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
+      for (Path path : paths) {
+        try (SharedFile file = SharedFile.tryLock(path)) {
+          // An empty one takes no memory, and its server is probably about to lock it.
+          if (file != null && file.length() > 0 && unwanted.test(file)) {
+            Files.delete(path);
+            LOG.info("Deleted {}, since {}", path, reason);
+          }
+        }
+      }
+    }
+  }
+
+  long freeBytes() throws IOException {
+    return directory.toFile().getUsableSpace();
+  }
+
+  /** Returns what the machine could give without swapping. */
+  private static long availableBytes() throws IOException {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/meminfo"))) {
+      return lines
+          .filter(line -> line.startsWith("MemAvailable:"))
+          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")) << 10)
+          .findFirst()
+          .orElse(Long.MAX_VALUE);
+    }
+  }
+}

@@ -1,0 +1,177 @@
+package io.tailblame.cluster.memory;
+
+import io.tailblame.internal.store.ArenaStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A server's store, in a file of shared memory that its next process reattaches. Where that cannot
+ * be had, the store is in the process's own memory, and the log says why.
+ *
+ * <p>Close the engine first, which leaves its entries in the store, and then this.
+ */
+public final class CacheMemory implements AutoCloseable {
+  /** The place that means to keep nothing. */
+  public static final String OFF = "off";
+
+  /** The environment variable that replaces the usual place. */
+  public static final String VARIABLE = "TAILBLAME_SHARED_MEMORY";
+
+  private static final Logger LOG = LoggerFactory.getLogger(CacheMemory.class);
+
+  /** More than the layout of the largest store. */
+  private static final int MAX_TRAILER_BYTES = 512 << 20;
+
+  private final ArenaStore store;
+  private @Nullable Attachment attachment;
+
+  private record Attachment(SharedFile file, Trailer trailer) {}
+
+  private CacheMemory(ArenaStore store, @Nullable Attachment attachment) {
+    this.store = store;
+    this.attachment = attachment;
+  }
+
+  /**
+   * Opens a server's store, with whatever its last process kept.
+   *
+   * @param place a directory in a tmpfs, or {@link #OFF}. Null is the usual one: that in {@link
+   *     #VARIABLE}, or else /dev/shm.
+   * @param server its id, which names the file
+   */
+  public static CacheMemory open(@Nullable String place, String server, long capacityBytes) {
+    String chosen = place != null ? place : Objects.toString(System.getenv(VARIABLE), "/dev/shm");
+    if (!chosen.equals(OFF)) {
+      try {
+        return attach(new CacheDirectory(Path.of(chosen)), server, capacityBytes);
+      } catch (IOException | LinkageError e) {
+        LOG.warn(
+            "The cache starts empty and will not outlive this process, since the shared memory in"
+                + " {} cannot be used: {}",
+            chosen,
+            e.getClass() == IOException.class ? e.getMessage() : e.toString());
+      }
+    }
+    return new CacheMemory(new ArenaStore(capacityBytes), null);
+  }
+
+  private static CacheMemory attach(CacheDirectory directory, String server, long capacityBytes)
+      throws IOException {
+    long arenaBytes =
+        (capacityBytes + SharedFile.HUGE_PAGE_BYTES - 1) & -SharedFile.HUGE_PAGE_BYTES;
+    Trailer trailer = Trailer.of(server);
+    SharedFile file = directory.lock(server);
+    try {
+      byte[] layout = takeLayout(file, trailer, arenaBytes);
+      long neededBytes = arenaBytes - Math.min(arenaBytes, file.length());
+      directory.sweep(neededBytes);
+      if (directory.freeBytes() < neededBytes) {
+        throw new IOException(
+            "it has %d MB free, and the cache needs %d MB more; make it larger"
+                .formatted(directory.freeBytes() >> 20, neededBytes >> 20));
+      }
+      // From here until a clean stop the file has no trailer, which is how a crash shows.
+      file.setLength(arenaBytes);
+      SharedFile.Mapping mapping = file.map(ArenaStore.CHUNK_BYTES);
+      if (!mapping.huge()) {
+        LOG.warn(
+            "Some of the cache may lack huge pages, which slows hits. Before Linux 6.1, mount the"
+                + " tmpfs with huge=always");
+      }
+      ArenaStore empty = ArenaStore.over(mapping.chunks(), capacityBytes);
+      ArenaStore store = layout == null ? empty : restore(empty, layout, file);
+      return new CacheMemory(store, new Attachment(file, trailer));
+    } catch (IOException | RuntimeException e) {
+      try (file) {
+        Files.deleteIfExists(file.path);
+      }
+      throw e;
+    }
+  }
+
+  /** Returns the layout that a clean stop left, or null if there is none that can be trusted. */
+  private static byte @Nullable [] takeLayout(SharedFile file, Trailer trailer, long arenaBytes)
+      throws IOException {
+    if (file.length() == 0) {
+      LOG.info("The cache is in {}, so that it can outlive this process", file.path);
+      return null;
+    }
+    long trailerBytes = file.length() - arenaBytes;
+    String doubt;
+    if (!Trailer.ends(file)) {
+      doubt = "its server did not stop cleanly";
+    } else if (CacheDirectory.waitedTooLong(file)) {
+      doubt = "it is over an hour old";
+    } else if (trailerBytes <= 0
+        || trailerBytes > Math.min(MAX_TRAILER_BYTES, arenaBytes / 32 + (16 << 20))) {
+      doubt = "it has another capacity";
+    } else {
+      try {
+        return trailer.decode(file.read(arenaBytes, (int) trailerBytes));
+      } catch (IllegalArgumentException e) {
+        doubt = e.getMessage();
+      }
+    }
+    logColdStart(file, doubt);
+    return null;
+  }
+
+  private static ArenaStore restore(ArenaStore empty, byte[] layout, SharedFile file) {
+    try {
+      ArenaStore restored = empty.restore(layout);
+      LOG.info("Reattached the cache in {}", file.path);
+      return restored;
+    } catch (IllegalArgumentException e) {
+      logColdStart(file, e.getMessage());
+      return empty;
+    }
+  }
+
+  private static void logColdStart(SharedFile file, @Nullable String doubt) {
+    LOG.warn("The cache starts empty, since {} cannot be trusted: {}", file.path, doubt);
+  }
+
+  public ArenaStore store() {
+    return store;
+  }
+
+  /** Leaves the file for the next process if the store has kept any entry, or else deletes it. */
+  @Override
+  public synchronized void close() {
+    Attachment attached = attachment;
+    attachment = null;
+    if (attached == null) {
+      return;
+    }
+    try (SharedFile file = attached.file()) {
+      boolean kept = false;
+      try {
+        kept = save(file, attached.trailer());
+      } finally {
+        if (!kept) {
+          Files.deleteIfExists(file.path);
+        }
+      }
+    } catch (IOException e) {
+      LOG.warn("The cache could not be kept for the next start: {}", e.toString());
+    }
+  }
+
+  private boolean save(SharedFile file, Trailer trailer) throws IOException {
+    byte[] layout = store.save();
+    if (layout == null || !Files.exists(file.path)) {
+      return false;
+    }
+    file.append(trailer.encode(layout));
+    LOG.warn(
+        "The cache stays in memory for this server's next start. To free its {} MB, delete {}",
+        file.length() >> 20,
+        file.path);
+    return true;
+  }
+}

@@ -1,0 +1,317 @@
+package io.tailblame.cluster.memory;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.fuzz.Fuzzer;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
+
+@EnabledOnOs(OS.LINUX)
+class CacheMemoryTest {
+  private static final int CAPACITY_BYTES = 2 << 20;
+  private static final int KEYS = 200;
+
+  static final class InSharedMemory implements TempDirFactory {
+    @Override
+    public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext context)
+        throws IOException {
+      return Files.createTempDirectory(Path.of("/dev/shm"), "tailblame-test-");
+    }
+  }
+
+  @TempDir(factory = InSharedMemory.class)
+  Path place;
+
+  private CacheMemory open(String server) {
+    return CacheMemory.open(place.toString(), server, CAPACITY_BYTES);
+  }
+
+  private Path file(String server) {
+    return place.resolve("tailblame-" + Libc.geteuid()).resolve(server + ".cache");
+  }
+
+  private static byte[] value(int key) {
+    return ("value-" + key).repeat(1 + key % 9).getBytes(UTF_8);
+  }
+
+  private static void fillAndKeep(Store store) {
+    Partition partition = store.open("stock");
+    for (int key = 0; key < KEYS; key++) {
+      partition.write(Key.of("key-" + key), Value.wrap(value(key)), key, Tier.HOME);
+    }
+    partition.keep(stamp -> stamp, () -> new byte[0]);
+  }
+
+  private Path stopCleanly(String server) {
+    try (CacheMemory memory = open(server)) {
+      fillAndKeep(memory.store());
+    }
+    return file(server);
+  }
+
+  /** Returns how many entries a store has inherited, having checked each. */
+  private static int inherited(Store store) {
+    Partition partition = store.reopen("stock", note -> true);
+    HeapSink sink = new HeapSink();
+    int found = 0;
+    for (int key = 0; key < KEYS; key++) {
+      long stamp = partition.read(Key.of("key-" + key), sink);
+      if (stamp != Partition.ABSENT) {
+        assertThat(stamp).isEqualTo(key);
+        assertThat(sink.value().bytes()).isEqualTo(value(key));
+        found++;
+      }
+    }
+    return found;
+  }
+
+  private int inheritedBy(String server) {
+    try (CacheMemory memory = open(server)) {
+      return inherited(memory.store());
+    }
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> all = Files.walk(place)) {
+      return all.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  @Test
+  void aCleanStopLeavesItsEntriesToItsOwnUserAlone() throws IOException {
+    Path file = stopCleanly("a");
+    assertThat(Files.getPosixFilePermissions(file))
+        .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+    assertThat(Files.getPosixFilePermissions(file.getParent()))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
+  void aStopWithNothingToKeepLeavesNothing() throws IOException {
+    open("a").close();
+    assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void theStoreOfAStoppedServerCanStillBeCalledAndChangesNothing() {
+    CacheMemory first = open("a");
+    Partition late = first.store().open("late");
+    fillAndKeep(first.store());
+    first.close();
+    late.write(Key.of("k"), Value.wrap(new byte[100]), 1, Tier.HOME);
+    first.store().open("later").write(Key.of("k"), Value.wrap(new byte[100]), 1, Tier.HOME);
+    assertThat(late.read(Key.of("k"), new HeapSink())).isEqualTo(Partition.ABSENT);
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
+  void aFileAsACrashLeavesItStartsEmptyAndAnyServerDeletesIt() throws IOException {
+    Path file = stopCleanly("a");
+    byte[] running;
+    try (CacheMemory memory = open("a")) {
+      assertThat(inherited(memory.store())).isEqualTo(KEYS);
+      running = Files.readAllBytes(file);
+    }
+    Files.write(file, running);
+    assertThat(inheritedBy("a")).isZero();
+    Files.write(file, running);
+    open("b").close();
+    assertThat(file).doesNotExist();
+  }
+
+  @Test
+  void aSecondProcessStartsEmptyAndLeavesTheFileAlone() {
+    stopCleanly("a");
+    try (CacheMemory first = open("a")) {
+      stopCleanly("a");
+      open("b").close();
+      assertThat(inheritedBy("a")).isZero();
+      assertThat(file("a")).hasSize(CAPACITY_BYTES);
+      assertThat(inherited(first.store())).isEqualTo(KEYS);
+    }
+  }
+
+  @Test
+  void anotherServersFileIsLeftForItAndNotUsedInItsPlace() throws IOException {
+    Path other = stopCleanly("b");
+    Files.copy(other, stopCleanly("a"), REPLACE_EXISTING);
+    assertThat(inheritedBy("a")).isZero();
+    assertThat(inheritedBy("b")).isEqualTo(KEYS);
+  }
+
+  @Test
+  void anOldFileIsNotUsedAndAnyServerDeletesIt() throws IOException {
+    FileTime old = FileTime.from(Instant.now().minusSeconds(3700));
+    Files.setLastModifiedTime(stopCleanly("a"), old);
+    assertThat(inheritedBy("a")).isZero();
+    Files.setLastModifiedTime(stopCleanly("a"), old);
+    open("b").close();
+    assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void anotherCapacityStartsEmpty() {
+    for (int capacityBytes : new int[] {1 << 20, 4 << 20}) {
+      stopCleanly("a");
+      try (CacheMemory memory = CacheMemory.open(place.toString(), "a", capacityBytes)) {
+        assertThat(inherited(memory.store())).isZero();
+      }
+    }
+  }
+
+  @Test
+  void anotherBootOrReleaseIsRefused() {
+    byte[] written = new Trailer("1", "boot", "a").encode(new byte[] {5});
+    assertThat(new Trailer("1", "boot", "a").decode(written)).containsExactly(5);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Trailer("2", "boot", "a").decode(written))
+        .withMessageContaining("release");
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> new Trailer("1", "next", "a").decode(written))
+        .withMessageContaining("boot");
+  }
+
+  @Test
+  void anIdStaysAName() throws IOException {
+    stopCleanly("../a/b");
+    assertThat(files()).containsExactly(file("..%2Fa%2Fb"));
+  }
+
+  @Test
+  void aDirectoryThatOthersCanEnterIsNotUsed() throws IOException {
+    Files.setPosixFilePermissions(
+        Files.createDirectory(file("a").getParent()), PosixFilePermissions.fromString("rwxr-xr-x"));
+    stopCleanly("a");
+    assertThat(files()).isEmpty();
+  }
+
+  @Test
+  void aDiskIsNotUsed(@TempDir Path disk) throws IOException {
+    assumeFalse(Files.getFileStore(disk).type().equals("tmpfs"));
+    place = disk;
+    stopCleanly("a");
+    assertThat(files()).isEmpty();
+  }
+
+  /** The tmpfs is mounted where only the child sees it, which needs user namespaces. */
+  @Test
+  void tooLittleSharedMemoryGivesAWorkingCache() throws Exception {
+    String mount = "mount -t tmpfs -o size=1m none \"$0\" && exec \"$@\"";
+    List<String> inside = List.of("unshare", "-rm", "sh", "-c", mount, place.toString());
+    assumeTrue(run(inside, "true").waitFor() == 0);
+    Process child =
+        run(
+            inside,
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-cp",
+            System.getProperty("java.class.path"),
+            Crowded.class.getName(),
+            place.toString());
+    String output = new String(child.getInputStream().readAllBytes(), UTF_8);
+    assertThat(child.waitFor()).as(output).isZero();
+    assertThat(output).contains("full: true", "reserving shared memory failed");
+  }
+
+  private static Process run(List<String> prefix, String... command) throws IOException {
+    return new ProcessBuilder(Stream.concat(prefix.stream(), Stream.of(command)).toList())
+        .redirectErrorStream(true)
+        .start();
+  }
+
+  /** Fills a cache that is larger than its tmpfs, and maps a file that is, as a race could. */
+  static final class Crowded {
+    private Crowded() {}
+
+    public static void main(String[] arguments) throws IOException {
+      try (CacheMemory memory = CacheMemory.open(arguments[0], "a", 8 << 20)) {
+        Partition partition = memory.store().open("stock");
+        for (int key = 0; key < 10_000; key++) {
+          partition.write(Key.of("key-" + key), Value.wrap(new byte[1000]), 1, Tier.HOME);
+        }
+        System.out.println("full: " + (memory.store().usage().get("stock").heldBytes() > 7 << 20));
+      }
+      try (SharedFile file = SharedFile.tryLock(Path.of(arguments[0], "raced"))) {
+        file.setLength(8 << 20);
+        file.map(ArenaStore.CHUNK_BYTES);
+      } catch (IOException expected) {
+        System.out.println(expected.getMessage());
+      }
+    }
+  }
+
+  @Test
+  void aDamagedFileGivesAllItsEntriesOrNone() throws IOException {
+    Path file = stopCleanly("a");
+    byte[] good = Files.readAllBytes(file);
+    int usedBytes = new String(good, 0, CAPACITY_BYTES, UTF_8).lastIndexOf("value-");
+    int refused = 0;
+    long[] seeds = Fuzzer.seeds();
+    for (long seed : Arrays.copyOf(seeds, seeds.length / 50)) {
+      SplittableRandom random = new SplittableRandom(seed);
+      byte[] bad = good.clone();
+      switch (random.nextInt(4)) {
+        case 0 -> bad[random.nextInt(usedBytes)] ^= (byte) (1 << random.nextInt(8));
+        case 1 -> bad[random.nextInt(CAPACITY_BYTES, bad.length)] ^= (byte) random.nextInt(1, 256);
+        case 2 -> bad = Arrays.copyOf(bad, random.nextInt(bad.length + 4096));
+        default -> System.arraycopy(good, 0, bad, random.nextInt(1, usedBytes), 4096);
+      }
+      Files.write(file, bad);
+      int found = inheritedBy("a");
+      assertThat(found).as("seed %d", seed).isIn(0, KEYS);
+      refused += found == 0 ? 1 : 0;
+    }
+    assertThat(refused).isGreaterThan(seeds.length / 60);
+  }
+
+  @Test
+  void aDamagedTrailerIsRefused() {
+    Trailer trailer = new Trailer("1", "boot", "a");
+    byte[] layout = value(17);
+    Fuzzer.of(List.of(trailer.encode(layout)))
+        .refusingWith(IllegalArgumentException.class)
+        .run(bytes -> assertThat(trailer.decode(bytes)).isEqualTo(layout));
+  }
+
+  /** The trailer's checksum guards it, so this asks only that the parser be safe on its own. */
+  @Test
+  void aDamagedLayoutIsRefusedOrFitsTheCapacity() {
+    ArenaStore store = new ArenaStore(64 << 10);
+    fillAndKeep(store);
+    Fuzzer.of(List.of(store.save()))
+        .refusingWith(IllegalArgumentException.class)
+        .run(
+            layout -> {
+              ArenaStore restored = store.restore(layout);
+              restored.reopen("stock", note -> true);
+              assertThat(restored.usage().get("stock").heldBytes()).isBetween(0L, 64L << 10);
+            });
+  }
+}

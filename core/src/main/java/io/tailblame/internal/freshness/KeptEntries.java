@@ -1,0 +1,105 @@
+package io.tailblame.internal.freshness;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
+import io.tailblame.source.Position;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.LongAdder;
+
+/**
+ * Carries one backend's entries from one process to the next.
+ *
+ * <p>No time is carried over, only the feed's position. An entry that was good at that position is
+ * stamped as renewable and too old to serve, so it can be a hit only once the feed has been
+ * replayed to the present without naming its key. Every other entry is stamped as never renewable,
+ * and so is one with a time to live, since the downtime is not measured.
+ */
+public final class KeptEntries {
+  private static final long GOOD =
+      Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
+  private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
+
+  /** A hash of the dataset, the feed's epoch and offset, and the count of good entries. */
+  private static final int NOTE_BYTES = 4 * Long.BYTES;
+
+  /** A feed that takes longer than this to replay is not waited for. */
+  private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
+
+  private final Partition partition;
+  private final Freshness freshness;
+  private final long dataset;
+  private final long openedNanos;
+  private final boolean resumed;
+
+  /**
+   * Opens a backend's partition, with the last process's entries if they came from this dataset.
+   */
+  public static Partition open(Store store, String backend, long dataset, boolean hasFeed) {
+    return store.reopen(
+        backend,
+        note -> hasFeed && note.length == NOTE_BYTES && ByteBuffer.wrap(note).getLong() == dataset);
+  }
+
+  /** Puts the feed back where the partition's last process left it, before it is first asked. */
+  public KeptEntries(
+      Partition partition,
+      Freshness freshness,
+      long dataset,
+      BackendRecorder recorder,
+      long nowNanos) {
+    this.partition = partition;
+    this.freshness = freshness;
+    this.dataset = dataset;
+    this.openedNanos = nowNanos;
+    ByteBuffer note = ByteBuffer.wrap(partition.note());
+    resumed = note.hasRemaining();
+    if (resumed) {
+      note.position(Long.BYTES);
+      freshness.resumeAt(new Position(note.getLong(), note.getLong()));
+      recorder.add(Counter.REATTACHED, note.getLong());
+    }
+  }
+
+  /** Returns whether entries are waiting for a replay that should soon end. */
+  public boolean isReplaying(long nowNanos) {
+    return resumed
+        && freshness.feed().evidenceNanos() < openedNanos
+        && nowNanos - openedNanos < REPLAY_WAIT_NANOS;
+  }
+
+  /** Closes the partition, and leaves in it what the next process could prove fresh. */
+  public void keep() {
+    freshness.whileFeedStandsStill(
+        feed -> {
+          Position position = feed.position();
+          if (position == null || feed.trust() != Trust.BELIEVED) {
+            partition.close();
+            return;
+          }
+          LongAdder good = new LongAdder();
+          partition.keep(
+              stamp -> {
+                if (!feed.renews(stamp) || Lease.renewalLimitNanos(stamp) != Lease.FOREVER) {
+                  return SPENT;
+                }
+                good.increment();
+                return GOOD;
+              },
+              () -> note(position, good.sum()));
+        });
+  }
+
+  private byte[] note(Position position, long entries) {
+    return ByteBuffer.allocate(NOTE_BYTES)
+        .putLong(dataset)
+        .putLong(position.epoch())
+        .putLong(position.offset())
+        .putLong(entries)
+        .array();
+  }
+}

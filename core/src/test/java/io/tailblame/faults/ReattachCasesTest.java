@@ -1,0 +1,131 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.store.ArenaStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A server that stops cleanly, and starts again with its memory and a clock that is back at 0. */
+class ReattachCasesTest {
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private Server server = cell.start("a", settings -> settings);
+
+  @BeforeEach
+  void fill() {
+    time.pass(100 * SECOND);
+    server.read(origin, "same");
+    server.read(origin, "changed");
+    time.pass(SECOND);
+  }
+
+  private void restart(Runnable meanwhile, UnaryOperator<BackendSettings> settings) {
+    ArenaStore kept = server.stop();
+    meanwhile.run();
+    time.pass(10 * SECOND);
+    server = cell.start("a", 1, kept, settings);
+  }
+
+  @Test
+  void whatDidNotChangeIsAHitOnceTheFeedHasBeenReplayed() {
+    restart(() -> origin.write("changed"), settings -> settings);
+    assertThat(server.engine.isReplaying()).isTrue();
+    time.pass(300 * MS);
+    assertThat(server.engine.isReplaying()).isFalse();
+    assertThat(server.read(origin, "same").hit).isTrue();
+    assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  void nothingIsAHitWhileTheFeedIsSilent() {
+    restart(() -> {}, settings -> settings.withFeed(since -> new CompletableFuture<>()));
+    assertThat(server.read(origin, "same").hit).isFalse();
+    time.pass(6 * SECOND);
+    assertThat(server.engine.isReplaying()).isFalse();
+    assertThat(server.read(origin, "changed").hit).isFalse();
+  }
+
+  @Test
+  void aReplayOfManyAnswersServesNothingBeforeItsLast() {
+    restart(
+        () -> {
+          for (int i = 0; i < 10_000; i++) {
+            origin.write("other-" + i);
+          }
+          origin.write("changed");
+        },
+        settings -> settings);
+    for (int i = 0; i < 20; i++) {
+      assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+    }
+    time.pass(SECOND);
+    assertThat(server.read(origin, "same").hit).isTrue();
+  }
+
+  @Test
+  void aChangeJustBeforeTheStopIsNotForgotten() {
+    origin.write("changed");
+    time.pass(300 * MS);
+    origin.write("same");
+    restart(() -> {}, settings -> settings);
+    time.pass(300 * MS);
+    assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+    assertThat(server.read(origin, "same").content).isEqualTo("v1");
+  }
+
+  @Test
+  void aFeedThatRestartedMeanwhileRevivesNothing() {
+    restart(
+        () -> {
+          origin.write("changed");
+          origin.restart();
+        },
+        settings -> settings);
+    time.pass(SECOND);
+    assertThat(server.read(origin, "same").hit).isFalse();
+    assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  void entriesThatAResetHadEndedStayEnded() {
+    origin.write("changed");
+    origin.restart();
+    time.pass(SECOND);
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+    assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  void anotherSourceOrCodecVersionStartsEmpty() {
+    restart(() -> {}, settings -> settings.withSource(settings.source().withDatasetPart("v2")));
+    time.pass(SECOND);
+    assertThat(server.engine.store().usage().get("stock").entries()).isZero();
+  }
+
+  @Test
+  void entriesOutliveTwoRestartsWithNoReplayBetween() {
+    restart(() -> origin.write("changed"), s -> s.withFeed(since -> new CompletableFuture<>()));
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+    Read same = server.read(origin, "same");
+    assertThat(same.hit).isTrue();
+    assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  void aBackendThatWasRemovedIsNotKept() {
+    server.engine.removeBackend("stock");
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+    assertThat(server.read(origin, "same").hit).isFalse();
+  }
+}
