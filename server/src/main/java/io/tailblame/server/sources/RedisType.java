@@ -22,7 +22,7 @@ public final class RedisType implements SourceType {
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
     return new Adapter(
         FeedRoute.DIRECT,
-        backend.dataset(),
+        backend.feedDataset(),
         network -> backend.openSource(),
         network -> backend.openFeed());
   }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.net.URI;
@@ -84,18 +85,24 @@ public final class RedisBackend {
   OpenSource openSource(Allowance allowance) {
     JedisClientConfig config = config();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
+    NameWatch name = new NameWatch(url.getHost());
     var threads =
         new FetchThreads(
             "tailblame-redis",
             dataset(),
             connections,
-            () -> new RedisLink(address(), config, keyPrefix, allowance));
+            () -> new RedisLink(address(), name.mark(), config, keyPrefix, allowance));
     threads.warmUp();
-    return new RedisSource(threads);
+    return new RedisSource(threads, feedDataset());
   }
 
-  /** Returns every setting that decides the values or their feed, which no credential does. */
+  /** Returns every setting that decides the values. The user does, since it may be denied some. */
   public String dataset() {
+    return feedDataset() + " " + user;
+  }
+
+  /** Returns the settings on which a server and the relay that it reads must agree. */
+  public String feedDataset() {
     return url + " " + prefix;
   }
 
@@ -103,7 +110,9 @@ public final class RedisBackend {
   public OpenFeed openFeed() {
     JedisClientConfig config = config();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
-    return Follower.start(url.toString(), log -> new Tracking(address(), config, keyPrefix, log));
+    NameWatch name = new NameWatch(url.getHost());
+    return Follower.start(
+        url.toString(), log -> new Tracking(address(), name, config, keyPrefix, log));
   }
 
   private HostAndPort address() {

@@ -9,6 +9,7 @@ import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
 import java.io.IOException;
@@ -40,15 +41,22 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   private final byte[] prefix;
   private final Allowance allowance;
   private final ServerRun run;
+  private final NameWatch.Mark host;
   private boolean expectingValues;
 
-  RedisLink(HostAndPort address, JedisClientConfig config, byte[] prefix, Allowance allowance) {
+  RedisLink(
+      HostAndPort address,
+      NameWatch.Mark host,
+      JedisClientConfig config,
+      byte[] prefix,
+      Allowance allowance) {
     super(address, config);
+    this.host = host;
     this.prefix = prefix;
     this.allowance = allowance;
     try {
       sendCommand(Command.INFO, "server");
-      run = RunId.in(getMany(1).get(0)); // A user that only fetches may be refused.
+      run = RunId.in(getMany(1).get(0)).run(); // A user that only fetches may be refused.
     } catch (JedisException e) {
       close();
       throw e;
@@ -174,7 +182,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public boolean straysFrom(@Nullable Position feed) {
-    return run.isForeign(feed);
+    return run.isForeign(feed) || host.hasMoved();
   }
 
   @Override

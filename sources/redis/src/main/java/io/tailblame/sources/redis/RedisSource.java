@@ -1,6 +1,7 @@
 package io.tailblame.sources.redis;
 
 import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.ServerRun;
@@ -8,8 +9,10 @@ import io.tailblame.sources.support.ServerRun;
 /** Fetches from Redis, and knows which of its feeds' epochs run side by side. Thread-safe. */
 final class RedisSource implements OpenSource {
   private final FetchThreads threads;
+  private final String feedDataset;
 
-  RedisSource(FetchThreads threads) {
+  RedisSource(FetchThreads threads, String feedDataset) {
+    this.feedDataset = feedDataset;
     this.threads = threads;
   }
 
@@ -21,6 +24,11 @@ final class RedisSource implements OpenSource {
   @Override
   public String dataset() {
     return threads.dataset();
+  }
+
+  @Override
+  public ChangeFeed follow(ChangeFeed feed) {
+    return feed.of(feedDataset);
   }
 
   /** A round of {@link Tracking} covers every write that Redis had run before it began. */

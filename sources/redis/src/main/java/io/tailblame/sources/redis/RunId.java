@@ -7,15 +7,17 @@ import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Learns which Redis process a connection has reached. */
-final class RunId {
+/** Which Redis process a connection has reached. */
+record RunId(String text) {
   private static final Pattern FIELD = Pattern.compile("run_id:(\\w+)");
 
-  private RunId() {}
-
   /** Takes the reply to {@code INFO server}. A process that will not say is like no other. */
-  static ServerRun in(Object reply) {
+  static RunId in(Object reply) {
     Matcher field = FIELD.matcher(reply instanceof byte[] info ? new String(info, UTF_8) : "");
-    return new ServerRun('r', field.find() ? field.group(1) : UUID.randomUUID().toString());
+    return new RunId(field.find() ? field.group(1) : UUID.randomUUID().toString());
+  }
+
+  ServerRun run() {
+    return new ServerRun('r', text);
   }
 }

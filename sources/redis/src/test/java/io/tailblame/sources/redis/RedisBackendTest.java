@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Allowance;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
@@ -23,9 +25,16 @@ import io.tailblame.time.Clock;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -136,6 +145,7 @@ class RedisBackendTest {
   @Test
   void feedsShareAHistoryOnlyIfTheyFollowOneProcess() {
     try (ScratchRedis otherServer = new ScratchRedis()) {
+      redis.configResetStat(); // Otherwise they would share the epoch itself.
       long epoch = epochOfANewFeed(backend);
       long sibling = epochOfANewFeed(backend);
       long stranger = epochOfANewFeed(RedisBackend.at(otherServer.url()).prefix("s:"));
@@ -143,6 +153,97 @@ class RedisBackendTest {
       assertThat(source.withDatasetPart("v2").sameHistory(epoch, sibling)).isTrue();
       assertThat(source.sameHistory(epoch, stranger)).isFalse();
     }
+  }
+
+  @Test
+  void aReaderMovesBetweenFeedsOfOneProcessAndMissesNothing() throws Exception {
+    List<ChangeLog> logs =
+        Stream.generate(() -> ChangeLog.mirror(Clock.SYSTEM, 16 << 20)).limit(2).toList();
+    AtomicInteger acknowledged = new AtomicInteger();
+    AtomicBoolean writing = new AtomicBoolean(true);
+    try (Tracking one = tracking(logs.get(0));
+        Tracking other = tracking(logs.get(1))) {
+      one.start();
+      other.start();
+      Position at = logs.get(1).head();
+      CompletableFuture<Void> writer =
+          CompletableFuture.runAsync(
+              () -> {
+                while (writing.get() && acknowledged.get() < 50_000) {
+                  redis.set(String.valueOf(acknowledged.get()), "v");
+                  acknowledged.incrementAndGet();
+                }
+              });
+      BitSet named = new BitSet();
+      SplittableRandom random = new SplittableRandom(1);
+      for (int step = 0; step < 2000; step++) {
+        int feed = random.nextInt(2);
+        int before = acknowledged.get();
+        List.of(one, other).get(feed).catchUp();
+        Changes changes;
+        do {
+          changes = logs.get(feed).read(at);
+          assertThat(changes.from()).isEqualTo(at);
+          changes.keys().forEach(key -> named.set(Integer.parseInt(key.toString())));
+          at = changes.to();
+        } while (changes.more());
+        assertThat(named.nextClearBit(0))
+            .as("the first write missed")
+            .isGreaterThanOrEqualTo(before);
+      }
+      writing.set(false);
+      writer.join();
+      assertThat(named.isEmpty()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"FLUSHALL", "SWAPDB 0 1", "CONFIG RESETSTAT"})
+  void aFeedThatStartsLaterCannotCarryAReaderPastWhatItDidNotSee(String command) {
+    Position before;
+    try (OpenFeed first = backend.openFeed()) {
+      before = FeedReader.caughtUp(first).position();
+    }
+    run(command);
+    try (OpenFeed second = backend.openFeed()) {
+      assertThat(new FeedReader(second, before).catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"new", "short"})
+  void aBitfieldThatOverflowsStillMakesOrLengthensItsKey(String key) {
+    redis.set("s:short", "v");
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      cache.awaitCached(Map.of("new", NOT_FOUND, "short", "v"));
+      run("BITFIELD s:" + key + " OVERFLOW FAIL INCRBY u2 16 9");
+      letTheBoundPass();
+      assertThat(cache.get(key)).isEqualTo(redis.get("s:" + key)).hasSize(3);
+    }
+  }
+
+  @Test
+  void aKeyThatItsUserMayNoLongerReadIsNotServed() {
+    redis.set("s:a", "v");
+    run("ACL SETUSER cache on >hunter2 ~s:* &* +@all");
+    try (OpenSource limited = backend.user("cache").password("hunter2").openSource();
+        OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(limited, feed)) {
+      cache.awaitCached(Map.of("a", "v"));
+      run("ACL SETUSER cache resetkeys");
+      letTheBoundPass();
+      assertThat(cache.tryGet("a")).contains("NOPERM");
+    }
+  }
+
+  private void run(String command) {
+    String[] words = command.split(" ", -1);
+    redis.sendCommand(() -> words[0].getBytes(UTF_8), Arrays.copyOfRange(words, 1, words.length));
+  }
+
+  private Tracking tracking(ChangeLog log) {
+    return new Tracking(address, new NameWatch("127.0.0.1"), config, new byte[0], log);
   }
 
   @Test
@@ -162,7 +263,7 @@ class RedisBackendTest {
   @Test
   void aReplyThatOvertakesAnInvalidationDoesNotEndTheRound() throws Exception {
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
-    try (Tracking tracking = new Tracking(address, config, new byte[0], log)) {
+    try (Tracking tracking = tracking(log)) {
       tracking.start();
       tracking.catchUp();
       Position before = log.head();
@@ -235,7 +336,7 @@ class RedisBackendTest {
   void aReaderThatStallsIsCutOffBeforeItFillsRedis() throws Exception {
     redis.configSet("client-output-buffer-limit", "pubsub 1mb 0 0");
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
-    try (Tracking stalled = new Tracking(address, config, new byte[0], log)) {
+    try (Tracking stalled = tracking(log)) {
       stalled.start();
       assertThat(redis.info("clients")).contains("tracking_clients:1");
       String[] pairs =
