@@ -1,5 +1,6 @@
 # The audited fleet. Fleet.java fills in each name that starts with an at sign.
-# Processes share nothing unless their sources agree, so they name themselves in a credential.
+# Processes share nothing unless their sources agree, so they name themselves in a credential,
+# and Tailblame-Dataset says that it does not change the data.
 cache: 8MB
 goal: 20ms # Low, so that there is always blame and the shares keep moving.
 deadline: @deadline
@@ -17,7 +18,7 @@ backends:
       url: @catalog/keys/{key}
       batch_url: @catalog/batch
       feed_url: @catalog/changes
-      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}", Tailblame-Dataset: audit}
   - name: accounts
     type: http
     refresh: true
@@ -28,19 +29,19 @@ backends:
       url: @accounts/keys/{key}
       batch_url: @accounts/batch
       feed_url: @accounts/changes
-      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}", Tailblame-Dataset: audit}
   - name: rates
     type: http
     max_fetches: @max_fetches
     source:
       url: @rates/keys/{key}
-      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}", Tailblame-Dataset: audit}
   - name: media
     type: http
     max_fetches: @max_fetches
     source:
       url: @media/keys/{key}
-      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}"}
+      headers: {Authorization: "${AUDIT_PROCESS} ${AUDIT_PASSWORD}", Tailblame-Dataset: audit}
   - name: stock
     type: redis
     source: {url: "redis://@redis", password: "${AUDIT_PASSWORD}", prefix: "stock:"}

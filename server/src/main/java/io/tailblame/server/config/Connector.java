@@ -11,7 +11,7 @@ public interface Connector {
    */
   FeedRoute feed();
 
-  /** Returns what {@link Source#dataset} would. Relays serve only servers that have the same. */
+  /** Returns the dataset that its source reads a feed for. Relays serve only those with the same. */
   default String dataset() {
     return "";
   }

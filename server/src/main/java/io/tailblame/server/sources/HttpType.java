@@ -1,5 +1,6 @@
 package io.tailblame.server.sources;
 
+import io.tailblame.sources.http.CacheBuster;
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Field;
@@ -24,10 +25,11 @@ public final class HttpType implements SourceType {
         .entries()
         .forEach((name, value) -> value.parseSecret(text -> backend.header(name, text)));
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
+    backend.cacheBuster(source.get("cache_buster").or("auto").choice(CacheBuster.class));
     FeedRoute route = feedUrl.present() ? FeedRoute.DIRECT : FeedRoute.NONE;
     return new Adapter(
         route,
-        backend.dataset(),
+        backend.feedDataset(),
         network -> {
           HttpRehearsal.runOnce(network);
           return backend.openSource(network.loops(), network.channelType());

@@ -10,10 +10,17 @@ final class Client implements AutoCloseable {
   private final Dialer dialer;
   private final Map<String, String> headers;
   private final int connections;
+  private final Pool.Lifetime lifetime;
   private final Allowance allowance;
   private final Map<Origin, Pool> pools = new ConcurrentHashMap<>();
 
-  Client(Dialer dialer, Map<String, String> headers, int connections, Allowance allowance) {
+  Client(
+      Dialer dialer,
+      Map<String, String> headers,
+      int connections,
+      Pool.Lifetime lifetime,
+      Allowance allowance) {
+    this.lifetime = lifetime;
     this.allowance = allowance;
     this.dialer = dialer;
     this.headers = Map.copyOf(headers);
@@ -23,7 +30,7 @@ final class Client implements AutoCloseable {
   /** Returns the connections to a URL's origin. */
   Pool poolFor(URI url) {
     return pools.computeIfAbsent(
-        Origin.of(url), origin -> new Pool(dialer, origin, headers, connections));
+        Origin.of(url), origin -> new Pool(dialer, origin, headers, connections, lifetime));
   }
 
   Body newBody(Body.Limit limit) {

@@ -58,6 +58,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private final Pool pool;
   private final Channel channel;
+  private final long retirementNanos;
   private @Nullable Exchange exchange;
   private Stage stage = Stage.READ;
   private boolean reusable;
@@ -69,6 +70,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   Connection(Pool pool, Channel channel) {
     this.pool = pool;
     this.channel = channel;
+    this.retirementNanos = pool.retirementNanos();
     channel.pipeline().addLast(new HttpRequestEncoder(), new Decoder(), this);
   }
 
@@ -163,7 +165,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Exchange done = exchange;
     if (done != null && stage == Stage.READ) {
       exchange = null;
-      if (reusable && channel.isActive()) {
+      if (reusable && channel.isActive() && Clock.SYSTEM.nanos() < retirementNanos) {
         serve();
       } else {
         end(new ClosedChannelException());

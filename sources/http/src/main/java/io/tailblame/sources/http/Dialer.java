@@ -22,6 +22,8 @@ import io.netty.util.concurrent.Promise;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -93,21 +95,32 @@ final class Dialer implements AutoCloseable {
     return null;
   }
 
-  /** Opens a socket on the caller's loop, or on any. It tries each of the host's addresses. */
-  Promise<Channel> dial(Origin origin) {
+  /**
+   * Opens a socket on the caller's loop, or on any. It tries each of the host's addresses.
+   *
+   * @param turn which of those in the preferred IP version to try first
+   */
+  Promise<Channel> dial(Origin origin, int turn) {
     EventLoop current = currentLoop();
     EventLoop loop = current == null ? loops.next() : current;
     Promise<Channel> opened = loop.newPromise();
     helper.execute(
         () -> {
           try {
-            List<InetAddress> addresses = List.of(InetAddress.getAllByName(origin.host()));
+            List<InetAddress> addresses = resolve(origin.host(), turn);
             connect(loop, addresses, origin.port(), origin.secure() ? tls(origin) : null, opened);
           } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
             opened.setFailure(e);
           }
         });
     return opened;
+  }
+
+  private static List<InetAddress> resolve(String host, int turn) throws IOException {
+    List<InetAddress> all = new ArrayList<>(List.of(InetAddress.getAllByName(host)));
+    long preferred = all.stream().takeWhile(all.get(0).getClass()::isInstance).count();
+    Collections.rotate(all.subList(0, (int) preferred), turn);
+    return all;
   }
 
   private static SSLEngine tls(Origin origin) throws NoSuchAlgorithmException {

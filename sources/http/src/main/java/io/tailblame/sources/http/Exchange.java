@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.ssl.NotSslRecordException;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -30,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * the service has had its say; or it is lost, when the service may still be at work.
  */
 abstract class Exchange {
+  static final String IDENTITY = "identity";
+
   /** The backend's headers were checked when they were set, and ours hold only numbers. */
   private static final HttpHeadersFactory UNCHECKED =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
@@ -42,6 +45,7 @@ abstract class Exchange {
   private final String target;
   private final @Nullable String posted;
   private boolean sent;
+  private long sentNanos;
   private boolean gatewayGaveUp;
   private boolean ended;
 
@@ -77,6 +81,7 @@ abstract class Exchange {
       }
     }
     sent = true;
+    sentNanos = Clock.SYSTEM.nanos();
     HttpMethod method = posted == null ? HttpMethod.GET : HttpMethod.POST;
     return new DefaultFullHttpRequest(
         HTTP_1_1, method, target, content, headers, EmptyHttpHeaders.INSTANCE);
@@ -120,6 +125,37 @@ abstract class Exchange {
       body.clear();
       onFailure(reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
     }
+  }
+
+  /** Returns when the request was written. */
+  final long sentNanos() {
+    return sentNanos;
+  }
+
+  /** Refuses an answer that comes from a cache on the way. */
+  final void requireUncached(HttpResponse response) throws Refusal {
+    Proxies.requireUncached(response.headers(), Clock.SYSTEM.nanos() - sentNanos);
+  }
+
+  /** Refuses a body that is not the bytes themselves, but for the content coding given. */
+  static void requirePlain(HttpResponse response, String wantedCoding) throws Refusal {
+    if (!hasOnly(response, HttpHeaderNames.CONTENT_ENCODING, wantedCoding)
+        || !hasOnly(response, HttpHeaderNames.TRANSFER_ENCODING, "chunked")) {
+      throw new Refusal(
+          "the service encoded its answer unasked; have it send no Content-Encoding, as"
+              + " Accept-Encoding: identity requests");
+    }
+  }
+
+  private static boolean hasOnly(HttpResponse response, CharSequence header, String coding) {
+    for (String value : response.headers().getAll(header)) {
+      if (!value.isEmpty()
+          && !value.equalsIgnoreCase(coding)
+          && !value.equalsIgnoreCase(IDENTITY)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static Refusal unexpected(HttpResponse response) {

@@ -1,5 +1,7 @@
 package io.tailblame.sources.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.tailblame.sources.support.Allowance;
@@ -7,11 +9,12 @@ import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.net.URI;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,16 +32,18 @@ import org.jspecify.annotations.Nullable;
  * <p>A Java service can serve its side of the feed with {@link ChangeEndpoint}.
  */
 public final class HttpBackend {
+  private static final String AUTHORIZATION = "Authorization";
   private static final int FEED_CONNECTIONS = 64;
   private static final Set<String> FRAMING_HEADERS =
       Set.of("content-length", "transfer-encoding", "connection", "upgrade", "expect", "range");
 
   private final String url;
   private final UrlTemplate template;
-  private final Map<String, String> headers = new LinkedHashMap<>();
+  private final SortedMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
   private @Nullable URI batchUrl;
   private @Nullable URI feedUrl;
   private int connections = 64;
+  private CacheBuster buster = CacheBuster.AUTO;
 
   private HttpBackend(String url) {
     this.url = url;
@@ -86,6 +91,12 @@ public final class HttpBackend {
     return this;
   }
 
+  /** Sets when a fetch gets a parameter that keeps caches on the way from answering it. */
+  public HttpBackend cacheBuster(CacheBuster buster) {
+    this.buster = buster;
+    return this;
+  }
+
   /** Returns a source that connects when it is first used. It has one thread of its own. */
   public OpenSource openSource() {
     return openSource(Dialer.onItsOwnLoop(), new Allowance());
@@ -100,16 +111,35 @@ public final class HttpBackend {
   }
 
   OpenSource openSource(Dialer dialer, Allowance allowance) {
-    Client client = new Client(dialer, headers, connections, allowance);
-    return new HttpSource(client, template, batchUrl, feedUrl != null, dataset());
+    Client client = new Client(dialer, headers, connections, Pool.Lifetime.FULL, allowance);
+    return new HttpSource(
+        client,
+        new HttpSource.Settings(
+            template,
+            batchUrl,
+            feedUrl != null,
+            buster,
+            headers.getOrDefault("Accept-Encoding", Exchange.IDENTITY),
+            dataset(),
+            feedDataset()));
   }
 
-  /** Returns every setting that decides the values or their feed, which no credential does. */
+  /**
+   * Returns every setting that decides the values. A credential may, since it can select a tenant.
+   * So a digest of it counts, unless a {@code Tailblame-Dataset} header names the data instead.
+   */
   public String dataset() {
-    Map<String, String> sent = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    sent.putAll(headers);
-    sent.remove("Authorization");
-    return Arrays.asList("http", url, batchUrl, feedUrl, sent).toString();
+    String credential =
+        headers.containsKey(Protocol.DATASET_HEADER) ? "" : headers.getOrDefault(AUTHORIZATION, "");
+    UUID digest = UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
+    return Arrays.asList(feedDataset(), batchUrl, feedUrl, digest).toString();
+  }
+
+  /** Returns the settings on which a server and the relay that it reads must agree. */
+  public String feedDataset() {
+    SortedMap<String, String> sent = new TreeMap<>(headers);
+    sent.remove(AUTHORIZATION);
+    return List.of("http", url, sent).toString();
   }
 
   /** Returns the feed. It has its own connections, so it never waits behind slow fetches. */
@@ -123,7 +153,9 @@ public final class HttpBackend {
   }
 
   private OpenFeed openFeed(URI at, Dialer dialer) {
-    return new HttpFeed(new Client(dialer, headers, FEED_CONNECTIONS, new Allowance()), at);
+    Client client =
+        new Client(dialer, headers, FEED_CONNECTIONS, Pool.Lifetime.EXPLORING, new Allowance());
+    return new HttpFeed(client, at);
   }
 
   private URI requiredFeedUrl() {

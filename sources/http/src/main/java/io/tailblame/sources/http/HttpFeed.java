@@ -17,7 +17,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Asks a service's feed endpoint, once for each call. Any thread may call it. */
@@ -26,23 +25,21 @@ final class HttpFeed implements OpenFeed {
 
   private final Client client;
   private final Pool pool;
-  private final String targetStart;
+  private final String target;
+  private final String sinceParameter;
 
   HttpFeed(Client client, URI url) {
     this.client = client;
     this.pool = client.poolFor(url);
-    this.targetStart = Origin.target(url) + (url.getRawQuery() == null ? "?" : "&");
+    this.target = Origin.target(url);
+    this.sinceParameter = url.getRawQuery() == null ? "?since=" : "&since=";
   }
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     // A cache on the way must never repeat an old "no changes", so no two URLs are alike.
-    String target =
-        targetStart
-            + (since == null ? "" : "since=" + Protocol.print(since) + "&")
-            + "nonce="
-            + Long.toHexString(ThreadLocalRandom.current().nextLong());
-    Poll poll = new Poll(target, since);
+    String asked = since == null ? target : target + sinceParameter + Protocol.print(since);
+    Poll poll = new Poll(Proxies.withNonce(asked, "nonce"), since);
     pool.send(poll);
     return poll.answer;
   }
@@ -108,6 +105,8 @@ final class HttpFeed implements OpenFeed {
       if (response.status().code() != 200) {
         throw unexpected(response);
       }
+      requireUncached(response);
+      requirePlain(response, IDENTITY);
       body.expect(HttpUtil.getContentLength(response, -1L));
     }
 

@@ -7,6 +7,8 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
@@ -17,6 +19,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -30,31 +33,55 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>An answer from an epoch that the feed has yet to reach is served but never renewed, so that a
  * service can restart while its feed is out of reach. One from the epoch before is behind the feed.
+ *
+ * <p>The first answer that shows a proxy is thrown away, and asked for again with a nonce. Once the
+ * service has given a value despite the nonce, every GET has one.
  */
 final class HttpSource implements OpenSource {
-  private record Endpoint(Pool pool, String target) {}
-
-  private final Client client;
-  private final UrlTemplate template;
-  private final Pool pool;
-  private final @Nullable Endpoint batches;
-  private final boolean hasFeed;
-  private final String dataset;
-  private final Positions positions = new Positions();
-
-  HttpSource(
-      Client client,
+  /**
+   * What an {@link HttpBackend} was told.
+   *
+   * @param coding the content coding that values were asked for in
+   * @param feedDataset what a relay must agree on
+   */
+  record Settings(
       UrlTemplate template,
       @Nullable URI batchUrl,
       boolean hasFeed,
-      String dataset) {
+      CacheBuster buster,
+      String coding,
+      String dataset,
+      String feedDataset) {}
+
+  private record Endpoint(Pool pool, String target) {}
+
+  /** How a GET keeps caches from answering. */
+  private enum Attempt {
+    PLAIN,
+    WITH_NONCE,
+    /** With a nonce, just after a plain GET through a proxy had found the key. */
+    CONFIRMING
+  }
+
+  private final Client client;
+  private final Settings settings;
+  private final UrlTemplate template;
+  private final Pool pool;
+  private final @Nullable Endpoint batches;
+  private final Positions positions = new Positions();
+  private final RivalLogs rivals = new RivalLogs();
+  private volatile Attempt firstAttempt;
+
+  HttpSource(Client client, Settings settings) {
     this.client = client;
-    this.template = template;
+    this.settings = settings;
+    this.template = settings.template();
     this.pool = client.poolFor(template.example());
+    URI batchUrl = settings.batchUrl();
     this.batches =
         batchUrl == null ? null : new Endpoint(client.poolFor(batchUrl), Origin.target(batchUrl));
-    this.hasFeed = hasFeed;
-    this.dataset = dataset;
+    this.firstAttempt =
+        settings.buster() == CacheBuster.ALWAYS ? Attempt.WITH_NONCE : Attempt.PLAIN;
   }
 
   @Override
@@ -65,7 +92,7 @@ final class HttpSource implements OpenSource {
       try {
         String key = template.check(item.key());
         if (batches == null || batch.keys().size() == 1) {
-          fetch.send(pool, new Get(fetch, item, key));
+          fetch.send(pool, new Get(fetch, item, key, firstAttempt));
         } else {
           together.put(key, item);
         }
@@ -83,7 +110,34 @@ final class HttpSource implements OpenSource {
 
   @Override
   public String dataset() {
-    return dataset;
+    return settings.dataset();
+  }
+
+  /** While the service has rival logs, every answer of the feed becomes a reset. */
+  @Override
+  public ChangeFeed follow(ChangeFeed configured) {
+    ChangeFeed feed = configured.of(settings.feedDataset());
+    return since -> {
+      long sentNanos = Clock.SYSTEM.nanos();
+      CompletableFuture<Changes> asked = feed.changesSince(since);
+      CompletableFuture<Changes> judged =
+          asked.thenApply(changes -> judge(changes, since, sentNanos));
+      var unused = judged.whenComplete((changes, failure) -> asked.cancel(false));
+      return judged;
+    };
+  }
+
+  private Changes judge(Changes changes, @Nullable Position since, long sentNanos) {
+    long nowNanos = Clock.SYSTEM.nanos();
+    boolean dated = changes.ageNanos() != Changes.NO_EVIDENCE;
+    rivals.note(
+        changes.to().epoch(), dated ? sentNanos - changes.ageNanos() : Long.MIN_VALUE, nowNanos);
+    if (!rivals.found(nowNanos)) {
+      return changes;
+    }
+    positions.revive(changes.to().epoch());
+    return Changes.startAt(
+        changes.from() == null && since != null ? since : changes.to(), RivalLogs.REASON);
   }
 
   @Override
@@ -152,13 +206,14 @@ final class HttpSource implements OpenSource {
 
     /** Refuses an answer that is behind. Returns whether there is a feed. */
     boolean checkPosition(HttpResponse response) throws Refusal {
-      if (!hasFeed && fetch.feed == null) {
+      if (!settings.hasFeed() && fetch.feed == null) {
         return false;
       }
       Position position = Protocol.position(response.headers().get(Protocol.POSITION_HEADER));
       if (position == null) {
         throw new Refusal("a service with a feed must send " + Protocol.POSITION_HEADER);
       }
+      rivals.note(position.epoch(), sentNanos(), Clock.SYSTEM.nanos());
       fetch.floor.check(position, fetch.feed);
       positions.note(position);
       renewable = fetch.feed == null || position.covers(fetch.feed);
@@ -169,28 +224,45 @@ final class HttpSource implements OpenSource {
   private final class Get extends Part {
     private final Item item;
     private final String key;
+    private final Attempt attempt;
     private boolean found;
+    private @Nullable Attempt next;
 
-    Get(Fetch fetch, Item item, String key) {
-      super(fetch, template.target(key), null);
+    Get(Fetch fetch, Item item, String key, Attempt attempt) {
+      super(
+          fetch,
+          attempt == Attempt.PLAIN
+              ? template.target(key)
+              : Proxies.withNonce(template.target(key), Protocol.NONCE_PARAMETER),
+          null);
       this.key = key;
       this.item = item;
+      this.attempt = attempt;
     }
 
     @Override
     void onHeaders(HttpResponse response) throws Refusal {
       int status = response.status().code();
-      if (status == 200 || status == 204) {
-        found = true;
-        long sizeBytes = HttpUtil.getContentLength(response, -1L);
-        boolean chunked = HttpUtil.isTransferEncodingChunked(response);
-        if (status == 200 && sizeBytes < 0 && !chunked) {
-          throw new Refusal(
-              "the service must send Content-Length, or a crash could cut a value short");
-        }
-        body.expect(sizeBytes);
-      } else if (status != 404) {
+      boolean hasValue = status == 200 || status == 204;
+      if (attempt == Attempt.CONFIRMING && status >= 400 && status < 500) {
+        throw new Refusal(
+            ("a proxy has this key, but the service answers %d once %s is added to get past any"
+                    + " cache; have it ignore that parameter or, if nothing caches, set"
+                    + " cache_buster to never")
+                .formatted(status, Protocol.NONCE_PARAMETER));
+      }
+      if (!hasValue && status != 404) {
         throw unexpected(response);
+      }
+      if (attempt == Attempt.PLAIN
+          && settings.buster() == CacheBuster.AUTO
+          && Proxies.mayCache(response.headers())) {
+        next = hasValue ? Attempt.CONFIRMING : Attempt.WITH_NONCE;
+        return;
+      }
+      requireUncached(response);
+      if (hasValue) {
+        expectValue(response);
       }
       if (checkPosition(response)) {
         String named = response.headers().get(Protocol.KEY_HEADER);
@@ -203,6 +275,21 @@ final class HttpSource implements OpenSource {
       }
     }
 
+    private void expectValue(HttpResponse response) throws Refusal {
+      requirePlain(response, settings.coding());
+      long sizeBytes = HttpUtil.getContentLength(response, -1L);
+      boolean chunked = HttpUtil.isTransferEncodingChunked(response);
+      if (response.status().code() == 200 && sizeBytes < 0 && !chunked) {
+        throw new Refusal(
+            "the service must send Content-Length, or a crash could cut a value short");
+      }
+      body.expect(sizeBytes);
+      found = true;
+      if (attempt != Attempt.PLAIN) {
+        firstAttempt = Attempt.WITH_NONCE;
+      }
+    }
+
     @Override
     void onContent(ByteBuffer content) throws Refusal {
       if (found) {
@@ -212,7 +299,11 @@ final class HttpSource implements OpenSource {
 
     @Override
     void onEnd() {
-      item.answer(found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, renewable);
+      if (next == null) {
+        item.answer(found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, renewable);
+      } else {
+        fetch.send(pool, new Get(fetch, item, key, next));
+      }
       fetch.requestEnded();
     }
 
@@ -235,6 +326,8 @@ final class HttpSource implements OpenSource {
       if (response.status().code() != 200) {
         throw unexpected(response);
       }
+      requireUncached(response);
+      requirePlain(response, IDENTITY);
       checkPosition(response);
       reader.setRenewable(renewable);
     }

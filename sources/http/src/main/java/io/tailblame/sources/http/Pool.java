@@ -1,6 +1,7 @@
 package io.tailblame.sources.http;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -19,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,12 +37,27 @@ final class Pool implements AutoCloseable {
   private static final int MAX_WAITING_REQUESTS = 4096;
   private static final long BUSY_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final long LIFETIME_NANOS = SECONDS.toNanos(10);
+
+  /** How long a connection is reused. None lasts, so that requests follow a name that moves. */
+  enum Lifetime {
+    FULL,
+
+    /**
+     * Starts short and doubles, and each connection tries another of the name's addresses first. So
+     * a feed soon meets every instance behind the name, and shows whether they share a log.
+     */
+    EXPLORING
+  }
+
   private record Idle(Connection connection, long sinceNanos) {}
 
   private final Dialer dialer;
   private final Origin origin;
   private final HttpHeaders headers = new DefaultHttpHeaders();
   private final int maxConnections;
+  private final Lifetime lifetime;
+  private final long createdNanos = Clock.SYSTEM.nanos();
   private final Set<Connection> open = new HashSet<>();
 
   /** The most recently used comes first, so those that are not needed time out. */
@@ -48,9 +65,16 @@ final class Pool implements AutoCloseable {
 
   private final Deque<Exchange> waiting = new ArrayDeque<>();
   private int dialling;
+  private int dials;
   private boolean closed;
 
-  Pool(Dialer dialer, Origin origin, Map<String, String> extraHeaders, int maxConnections) {
+  Pool(
+      Dialer dialer,
+      Origin origin,
+      Map<String, String> extraHeaders,
+      int maxConnections,
+      Lifetime lifetime) {
+    this.lifetime = lifetime;
     this.dialer = dialer;
     this.origin = origin;
     this.maxConnections = maxConnections;
@@ -64,6 +88,15 @@ final class Pool implements AutoCloseable {
   /** Returns the headers of every request, which nobody may change. */
   HttpHeaders headers() {
     return headers;
+  }
+
+  /** Returns when a connection that opens now is to be retired. */
+  long retirementNanos() {
+    long nowNanos = Clock.SYSTEM.nanos();
+    long mostNanos = lifetime == Lifetime.EXPLORING ? nowNanos - createdNanos : LIFETIME_NANOS;
+    // Connections that opened together should not all be replaced together.
+    double part = ThreadLocalRandom.current().nextDouble(0.75, 1);
+    return nowNanos + (long) (part * Math.min(mostNanos, LIFETIME_NANOS));
   }
 
   void send(Exchange exchange) {
@@ -111,13 +144,15 @@ final class Pool implements AutoCloseable {
 
   /** Opens a connection, unless there are enough on the way for those waiting and some spares. */
   private void dialFor(int spares) {
+    int turn;
     synchronized (this) {
       if (dialling >= waiting.size() + spares || open.size() + dialling == maxConnections) {
         return;
       }
       dialling++;
+      turn = lifetime == Lifetime.EXPLORING ? dials++ : 0;
     }
-    Future<Channel> dial = dialer.dial(origin);
+    Future<Channel> dial = dialer.dial(origin, turn);
     dial.addListener(
         done -> {
           if (dial.isSuccess()) {

@@ -46,10 +46,11 @@ final class Positions {
       if (!answer.covers(needed)) {
         throw new Refusal(
             "the answer is from position %s, which does not cover %s %s"
-                .formatted(
-                    Protocol.print(answer),
-                    needed.equals(feed) ? "the feed's" : "an earlier answer's",
-                    Protocol.print(needed)));
+                    .formatted(
+                        Protocol.print(answer),
+                        needed.equals(feed) ? "the feed's" : "an earlier answer's",
+                        Protocol.print(needed))
+                + (ended ? "; read from the primary, and keep one log for all instances" : ""));
       }
     }
   }
@@ -64,6 +65,13 @@ final class Positions {
       note(feed);
     }
     return floor;
+  }
+
+  /** Says that the feed is still served from this epoch, which therefore has not ended. */
+  synchronized void revive(long epoch) {
+    if (Long.valueOf(epoch).equals(floor.endedEpoch())) {
+      floor = new Floor(floor.highest(), null);
+    }
   }
 
   synchronized void note(Position seen) {

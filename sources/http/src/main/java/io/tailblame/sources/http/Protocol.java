@@ -16,6 +16,8 @@ final class Protocol {
   static final String NOT_BEFORE_HEADER = "Tailblame-Not-Before";
   static final String POSITION_HEADER = "Tailblame-Position";
   static final String KEY_HEADER = "Tailblame-Key";
+  static final String DATASET_HEADER = "Tailblame-Dataset";
+  static final String NONCE_PARAMETER = "tailblame-nonce";
 
   static final String BATCH_FORMAT = "tailblame-batch/1";
   static final String FEED_FORMAT = "tailblame-changes/1";

@@ -53,6 +53,9 @@ class ResponseFuzzTest {
             "HTTP/1.1 101 Switching\r\n\r\n",
             "\r\nContent-Length: 3",
             "\r\nTransfer-Encoding: chunked",
+            "\r\nAge: ",
+            "\r\nCache-Status: edge; hit",
+            "\r\nContent-Encoding: ",
             "\r\nConnection: close")
         .allowingBytes(1 << 20)
         .thinnedBy(2)
@@ -90,8 +93,12 @@ class ResponseFuzzTest {
   /** Returns the first fetch's outcome, and checks the second's if the connection is reused. */
   private String twoFetches(byte[] response, int pieceBytes) {
     Allowance.Budget budget = new Allowance.Budget(BUDGET_BYTES);
-    Client client = new Client(closed, Map.of(), 1, new Allowance(budget));
-    HttpSource source = new HttpSource(client, template, null, false, "");
+    Client client = new Client(closed, Map.of(), 1, Pool.Lifetime.FULL, new Allowance(budget));
+    HttpSource source =
+        new HttpSource(
+            client,
+            new HttpSource.Settings(
+                template, null, false, CacheBuster.ALWAYS, Exchange.IDENTITY, "", ""));
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setAllocator(new UnpooledByteBufAllocator(false));
     new Connection(client.poolFor(template.example()), channel).serve();

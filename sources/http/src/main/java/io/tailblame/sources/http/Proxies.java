@@ -1,0 +1,63 @@
+package io.tailblame.sources.http;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.util.AsciiString;
+import io.tailblame.sources.support.Refusal;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** What a response's headers tell of the proxies that it came through. */
+final class Proxies {
+  /** Where caches say whether they answered by themselves. The first is RFC 9211's. */
+  private static final List<AsciiString> VERDICTS =
+      Stream.of("cache-status", "x-cache", "x-cache-status", "cf-cache-status")
+          .map(AsciiString::cached)
+          .toList();
+
+  private static final Pattern HIT = Pattern.compile("(?i)(?<![a-z])(hit|stale|updating)(?![a-z])");
+
+  /** RFC 9111 has every cache send {@code Age}. nginx does not, nor do those built on it. */
+  private static final Pattern SILENT_CACHES =
+      Pattern.compile("(?i)nginx|openresty|tengine|angie|kong|apisix");
+
+  private Proxies() {}
+
+  /** Returns whether something on the way could answer from a cache. */
+  static boolean mayCache(HttpHeaders headers) {
+    return headers.contains(HttpHeaderNames.AGE)
+        || headers.contains(HttpHeaderNames.VIA)
+        || VERDICTS.stream().anyMatch(headers::contains)
+        || SILENT_CACHES.matcher(headers.get(HttpHeaderNames.SERVER, "")).lookingAt();
+  }
+
+  /** Refuses an answer that a cache admits to, or that is older than its request. */
+  static void requireUncached(HttpHeaders headers, long waitedNanos) throws Refusal {
+    String age = headers.get(HttpHeaderNames.AGE);
+    boolean cached =
+        age != null
+            && !(age.matches("\\d{1,9}")
+                && Long.parseLong(age) <= NANOSECONDS.toSeconds(waitedNanos));
+    for (AsciiString name : VERDICTS) {
+      String verdict = headers.get(name);
+      // "fwd=" says that the request was passed on, as in "fwd=stale".
+      cached |= verdict != null && HIT.matcher(verdict.replaceAll("fwd=\\w+", "")).find();
+    }
+    if (cached) {
+      throw new Refusal(
+          "a cache on the way to the service gave an old answer; turn it off for this path, or"
+              + " make the query part of its key");
+    }
+  }
+
+  /** Returns the path and query with one more parameter, whose value is never repeated. */
+  static String withNonce(String target, String parameter) {
+    char separator = target.indexOf('?') < 0 ? '?' : '&';
+    long nonce = ThreadLocalRandom.current().nextLong();
+    return target + separator + parameter + '=' + Long.toHexString(nonce);
+  }
+}
