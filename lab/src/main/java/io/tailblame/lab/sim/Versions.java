@@ -1,15 +1,20 @@
 package io.tailblame.lab.sim;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.scenario.BackendSpec;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Makes one backend's values, and judges those that servers give. The backend writes to it and
  * servers read it, which they never do in the same phase.
  *
  * <p>A value is a token: a check on its key, and as its version the number of writes that the whole
- * backend had taken when it was read. A small table holds the last write to any key in each of its
- * slots. That proves nearly every reply current, and the checker judges the rest.
+ * backend had taken at that key's last write. A small table holds the last write to any key in each
+ * of its slots. That proves nearly every reply current, and the checker judges the rest.
  */
 final class Versions {
   private static final long MAX_SLOTS = 1 << 21;
@@ -17,6 +22,10 @@ final class Versions {
   private final Checker checker;
   private final int backend;
   private final int[] lastWrite;
+  private final Map<Long, Integer> latest = new HashMap<>();
+
+  /** For each version, the one that it replaced. */
+  private int[] replaced = new int[16];
 
   Versions(Checker checker, int backend, BackendSpec spec) {
     this.checker = checker;
@@ -27,10 +36,19 @@ final class Versions {
 
   void written(long id, int version, long nanos) {
     lastWrite[slot(id)] = version;
+    if (version == replaced.length) {
+      replaced = Arrays.copyOf(replaced, 2 * version);
+    }
+    replaced[version] = requireNonNullElse(latest.put(id, version), 0);
     checker.acknowledged(backend, id, version, nanos);
   }
 
-  long token(long id, int version) {
+  /** Returns a key's value as it was after so many of the backend's writes. */
+  long token(long id, int writes) {
+    int version = lastWrite[slot(id)] == 0 ? 0 : latest.getOrDefault(id, 0);
+    while (version > writes) {
+      version = replaced[version];
+    }
     return (long) keyCheck(id) << 32 | version;
   }
 

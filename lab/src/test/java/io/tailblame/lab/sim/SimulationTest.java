@@ -277,6 +277,19 @@ class SimulationTest {
   }
 
   @Test
+  void aValueChangesOnlyWithAWriteToItsOwnKey() {
+    Scenario scenario = Scenarios.withEvents();
+    World world =
+        new World(scenario, new Timeline(scenario), setup(scenario, false, LruStore::new));
+    Versions versions = new Versions(world.checker, 0, scenario.backends().get(0));
+    versions.written(7, 1, 10);
+    versions.written(8, 2, 20);
+    versions.written(7, 3, 30);
+    assertThat(IntStream.rangeClosed(0, 3).map(writes -> (int) versions.token(7, writes)))
+        .containsExactly(0, 1, 1, 3);
+  }
+
+  @Test
   void aMissTakesTwoHopsAndItsService() {
     Scenario scenario =
         Scenarios.parse(Scenarios.SMALL.replace("service: 8ms", "service: 8ms, service_sigma: 0"));
