@@ -27,14 +27,14 @@ final class BackendModel implements Memory {
   final Speed speed = new Speed();
   final Spells slowdowns = new Spells();
   final Spells surges = new Spells();
-  final PoolChoice pool = new PoolChoice();
+  final Average hopNanos = new Average();
   final Average lookupsPerSecond = new Average();
   final Average usualLookupsPerSecond = new Average();
 
-  /** Its part of the pages near p99, with those that it would have put there anyway. */
-  final Average blame = new Average();
-
-  /** The same, each weighed by how near the p99 was to the goal. */
+  /**
+   * Its part of the pages near p99, with those that it would have put there anyway, each weighed by
+   * how near the p99 was to the goal.
+   */
   final Average urgentBlame = new Average();
 
   /** The bytes a second that arrive on the mean server. */
@@ -90,10 +90,13 @@ final class BackendModel implements Memory {
     queuedSeconds = queuedSeconds * kept + (overloaded ? seconds : 0);
     foreseenSeconds *= kept;
 
-    if (rate > 0) {
+    // Space cures a failure only if a queue caused it. In an outage, misses say nothing of space.
+    boolean failuresCount = paced || speed.isQueueing();
+    boolean down = backend.perSecond(Counter.FETCH_FAILURES) > backend.fetchLatency().perSecond();
+    if (rate > 0 && (failuresCount || !down)) {
       learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
     }
-    learnBlame(backend, fleet, goalNanos);
+    learnBlame(backend, failuresCount, fleet, goalNanos);
   }
 
   /**
@@ -128,19 +131,22 @@ final class BackendModel implements Memory {
     double recent = Average.kept(seconds, RECENT_SECONDS);
     fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
     curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
-    pool.learn(backend, seconds, peerUses > 0 ? 1 - homes.incurable() * rate / peerUses : 0, speed);
+    double hops = backend.perSecond(Counter.HOPS);
+    if (hops > 0) {
+      hopNanos.add(1000 * backend.perSecond(Counter.HOP_MICROS) / hops, hops * seconds, kept);
+    }
   }
 
-  private void learnBlame(BackendObservation backend, Observation fleet, double goalNanos) {
+  private void learnBlame(
+      BackendObservation backend, boolean failuresCount, Observation fleet, double goalNanos) {
     double seconds = fleet.seconds() * fleet.coverage();
     double pagesPerSecond = fleet.pages().perSecond();
-    Latencies blocked = backend.blocked();
-    Latencies alsoBlocked = backend.alsoBlocked();
+    Latencies blocked = failuresCount ? backend.blocked() : backend.blocked().served();
+    Latencies alsoBlocked = failuresCount ? backend.alsoBlocked() : backend.alsoBlocked().served();
 
     double bandPages = 0.01 * pagesPerSecond * seconds;
     double kept = Math.exp(-bandPages / BLAME_PAGES);
     double part = Math.min(1, fleet.blame(blocked) + fleet.blame(alsoBlocked));
-    blame.add(part, bandPages, kept);
     urgentBlame.add(part * Math.min(1, fleet.p99Nanos() / goalNanos), bandPages, kept);
 
     double slow = blocked.perSecondOver(goalNanos) + alsoBlocked.perSecondOver(goalNanos);
@@ -151,7 +157,7 @@ final class BackendModel implements Memory {
 
   @Override
   public void exchange(DoubleUnaryOperator exchange) {
-    List.of(homes, copies, speed, slowdowns, surges, pool, usualLookupsPerSecond, harmPerCubedRatio)
+    List.of(homes, copies, speed, slowdowns, surges, usualLookupsPerSecond, harmPerCubedRatio)
         .forEach(part -> part.exchange(exchange));
     queuedSeconds = exchange.applyAsDouble(queuedSeconds);
     foreseenSeconds = exchange.applyAsDouble(foreseenSeconds);

@@ -44,6 +44,12 @@ final class Claim {
   /** It pays slowly and hides its own need, so once begun it is judged this much more kindly. */
   private static final double PREFETCH_LOYALTY = 4;
 
+  /** The space for copies takes about this long to follow its ideal. */
+  private static final double COPY_SECONDS = 10;
+
+  /** Once pooling stops, copies spare the backend and not just a hop, so they go more slowly. */
+  private static final double LEFTOVER_COPY_SECONDS = 300;
+
   private static final double SHORTEST_HOP_NANOS = 100_000;
 
   final BackendRule rule;
@@ -87,10 +93,18 @@ final class Claim {
 
   /** Returns the lot for its copies. A copy saves only a hop, but the hottest save very many. */
   Bid.Lot copyLot() {
-    double harmPerMiss = harm.ofWaits(Math.max(SHORTEST_HOP_NANOS, model.pool.hopNanos()));
+    double harmPerMiss = harm.ofWaits(Math.max(SHORTEST_HOP_NANOS, model.hopNanos.get()));
     var bid = new Bid(size -> harmPerMiss * model.copies.missesAt(size * capacityBytes));
     double most = pooled ? rule.ceiling() / 2 : 0;
     return new Bid.Lot(bid, Math.min(most, least / 2), most, copy);
+  }
+
+  /** Returns its space for copies, this many seconds along the way to the ideal. */
+  double copiesToward(double ideal, double seconds) {
+    double kept = Average.kept(seconds, pooled ? COPY_SECONDS : LEFTOVER_COPY_SECONDS);
+    // Copies may have filled idle space, far past their part.
+    double from = pooled ? copy : model.copyBytes / capacityBytes;
+    return Math.min(rule.ceiling() / (pooled ? 2 : 1), kept * from + (1 - kept) * ideal);
   }
 
   Bid.Lot homeLot() {

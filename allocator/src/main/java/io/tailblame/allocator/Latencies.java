@@ -46,6 +46,13 @@ public final class Latencies {
     return sum;
   }
 
+  /** Returns these pages less the ones that failed. */
+  Latencies served() {
+    double[] served = rates.clone();
+    served[LatencyScale.FAILED] = 0;
+    return new Latencies(served);
+  }
+
   /** Returns the part of these events ranked p98.5 to p99.5 that are among {@code some}. */
   double tailShare(Latencies some) {
     double band =

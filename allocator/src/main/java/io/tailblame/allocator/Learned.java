@@ -14,7 +14,7 @@ import java.util.stream.DoubleStream;
 
 /** The bytes of what {@link TailBlame} has learned: a version, then each backend's numbers. */
 final class Learned {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
   private static final int NUMBERS = numbers(new BackendModel()).length;
 
   private Learned() {}

@@ -14,9 +14,6 @@ import java.util.stream.Stream;
  * and sets the space for copies. Each array holds parts of the cache, by backend.
  */
 final class Sale {
-  /** The space for copies takes about this long to follow its ideal. */
-  private static final double COPY_SECONDS = 10;
-
   /** Reports this old halve the pace. */
   private static final double STALE_SECONDS = 10;
 
@@ -42,9 +39,7 @@ final class Sale {
     ideal = each(i -> Math.min(claims.get(i).rule.ceiling(), sold[i] + sold[count + i]));
 
     double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
-    double kept = Average.kept(pace * observation.seconds(), COPY_SECONDS);
-    IntToDoubleFunction following = i -> kept * claims.get(i).copy + (1 - kept) * sold[count + i];
-    copies = each(i -> Math.min(lots.get(count + i).most(), following.applyAsDouble(i)));
+    copies = each(i -> claims.get(i).copiesToward(sold[count + i], pace * observation.seconds()));
 
     double seconds = pace * (observation.seconds() + observation.ageSeconds());
     boolean floorWaits = claims.stream().anyMatch(Claim::awaitsIdleFloor);

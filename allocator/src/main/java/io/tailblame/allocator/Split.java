@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
-import java.util.function.Predicate;
 
 /** The backends of one step, in a fixed order, and arithmetic on their parts of the cache. */
 final class Split {
@@ -74,15 +73,15 @@ final class Split {
   /** Returns hard limits, as the baselines keep. */
   Allocation hard(double[] parts) {
     double[] fitted = fit(parts, Math.min(1, Arrays.stream(parts).sum()));
-    return fixed(Allocation.Mode.HARD, fitted, settings::mayPool);
+    return fixed(Allocation.Mode.HARD, fitted);
   }
 
   /** Returns an allocation that guarantees each part, and the usual part of that for copies. */
-  Allocation fixed(Allocation.Mode mode, double[] parts, Predicate<String> isPooled) {
+  Allocation fixed(Allocation.Mode mode, double[] parts) {
     return allocation(
         mode,
         i -> {
-          boolean pooled = isPooled.test(names.get(i));
+          boolean pooled = settings.mayPool(names.get(i));
           int all = millionths(parts[i]);
           var terms = Terms.guaranteeing(all, Math.max(all, millionths(rule(i).ceiling())));
           return new Share(

@@ -46,7 +46,8 @@ final class TailBlame implements Allocator {
     List<Claim> claims = new ArrayList<>();
     for (String name : split.names) {
       Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);
-      var claim = new Claim(fleet.of(name), settings.rule(name), isPooled(name), share, outlook);
+      var claim =
+          new Claim(fleet.of(name), settings.rule(name), settings.mayPool(name), share, outlook);
       claim.foresee(observation.seconds());
       claims.add(claim);
     }
@@ -75,7 +76,7 @@ final class TailBlame implements Allocator {
     }
     double[] shares =
         split.fit(covers(split, current) ? split.parts(current) : split.configured(), 1);
-    Allocation next = split.fixed(Mode.LENDING, shares, this::isPooled);
+    Allocation next = split.fixed(Mode.LENDING, shares);
     return new Decision(
         next, split.moves(current, next, i -> "set by the configuration"), Map.of());
   }
@@ -113,7 +114,7 @@ final class TailBlame implements Allocator {
 
   private boolean isLawful(String name, Share share) {
     BackendRule rule = settings.rule(name);
-    return share.pooled() == isPooled(name)
+    return share.pooled() == settings.mayPool(name)
         && share.millionths() >= Split.millionths(rule.floor())
         && share.millionths() <= Split.millionths(rule.ceiling())
         && share.terms().leastMillionths() >= Split.millionths(rule.floor())
@@ -141,9 +142,5 @@ final class TailBlame implements Allocator {
 
   private static boolean isAlike(float cost, float other) {
     return Math.max(cost, other) < LEAST_COST_CHANGE * Math.min(cost, other);
-  }
-
-  private boolean isPooled(String name) {
-    return settings.mayPool(name) && fleet.of(name).pool.isWorthAHop();
   }
 }

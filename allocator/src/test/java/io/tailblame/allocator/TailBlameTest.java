@@ -14,6 +14,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TailBlameTest {
   private static ToyFleet fleet(AllocatorSettings settings) {
@@ -189,7 +191,7 @@ class TailBlameTest {
         .isThrownBy(() -> fleet.allocator.restore(Arrays.copyOf(learned, learned.length - 1)));
     assertThatIllegalArgumentException()
         .isThrownBy(() -> fleet.allocator.restore(newer))
-        .withMessageContaining("format 2");
+        .withMessageContaining("format 3");
     assertThat(fleet.allocator.learned()).isEqualTo(learned);
   }
 
@@ -213,17 +215,42 @@ class TailBlameTest {
   }
 
   @Test
-  void skipsTheHopWhereHomesNeverHitAndTriesItAgainLater() {
+  void aBackendStaysPooledThroughAQuietSpellAndAnOutage() {
     ToyFleet pooled =
         fleet(SETTINGS.withPooling(true).withRule("stock", BackendRule.FREE.withPooled(false)));
     pooled.backend("ads").peerHitRatio = 0;
     pooled.backend("media").peerHitRatio = 0.5;
-    pooled.run(400);
+    for (int second = 0; second < 900; second++) {
+      boolean down = second >= 320 && second < 350;
+      pooled.backend("media").failing = down ? 1 : 0;
+      pooled.backend("media").peerHitRatio = down ? 0 : 0.5;
 
-    assertThat(pooled.allocation.shares().get("media").pooled()).isTrue();
-    assertThat(pooled.allocation.shares().get("ads").pooled()).isFalse();
-    assertThat(pooled.allocation.shares().get("stock").pooled()).isFalse();
-    assertThat(pooled.run(1800).allocation.shares().get("ads").pooled()).isTrue();
+      assertThat(pooled.run(1).allocation.shares())
+          .allSatisfy((name, share) -> assertThat(share.pooled()).isEqualTo(!name.equals("stock")));
+    }
+  }
+
+  @Test
+  void copiesStayGuaranteedWhenTheOperatorStopsPooling() {
+    ToyFleet pooled = fleet(SETTINGS.withPooling(true));
+    pooled.run(60).backend("ads").copyPart = 0.1;
+    pooled.allocator = fleet(SETTINGS).allocator;
+    Share share = pooled.run(1).allocation.shares().get("ads");
+
+    assertThat(share.pooled()).isFalse();
+    assertThat(share.copyMillionths()).isBetween(99_000, 99_999);
+    assertThat(share.terms().leastMillionths()).isGreaterThan(share.copyMillionths());
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.3, 1})
+  void aBackendThatFailsLookupsIsNotPaidForIt(double failing) {
+    double before = fleet.run(60).part("reviews");
+    fleet.backend("reviews").failing = failing;
+    assertThat(fleet.run(60).part("reviews")).isCloseTo(before, within(0.01));
+
+    fleet.backend("reviews").failing = 0;
+    assertThat(fleet.run(120).part("reviews")).isCloseTo(before, within(0.01));
   }
 
   @Property(seed = "1", tries = 20)

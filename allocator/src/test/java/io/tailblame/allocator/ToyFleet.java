@@ -34,6 +34,8 @@ final class ToyFleet {
     double ceilingPerSecond = Double.MAX_VALUE;
     double filledPart = 1;
     double peerHitRatio = -1;
+    double failing;
+    double copyPart;
     double fetchesPerSecond;
     double heldPart = -1;
   }
@@ -136,12 +138,16 @@ final class ToyFleet {
     }
     backend.fetchesPerSecond = fetches;
     double served = Math.min(fetches, backend.ceilingPerSecond / backend.slowdown);
+    boolean queued = served < fetches;
+    seen.get(Series.BLOCKED)[LatencyScale.FAILED] = served * backend.failing;
+    served *= 1 - backend.failing;
     for (int i = 0; i < 100; i++) {
       double z = Math.log((i + 0.5) / (99.5 - i)) / 1.7;
       double nanos = backend.medianNanos * backend.slowdown * Math.exp(0.5 * z);
-      int bucket = LatencyScale.bucket((long) nanos + (served < fetches ? 500 * MS : 0));
+      int bucket = LatencyScale.bucket((long) nanos + (queued ? 500 * MS : 0));
       seen.get(Series.FETCH_LATENCY)[bucket] += served / 100;
     }
+    seen.copyBytes = backend.copyPart * CAPACITY_BYTES;
     seen.counters[Counter.LOOKUPS.index()] = PAGES_PER_SECOND;
     seen.counters[Counter.FETCHES.index()] = fetches;
     seen.counters[Counter.FETCH_FAILURES.index()] = fetches - served;
