@@ -1,5 +1,12 @@
 package io.tailblame.allocator;
 
+import io.tailblame.allocator.baseline.RobinHood;
+import io.tailblame.allocator.baseline.StaticSplit;
+import io.tailblame.allocator.overload.BudgetedAllocator;
+import io.tailblame.allocator.plan.Allocator;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.Decision;
+import io.tailblame.allocator.plan.TailBlame;
 import io.tailblame.policy.Allocation;
 import java.util.List;
 
@@ -15,7 +22,7 @@ public final class Allocators {
   /** Returns a new allocator. The name must be one of {@link #NAMES}. */
   public static Allocator create(String policy, AllocatorSettings settings) {
     Allocator space = forSpace(policy, settings);
-    return settings.pacing() ? new Paced(space, settings.goalNanos()) : space;
+    return settings.pacing() ? new BudgetedAllocator(space, settings.goalNanos()) : space;
   }
 
   private static Allocator forSpace(String policy, AllocatorSettings settings) {

@@ -1,7 +1,8 @@
 /**
- * Turns the fleet's reports into shares. Nothing here has a clock, a thread or a socket: a {@link
- * io.tailblame.allocator.ReportMerger} makes observations, and an {@link
- * io.tailblame.allocator.Allocator} turns each into a decision.
+ * Turns the servers' reports into a policy. It has no clock, thread or socket. {@link
+ * io.tailblame.allocator.Allocators} makes an allocator from its name. The packages, each using
+ * only those before it, are {@code observe}, {@code model}, {@code plan}, {@code overload} and
+ * {@code baseline}.
  */
 @NullMarked
 package io.tailblame.allocator;

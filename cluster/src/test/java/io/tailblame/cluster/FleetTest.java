@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailblame.allocator.AllocatorSettings;
-import io.tailblame.allocator.BackendRule;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Report;

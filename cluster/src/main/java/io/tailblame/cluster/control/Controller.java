@@ -3,10 +3,10 @@ package io.tailblame.cluster.control;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tailblame.allocator.Decision;
-import io.tailblame.allocator.Observation;
-import io.tailblame.allocator.RecentObservations;
-import io.tailblame.allocator.ReportMerger;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.observe.RecentObservations;
+import io.tailblame.allocator.observe.ReportMerger;
+import io.tailblame.allocator.plan.Decision;
 import io.tailblame.cluster.control.Report.Echo;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.policy.Policy;

@@ -1,6 +1,6 @@
 package io.tailblame.cluster.control;
 
-import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.plan.AllocatorSettings;
 
 /**
  * What an operator can change while a controller runs.

@@ -1,9 +1,9 @@
 package io.tailblame.cluster.control;
 
-import io.tailblame.allocator.Allocator;
 import io.tailblame.allocator.Allocators;
-import io.tailblame.allocator.Decision;
-import io.tailblame.allocator.Observation;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.plan.Allocator;
+import io.tailblame.allocator.plan.Decision;
 import io.tailblame.policy.Allocation;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

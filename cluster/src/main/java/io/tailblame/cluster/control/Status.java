@@ -1,7 +1,7 @@
 package io.tailblame.cluster.control;
 
-import io.tailblame.allocator.Decision;
-import io.tailblame.allocator.Observation;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.plan.Decision;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;

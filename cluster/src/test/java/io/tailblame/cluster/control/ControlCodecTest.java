@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.Unpooled;
-import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.cluster.Fuzz;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Wire;

@@ -3,7 +3,7 @@ package io.tailblame.cluster.control;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tailblame.allocator.Observation;
+import io.tailblame.allocator.observe.Observation;
 import io.tailblame.cluster.control.SimulatedFleet.ControllerProcess;
 import io.tailblame.cluster.control.SimulatedFleet.ServerProcess;
 import io.tailblame.policy.Policy;

@@ -3,8 +3,8 @@ package io.tailblame.cluster.control;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.allocator.AllocatorSettings;
-import io.tailblame.allocator.BackendRule;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.cluster.VirtualTime;
 import io.tailblame.internal.stats.Counts;
 import io.tailblame.internal.stats.Measurements;

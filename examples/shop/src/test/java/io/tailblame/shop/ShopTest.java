@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.Tailblame;
-import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.cluster.ControllerNode;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.link.Address;

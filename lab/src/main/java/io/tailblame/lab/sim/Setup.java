@@ -1,6 +1,6 @@
 package io.tailblame.lab.sim;
 
-import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.internal.store.Store;
 import java.util.function.LongFunction;
 

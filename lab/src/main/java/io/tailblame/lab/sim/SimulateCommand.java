@@ -1,8 +1,8 @@
 package io.tailblame.lab.sim;
 
-import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.Allocators;
-import io.tailblame.allocator.BackendRule;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.cluster.control.Controller;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;

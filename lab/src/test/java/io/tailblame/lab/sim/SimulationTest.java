@@ -4,7 +4,7 @@ import static io.tailblame.lab.scenario.Scenarios.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import io.tailblame.allocator.AllocatorSettings;
+import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;

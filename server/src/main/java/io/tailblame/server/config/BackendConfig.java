@@ -1,6 +1,6 @@
 package io.tailblame.server.config;
 
-import io.tailblame.allocator.BackendRule;
+import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.Source;
 import java.util.Map;

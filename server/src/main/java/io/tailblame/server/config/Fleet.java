@@ -1,7 +1,7 @@
 package io.tailblame.server.config;
 
-import io.tailblame.allocator.AllocatorSettings;
 import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;

@@ -1,9 +1,9 @@
 package io.tailblame.server.status;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tailblame.allocator.BackendObservation;
-import io.tailblame.allocator.BackendRule;
-import io.tailblame.allocator.Observation;
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Role;
 import io.tailblame.internal.stats.Counter;

@@ -1,0 +1,220 @@
+package io.tailblame.allocator.model;
+
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Latencies;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Series;
+import java.util.List;
+import java.util.function.DoubleUnaryOperator;
+
+/** All that {@code TailBlame} has learned about one backend. */
+public final class BackendModel implements Inheritable {
+  static final double RECENT_SECONDS = 3;
+  private static final double USUAL_SECONDS = 3600;
+
+  /** A queue this early is from empty caches, and says nothing of how backends are sized. */
+  private static final double COLD_SECONDS = 60;
+
+  /** Traffic within this factor of the usual is noise. */
+  private static final double CALM_TRAFFIC = 1.15;
+
+  /** Blame is remembered for about this many pages of the p99 band, however few a second come. */
+  private static final double BLAME_PAGES = 150;
+
+  /**
+   * TailCostModel done at a lower fetch ratio counts as done at this one, or a few misses would own
+   * all.
+   */
+  private static final double LEAST_FETCH_RATIO = 0.02;
+
+  final MissCurve homes = new MissCurve(Series.HOME_USES, Series.HOME_BYTES);
+  final MissCurve copies = new MissCurve(Series.COPY_USES, Series.COPY_BYTES);
+  final LatencyModel speed = new LatencyModel();
+  final SpellHistory slowdowns = new SpellHistory();
+  final SpellHistory surges = new SpellHistory();
+  final Average hopNanos = new Average();
+  final Average lookupsPerSecond = new Average();
+  final Average usualLookupsPerSecond = new Average();
+
+  /**
+   * Its part of the pages near p99, with those that it would have put there anyway, each weighed by
+   * how near the p99 was to the goal.
+   */
+  final Average urgentBlame = new Average();
+
+  /** The bytes a second that arrive on the mean server. */
+  final Average fillPerSecond = new Average();
+
+  /** The change each second in what it holds there. */
+  final Average growthPerSecond = new Average();
+
+  /** What the mean server holds. */
+  double homeBytes;
+
+  double copyBytes;
+
+  /**
+   * What a plain cache would give it: the larger of an equal share and its part of a shared one.
+   */
+  double plainBytes;
+
+  /** How long it has queued, and how long a guess at its ceiling said that it would. */
+  double queuedSeconds;
+
+  double foreseenSeconds;
+
+  private final Average fetchRatio = new Average();
+  private final Average curveRatio = new Average();
+  private final Average harmPerCubedRatio = new Average();
+
+  /** Takes an observation, and whether servers were holding its fetches to a budget. */
+  void learn(
+      BackendObservation backend,
+      boolean paced,
+      Observation fleet,
+      double goalNanos,
+      double turnoverSeconds) {
+    double seconds = fleet.seconds();
+    double heardSeconds = seconds * fleet.coverage();
+    double rate = backend.perSecond(Counter.LOOKUPS);
+    double recent = Average.kept(heardSeconds, RECENT_SECONDS);
+    lookupsPerSecond.add(rate, heardSeconds, recent);
+    usualLookupsPerSecond.add(rate, heardSeconds, Average.kept(heardSeconds, USUAL_SECONDS));
+    fillPerSecond.add(fleet.fillPerSecond(backend), heardSeconds, recent);
+    growthPerSecond.add(
+        (backend.heldBytes() - homeBytes - copyBytes) / seconds, heardSeconds, recent);
+    homeBytes = Math.max(0, backend.heldBytes() - backend.copyBytes());
+    copyBytes = backend.copyBytes();
+
+    speed.learn(backend, seconds, fleet.isMostlyHeard(), paced);
+    slowdowns.learn(speed.slowdown(), seconds);
+    double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
+    surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
+    double kept = Average.kept(seconds, SpellHistory.MEMORY_SECONDS);
+    boolean overloaded = speed.isQueueing() && slowdowns.watchedSeconds() > COLD_SECONDS;
+    queuedSeconds = queuedSeconds * kept + (overloaded ? seconds : 0);
+    foreseenSeconds *= kept;
+
+    // Space cures a failure only if a queue caused it. In an outage, misses say nothing of space.
+    boolean failuresCount = paced || speed.isQueueing();
+    boolean down = backend.perSecond(Counter.FETCH_FAILURES) > backend.fetchLatency().perSecond();
+    if (rate > 0 && (failuresCount || !down)) {
+      learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
+    }
+    learnBlame(backend, failuresCount, fleet, goalNanos);
+  }
+
+  /**
+   * Returns the fetches for each lookup at a size. The curve gives the shape, and the fetches that
+   * are really made give the level, since no store is exactly what the curve assumes.
+   */
+  public double fetchRatioAt(double sizeBytes) {
+    double real = fetchRatio.get();
+    double predicted = curveRatio.get();
+    double misses = homes.missesAt(sizeBytes);
+    boolean mightGoNegative = misses < predicted && real < predicted;
+    return mightGoNegative ? misses * real / predicted : misses + real - predicted;
+  }
+
+  public MissCurve homes() {
+    return homes;
+  }
+
+  public MissCurve copies() {
+    return copies;
+  }
+
+  public LatencyModel speed() {
+    return speed;
+  }
+
+  public double homeBytes() {
+    return homeBytes;
+  }
+
+  public double copyBytes() {
+    return copyBytes;
+  }
+
+  public double slowSpells() {
+    return slowdowns.count();
+  }
+
+  public double lookupsPerSecond() {
+    return lookupsPerSecond.get();
+  }
+
+  public double urgentBlame() {
+    return urgentBlame.get();
+  }
+
+  public double fillPerSecond() {
+    return fillPerSecond.get();
+  }
+
+  public double growthPerSecond() {
+    return growthPerSecond.get();
+  }
+
+  public double hopNanos() {
+    return hopNanos.get();
+  }
+
+  /** Puts on record that a guessed ceiling predicts this much queueing. */
+  public void foresee(double queuedSeconds) {
+    foreseenSeconds += queuedSeconds;
+  }
+
+  /** Returns the harm that it has done lately, had it made this many fetches for each lookup. */
+  double pastHarmAt(double ratio) {
+    return harmPerCubedRatio.get() * ratio * ratio * ratio;
+  }
+
+  private void learnCurves(
+      BackendObservation backend, boolean paced, double seconds, double memorySeconds) {
+    double rate = backend.perSecond(Counter.LOOKUPS);
+    double copyUses = backend.perSecond(Counter.COPY_LOOKUPS);
+    double peerUses = backend.perSecond(Counter.HOME_LOOKUPS);
+    double kept = Average.kept(seconds, memorySeconds);
+    homes.learn(backend, rate - copyUses + peerUses, seconds, kept);
+    copies.learn(backend, copyUses, seconds, kept);
+
+    // Refetches stop when the backend is busy, so they are no part of its load when that matters.
+    double fetches = backend.perSecond(Counter.FETCHES) - backend.perSecond(Counter.REFETCHES);
+    fetches += paced ? backend.heldBackPerSecond() : 0;
+    double recent = Average.kept(seconds, RECENT_SECONDS);
+    fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
+    curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
+    double hops = backend.perSecond(Counter.HOPS);
+    if (hops > 0) {
+      hopNanos.add(1000 * backend.perSecond(Counter.HOP_MICROS) / hops, hops * seconds, kept);
+    }
+  }
+
+  private void learnBlame(
+      BackendObservation backend, boolean failuresCount, Observation fleet, double goalNanos) {
+    double seconds = fleet.seconds() * fleet.coverage();
+    double pagesPerSecond = fleet.pages().perSecond();
+    Latencies blocked = failuresCount ? backend.blocked() : backend.blocked().served();
+    Latencies alsoBlocked = failuresCount ? backend.alsoBlocked() : backend.alsoBlocked().served();
+
+    double bandPages = 0.01 * pagesPerSecond * seconds;
+    double kept = Math.exp(-bandPages / BLAME_PAGES);
+    double part = Math.min(1, fleet.blame(blocked) + fleet.blame(alsoBlocked));
+    urgentBlame.add(part * Math.min(1, fleet.p99Nanos() / goalNanos), bandPages, kept);
+
+    double slow = blocked.perSecondOver(goalNanos) + alsoBlocked.perSecondOver(goalNanos);
+    double harm = TailCostModel.ofSlowPages(Math.min(1, slow / pagesPerSecond));
+    double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio.get());
+    harmPerCubedRatio.add(harm / Math.pow(ratio, 3), seconds, Average.kept(seconds, USUAL_SECONDS));
+  }
+
+  @Override
+  public void exchange(DoubleUnaryOperator exchange) {
+    List.of(homes, copies, speed, slowdowns, surges, usualLookupsPerSecond, harmPerCubedRatio)
+        .forEach(part -> part.exchange(exchange));
+    queuedSeconds = exchange.applyAsDouble(queuedSeconds);
+    foreseenSeconds = exchange.applyAsDouble(foreseenSeconds);
+  }
+}

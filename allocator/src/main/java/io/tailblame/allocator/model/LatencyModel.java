@@ -1,0 +1,225 @@
+package io.tailblame.allocator.model;
+
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Latencies;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Support;
+import java.util.function.DoubleUnaryOperator;
+
+/**
+ * What can be told of a backend from the latency of its fetches: how fast it is when well, how much
+ * slower it is now, and how much it can serve before it queues.
+ *
+ * <p>A slowdown stretches every latency, while a queue adds the same wait to all of them. So the
+ * ratio of the 10th to the 90th percentile tells the two apart. A backend that serves x fetches a
+ * second at s times its usual latency, with no queue, has proved that it could serve x·s when well.
+ * Once it does queue, what it had proved is taken as its ceiling, and its slowdown is read from how
+ * far its throughput falls short of that.
+ */
+public final class LatencyModel implements Inheritable {
+  private static final double ENOUGH_FETCHES = 60;
+  private static final double FEWEST_FETCHES = 8;
+  private static final double LONGEST_WINDOW_SECONDS = 5;
+
+  /** A median within this factor of the usual one is noise. */
+  private static final double CALM = 1.25;
+
+  /** How far the spread may stray from the usual one, beyond sampling noise, with no queue. */
+  private static final double SHAPE_TOLERANCE = 0.2;
+
+  /** A queue that grows or drains can pass for a slowdown, but not this many windows in a row. */
+  private static final int STEADY_WINDOWS = 3;
+
+  /** Until it has been steady for this long, the proof only creeps up, by the factor below. */
+  private static final int SETTLED_WINDOWS = 8;
+
+  private static final double CREEP = 1.1;
+
+  /** Until it is outvoted, the usual latency falls quickly and drifts only slowly up. */
+  private static final double FAST_MEMORY_SECONDS = 2;
+
+  private static final double CALM_MEMORY_SECONDS = 60;
+  private static final double SLOW_MEMORY_SECONDS = 4 * 3600;
+  private static final double PROOF_MEMORY_SECONDS = 7 * 24 * 3600;
+
+  /** The 90th percentile of a normal distribution. */
+  private static final double Z90 = 1.2816;
+
+  private final Support support = new Support();
+
+  private double usualNanos;
+
+  /** The logarithm of the usual 90th percentile over the 10th. */
+  private double usualSpread;
+
+  private double provenPerSecond;
+
+  /** The throughput, when well, at which it last queued; or 0. */
+  private double queuedAtPerSecond;
+
+  private double slowdown = 1;
+  private boolean queueing;
+  private long queuedWindows;
+
+  /** The median latency when raw throughput last raised the proof. */
+  private double provenAtNanos;
+
+  private double lastStretch = 1;
+  private long steadyWindows;
+  private long windowsSinceQueue;
+
+  private double[] window = Latencies.empty();
+  private double windowSeconds;
+  private double windowFailures;
+  private double windowHeldBack;
+
+  /**
+   * Takes an observation. Throughput is believed only if {@code wholeFleet} was heard. Fetches that
+   * were held back while it was {@code paced} count as its queue.
+   */
+  public void learn(BackendObservation backend, double seconds, boolean wholeFleet, boolean paced) {
+    windowHeldBack += paced ? backend.heldBackPerSecond() * seconds : 0;
+    backend.fetchLatency().addTo(window, seconds);
+    windowFailures += backend.perSecond(Counter.FETCH_FAILURES) * seconds;
+    windowSeconds += seconds;
+    var fetches = new Latencies(window);
+    double count = fetches.perSecond();
+    if (count < ENOUGH_FETCHES && windowSeconds < LONGEST_WINDOW_SECONDS) {
+      return;
+    }
+    if (count >= FEWEST_FETCHES) {
+      judge(fetches, wholeFleet);
+    } else if (windowSeconds < CALM_MEMORY_SECONDS) {
+      return;
+    } else {
+      // With next to no fetches, there is no telling that a spell has ended.
+      slowdown = 1;
+      queueing = false;
+    }
+    window = Latencies.empty();
+    windowSeconds = 0;
+    windowFailures = 0;
+    windowHeldBack = 0;
+  }
+
+  /** Returns its median latency when well, or 0 before enough fetches. */
+  public double usualNanos() {
+    return usualNanos;
+  }
+
+  /** Returns how many times its usual time it takes to serve a fetch now, queueing aside. */
+  public double slowdown() {
+    return slowdown;
+  }
+
+  public boolean isQueueing() {
+    return queueing;
+  }
+
+  /** Returns the most fetches a second that it is known to manage when well. */
+  public double provenPerSecond() {
+    return provenPerSecond;
+  }
+
+  /** Returns whether it has queued at about {@link #provenPerSecond}, so can do no more. */
+  boolean hasKnownCeiling() {
+    return queuedAtPerSecond * CALM > provenPerSecond;
+  }
+
+  /** Returns the part of its fetches that take longer than this when well, by a log-normal fit. */
+  double partOver(double nanos) {
+    if (usualNanos == 0) {
+      return 0;
+    }
+    double z = Math.log(nanos / usualNanos) * 2 * Z90 / Math.max(0.1, usualSpread);
+    return 1 / (1 + Math.exp(1.5976 * z + 0.070566 * z * z * z));
+  }
+
+  private void judge(Latencies fetches, boolean wholeFleet) {
+    double count = fetches.perSecond();
+    double median = fetches.quantileNanos(0.5);
+    double spread = Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
+    double calm = CALM * Math.exp(usualSpread / Math.sqrt(count));
+    reviewUsual(count, median, spread, calm);
+    double stretch = median / usualNanos;
+    boolean looksQueued = judgeShape(count, stretch, spread);
+    queueing = looksQueued && stretch > CALM * calm;
+    windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
+    queuedWindows = queueing ? queuedWindows + 1 : 0;
+    double perSecond = count / windowSeconds;
+    provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
+    if (wholeFleet) {
+      prove(perSecond, Math.min(stretch, lastStretch), median);
+    }
+    lastStretch = stretch;
+    if (queueing) {
+      slowdown = Math.max(1, Math.min(stretch, provenPerSecond / perSecond));
+      return;
+    }
+    slowdown = stretch < calm ? 1 : stretch;
+    double memory = stretch < calm ? CALM_MEMORY_SECONDS : SLOW_MEMORY_SECONDS;
+    double news =
+        1 - Average.kept(windowSeconds, stretch * calm < 1 ? FAST_MEMORY_SECONDS : memory);
+    usualNanos *= Math.pow(stretch, news);
+    usualSpread += (spread - usualSpread) * news;
+  }
+
+  /** Starts the usual latency afresh if this window is far quicker, or outvotes it. */
+  private void reviewUsual(double count, double median, double spread, double calm) {
+    if (usualNanos == 0 || median * calm * calm < usualNanos) {
+      takeAsUsual(count, median, spread);
+    } else if (median < calm * usualNanos) {
+      support.agree(count, windowSeconds);
+    } else if (!isFailing(count) && support.isOutvotedBy(count)) {
+      takeAsUsual(count, median, spread);
+      // The queues and slowdowns behind these were judged against the wrong latency.
+      provenPerSecond = 0;
+      queuedAtPerSecond = 0;
+    }
+  }
+
+  private void takeAsUsual(double count, double median, double spread) {
+    usualNanos = median;
+    usualSpread = spread;
+    support.reset(count);
+  }
+
+  private boolean isFailing(double count) {
+    return windowFailures + windowHeldBack > 0.01 * count;
+  }
+
+  /** Counts the windows in a row that look alike, and returns whether this one looks queued. */
+  private boolean judgeShape(double count, double stretch, double spread) {
+    boolean failing = isFailing(count);
+    double tolerance = Math.max(0.25, usualSpread * (SHAPE_TOLERANCE + 2 / Math.sqrt(count)));
+    boolean sameShape = !failing && Math.abs(spread - usualSpread) < tolerance;
+    boolean sameSpeed = stretch < lastStretch * CALM && lastStretch < stretch * CALM;
+    steadyWindows = sameShape ? (sameSpeed ? steadyWindows + 1 : 1) : 0;
+    boolean bunched = !sameShape && (failing || spread < usualSpread);
+    return bunched || (queueing && steadyWindows < STEADY_WINDOWS && stretch > CALM * slowdown);
+  }
+
+  private void prove(double perSecond, double stretch, double medianNanos) {
+    double proof = perSecond * stretch;
+    if (steadyWindows < SETTLED_WINDOWS) {
+      boolean mayCreep = steadyWindows >= STEADY_WINDOWS && windowsSinceQueue > SETTLED_WINDOWS;
+      proof = mayCreep ? Math.min(proof, CREEP * provenPerSecond) : 0;
+    }
+    if (Math.max(perSecond, proof) > provenPerSecond) {
+      provenPerSecond = Math.max(perSecond, proof);
+      provenAtNanos = perSecond > proof ? medianNanos : 0;
+    }
+    // The second case is a queue from a cold start, before the usual latency was known.
+    if (queuedWindows > 1 || provenAtNanos > 4 * usualNanos) {
+      queuedAtPerSecond = provenPerSecond;
+    }
+  }
+
+  @Override
+  public void exchange(DoubleUnaryOperator exchange) {
+    usualNanos = exchange.applyAsDouble(usualNanos);
+    usualSpread = exchange.applyAsDouble(usualSpread);
+    provenPerSecond = exchange.applyAsDouble(provenPerSecond);
+    queuedAtPerSecond = exchange.applyAsDouble(queuedAtPerSecond);
+  }
+}

@@ -1,0 +1,152 @@
+package io.tailblame.allocator.model;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The harm to expect from one backend, as a function of its fetches for each lookup. A harm of 1 is
+ * a p99 that is over the goal all the time.
+ *
+ * <p>Space fills slowly, so it has to be in place before it is needed. The harm is therefore a mean
+ * over the states that the backend may be in while the space lasts: each a slowdown and a rate of
+ * lookups. In each state, fetches do harm if they are more than the backend can serve, or if they
+ * are just slow. Overload is a breach, but with a {@code FetchBudgetController} only the excess
+ * makes slow pages. The present state counts for more when the cache turns over quickly, and when
+ * the spell has already lasted long.
+ *
+ * <p>Three terms need no model, and cover what it gets wrong: the slow pages that the backend has
+ * caused, its present blame, and the mean wait, which settles what nothing else does.
+ */
+public final class TailCostModel {
+  /** The chance of each {@link SpellHistory degree} of traffic over a day with an ordinary peak. */
+  private static final double[] ORDINARY_DAY = {0.70, 0.12, 0.09, 0.05, 0.025, 0.015, 0, 0, 0, 0};
+
+  private static final double ORDINARY_DAY_WEIGHT = 0.3;
+
+  /**
+   * A calm record speaks only for ordinary loads: up to this many times that of a plain cache. Past
+   * that, the guess at a ceiling counts in full.
+   */
+  private static final double ORDINARY = 1.5;
+
+  private static final double SHORTEST_SPELL_SECONDS = 30;
+  private static final double NEGLIGIBLE_CHANCE = 1e-7;
+
+  /** The harm of all pages being slow, on top of the breach itself. */
+  private static final double SLOW_PAGE_WEIGHT = 6;
+
+  private static final double PAST_WEIGHT = 0.2;
+
+  /** The harm of all the blame, with the p99 at the goal. */
+  private static final double BLAME_WEIGHT = 0.02;
+
+  /** The harm of each page's waits adding up to the goal. */
+  private static final double WAIT_WEIGHT = 0.002;
+
+  /** Its load is lookups a second times slowdown: its fetches if all missed and it were well. */
+  private record State(double chance, double load, double partOverGoal) {}
+
+  private final ThroughputCeiling ceiling;
+
+  private final List<State> states = new ArrayList<>();
+  private final BackendModel model;
+  private final FleetForecast outlook;
+  private final double lookupsPerPage;
+  private final double plainRatio;
+  private final double harmPerRatio;
+
+  public TailCostModel(BackendModel model, FleetForecast outlook) {
+    this.model = model;
+    this.outlook = outlook;
+    plainRatio = model.fetchRatioAt(model.plainBytes);
+    ceiling = ThroughputCeiling.of(model, plainRatio);
+    lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
+    double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
+    harmPerRatio =
+        BLAME_WEIGHT * model.urgentBlame.get() / presentRatio
+            + ofWaits(model.speed.usualNanos() * model.speed.slowdown());
+
+    double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), outlook.novelty());
+    double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
+    double presence = spellSeconds / (spellSeconds + outlook.lagSeconds());
+    addPresent(presence, slowdowns);
+    addFuture(1 - presence, slowdowns);
+  }
+
+  public ThroughputCeiling ceiling() {
+    return ceiling;
+  }
+
+  /** Returns the harm of this part of all pages being over the goal, where 1% is a breach. */
+  static double ofSlowPages(double part) {
+    double odds = (part / 0.01) * (part / 0.01);
+    return odds / (1 + odds) + SLOW_PAGE_WEIGHT * part;
+  }
+
+  /** Returns the harm of every lookup waiting this long, the tail aside. */
+  public double ofWaits(double nanos) {
+    return WAIT_WEIGHT * lookupsPerPage * nanos / outlook.goalNanos();
+  }
+
+  public double at(double fetchRatio) {
+    double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
+    double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
+    double ordinaryRatio = Math.min(fetchRatio, ORDINARY * plainRatio);
+    double harm =
+        harmPerRatio * fetchRatio
+            + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio);
+    for (State state : states) {
+      double overload =
+          ceiling.chanceOfOverload(fetchRatio * state.load)
+              - doubt * ceiling.chanceOfOverload(ordinaryRatio * state.load);
+      double excess = 1 - Math.sqrt(Math.sqrt(1 - overload));
+      double overloaded = overload + SLOW_PAGE_WEIGHT * missingPages * excess;
+      double otherwise = ofSlowPages(missingPages * state.partOverGoal);
+      harm += state.chance * (overloaded + (1 - overload) * otherwise);
+    }
+    return harm;
+  }
+
+  /** Returns the part of the time that a guessed ceiling, fully trusted, says it will queue. */
+  public double guessedOverload(double fetchRatio) {
+    return ceiling.measured()
+        ? 0
+        : states.stream()
+            .mapToDouble(state -> state.chance * ceiling.chanceOfOverload(fetchRatio * state.load))
+            .sum();
+  }
+
+  /** Half stays as it is. The other half goes wherever spells at least this bad have gone. */
+  private void addPresent(double chance, double[] slowdowns) {
+    double slowdown = model.speed.slowdown();
+    double lookups = model.lookupsPerSecond.get();
+    add(chance / 2, slowdown, lookups);
+    int least = (int) Math.ceil(SpellHistory.degree(slowdown));
+    double total = Arrays.stream(slowdowns, least, SpellHistory.DEGREES).sum();
+    for (int degree = least; degree < SpellHistory.DEGREES; degree++) {
+      add(
+          chance / 2 * slowdowns[degree] / total,
+          Math.max(slowdown, SpellHistory.multiple(degree)),
+          lookups);
+    }
+  }
+
+  private void addFuture(double chance, double[] slowdowns) {
+    double[] surges = model.surges.forecast(ORDINARY_DAY, ORDINARY_DAY_WEIGHT);
+    for (int surge = 0; surge < SpellHistory.DEGREES; surge++) {
+      double surged = model.usualLookupsPerSecond.get() * SpellHistory.multiple(surge);
+      double lookups = Math.max(model.lookupsPerSecond.get(), surged);
+      for (int degree = 0; degree < SpellHistory.DEGREES; degree++) {
+        add(chance * surges[surge] * slowdowns[degree], SpellHistory.multiple(degree), lookups);
+      }
+    }
+  }
+
+  private void add(double chance, double slowdown, double lookupsPerSecond) {
+    if (chance > NEGLIGIBLE_CHANCE) {
+      double partOverGoal = model.speed.partOver(outlook.goalNanos() / slowdown);
+      states.add(new State(chance, lookupsPerSecond * slowdown, partOverGoal));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.tailblame.allocator.observe;
+
+import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Series;
+import java.util.Collections;
+import java.util.EnumMap;
+import java.util.Map;
+
+/** One backend's part of an {@link Observation}. Immutable once that is made. */
+public final class BackendObservation {
+  /** How many servers report a condition, and the reason that one of them gives. */
+  public record Reported(int servers, String reason) {}
+
+  final Map<Condition, Reported> conditions = new EnumMap<>(Condition.class);
+  final double[] counters = new double[Counter.values().length];
+  final double[][] series = new double[Series.values().length][];
+  double heldBytes;
+  double copyBytes;
+
+  double fetchesInFlight;
+  long feedAgeNanos = -1;
+
+  BackendObservation() {
+    for (Series which : Series.values()) {
+      series[which.index()] = new double[which.length()];
+    }
+  }
+
+  public double perSecond(Counter counter) {
+    return counters[counter.index()];
+  }
+
+  /** Returns the part of its lookups that the page's own server answered, or 0 with none. */
+  public double hitRatio() {
+    double lookups = perSecond(Counter.LOOKUPS);
+    return lookups > 0 ? perSecond(Counter.HITS) / lookups : 0;
+  }
+
+  /** Returns the pages that it held up the longest. {@link Observation#blame} takes these. */
+  public Latencies blocked() {
+    return new Latencies(get(Series.BLOCKED));
+  }
+
+  /** Returns the other pages that waited for it, by how long they did. */
+  public Latencies alsoBlocked() {
+    return new Latencies(get(Series.ALSO_BLOCKED));
+  }
+
+  public Latencies fetchLatency() {
+    return new Latencies(get(Series.FETCH_LATENCY));
+  }
+
+  /** Returns the lookups a second that failed with no fetch to blame, as held-back ones do. */
+  public double heldBackPerSecond() {
+    return Math.max(0, perSecond(Counter.FAILED_LOOKUPS) - perSecond(Counter.FETCH_FAILURES));
+  }
+
+  /** Returns {@link #heldBackPerSecond} as a part of all the fetches that were wanted. */
+  public double heldPart() {
+    double held = heldBackPerSecond();
+    return held > 0 ? held / (held + perSecond(Counter.FETCHES)) : 0;
+  }
+
+  /** Returns the capacity that it occupies on the mean server. */
+  public double heldBytes() {
+    return heldBytes;
+  }
+
+  /** Returns the part of {@link #heldBytes} that holds copies. */
+  public double copyBytes() {
+    return copyBytes;
+  }
+
+  /** Returns the fleet's outstanding fetches, as each server last reported. */
+  public double fetchesInFlight() {
+    return fetchesInFlight;
+  }
+
+  /** Returns the oldest feed evidence of any heard server, or a negative number with no feed. */
+  public long feedAgeNanos() {
+    return feedAgeNanos;
+  }
+
+  public Map<Condition, Reported> conditions() {
+    return Collections.unmodifiableMap(conditions);
+  }
+
+  void report(Condition condition, String reason) {
+    Reported before = conditions.getOrDefault(condition, new Reported(0, reason));
+    conditions.put(condition, new Reported(before.servers() + 1, before.reason()));
+  }
+
+  public double[] get(Series which) {
+    return series[which.index()];
+  }
+}

@@ -1,0 +1,107 @@
+package io.tailblame.allocator.observe;
+
+import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Counts;
+import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.internal.stats.Measurements;
+import io.tailblame.internal.stats.Series;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Adds servers up into one {@link Observation}. */
+final class FleetSum {
+  private static final List<Series> SERIES = List.of(Series.values());
+
+  private final double[] pages = new double[LatencyScale.BUCKETS];
+  private final double[] blockedByPeers = new double[LatencyScale.BUCKETS];
+  private final double[] blockedOutside = new double[LatencyScale.BUCKETS];
+  private final Map<String, BackendObservation> backends = new HashMap<>();
+  private int heard;
+  private int unheard;
+  private int neverHeard;
+  private double heardPages;
+  private double unheardPages;
+  private double failedPages;
+  private double ageSeconds;
+  private double capacityBytes;
+
+  /** Adds what one server did between two reports, and returns its pages a second. */
+  double add(Measurements from, Measurements to, long ageNanos) {
+    double perSecond = 1e9 / (to.nanos() - from.nanos());
+    heard++;
+    ageSeconds += ageNanos / 1e9;
+    capacityBytes += (double) to.capacityBytes();
+    failedPages += Math.max(0, to.failedPages() - from.failedPages()) * perSecond;
+    addGrowth(blockedByPeers, from.blockedByPeers(), to.blockedByPeers(), perSecond);
+    addGrowth(blockedOutside, from.blockedOutside(), to.blockedOutside(), perSecond);
+    to.backends().forEach((name, now) -> add(name, from.backends().get(name), now, perSecond));
+    double itsPages = addGrowth(pages, from.pages(), to.pages(), perSecond);
+    heardPages += itsPages;
+    return itsPages;
+  }
+
+  /** Adds a server that is not heard. One that never gave a rate is taken to be average. */
+  void addUnheard(double lastPagesPerSecond) {
+    unheard++;
+    unheardPages += lastPagesPerSecond;
+    neverHeard += lastPagesPerSecond == 0 ? 1 : 0;
+  }
+
+  Observation finish(double seconds) {
+    int servers = Math.max(1, heard);
+    double allPages = heardPages + unheardPages + heardPages * neverHeard / servers;
+    double coverage =
+        heardPages > 0 ? heardPages / allPages : heard / Math.max(1.0, heard + unheard);
+    double toFleet = coverage > 0 ? 1 / coverage : 0;
+    for (BackendObservation backend : backends.values()) {
+      scale(backend.counters, toFleet);
+      for (Series which : SERIES) {
+        scale(backend.get(which), which.isCumulative() ? toFleet : 1.0 / servers);
+      }
+      backend.fetchesInFlight *= toFleet;
+      backend.heldBytes /= servers;
+      backend.copyBytes /= servers;
+    }
+    return new Observation(
+        seconds,
+        heard + unheard,
+        heard,
+        coverage,
+        ageSeconds / servers,
+        capacityBytes / servers,
+        new Latencies(scale(pages, toFleet)),
+        failedPages * toFleet,
+        new Latencies(scale(blockedByPeers, toFleet)),
+        new Latencies(scale(blockedOutside, toFleet)),
+        backends);
+  }
+
+  private void add(
+      String name, @Nullable BackendMeasurements from, BackendMeasurements to, double perSecond) {
+    BackendObservation sum = backends.computeIfAbsent(name, unused -> new BackendObservation());
+    BackendMeasurements base = from != null && from.opening() == to.opening() ? from : null;
+    addGrowth(sum.counters, base == null ? Counts.NONE : base.counters(), to.counters(), perSecond);
+    for (Series which : SERIES) {
+      Counts before = base != null && which.isCumulative() ? base.get(which) : Counts.NONE;
+      addGrowth(sum.get(which), before, to.get(which), which.isCumulative() ? perSecond : 1);
+    }
+    sum.heldBytes += (double) to.usage().heldBytes();
+    sum.copyBytes += (double) to.usage().copyBytes();
+
+    sum.fetchesInFlight += (double) to.fetchesInFlight();
+    sum.feedAgeNanos = Math.max(sum.feedAgeNanos, to.feedAgeNanos());
+    to.conditions().forEach(sum::report);
+  }
+
+  private static double addGrowth(double[] sums, Counts from, Counts to, double weight) {
+    return to.addGrowthTo(sums, from, weight);
+  }
+
+  private static double[] scale(double[] values, double factor) {
+    Arrays.setAll(values, i -> values[i] * factor);
+    return values;
+  }
+}

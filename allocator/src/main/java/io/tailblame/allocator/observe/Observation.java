@@ -1,0 +1,53 @@
+package io.tailblame.allocator.observe;
+
+import io.tailblame.internal.stats.Counter;
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The fleet since the last observation. Rates are for the whole fleet, scaled up to cover servers
+ * that were not heard, and sizes are for the mean server. Immutable.
+ *
+ * @param seconds the time since the last observation
+ * @param serversKnown those that have reported and are not yet forgotten
+ * @param serversHeard those whose reports are in this observation
+ * @param coverage the heard servers' part of the fleet's pages, from 0 to 1
+ * @param ageSeconds how old the heard servers' reports are, on average
+ * @param capacityBytes the mean server's cache
+ */
+public record Observation(
+    double seconds,
+    int serversKnown,
+    int serversHeard,
+    double coverage,
+    double ageSeconds,
+    double capacityBytes,
+    Latencies pages,
+    double failedPagesPerSecond,
+    Latencies blockedByPeers,
+    Latencies blockedOutside,
+    Map<String, BackendObservation> backends) {
+  public Observation {
+    backends = Collections.unmodifiableMap(new TreeMap<>(backends));
+  }
+
+  /** Returns the bytes a second that arrive for a backend on the mean server. */
+  public double fillPerSecond(BackendObservation backend) {
+    return backend.perSecond(Counter.FILLED_BYTES) / serversKnown;
+  }
+
+  /** Returns whether enough of the fleet was heard for a backend's throughput to be believed. */
+  public boolean isMostlyHeard() {
+    return coverage > 0.75;
+  }
+
+  public double p99Nanos() {
+    return pages.quantileNanos(0.99);
+  }
+
+  /** Returns the part of the pages ranked p98.5 to p99.5 that are among {@code blocked}. */
+  public double blame(Latencies blocked) {
+    return pages.tailShare(blocked);
+  }
+}

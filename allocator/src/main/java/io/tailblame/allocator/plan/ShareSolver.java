@@ -1,0 +1,116 @@
+package io.tailblame.allocator.plan;
+
+import io.tailblame.allocator.model.MarginalValue;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One step's terms for every backend. The servers' stores decide who holds what, by the cost of a
+ * miss and within the bounds. Selling the cache to the {@link MarginalValue}s foretells where that
+ * will end, and sets the space for copies. Each array holds parts of the cache, by backend.
+ */
+final class ShareSolver {
+  /** Reports this old halve the pace. */
+  private static final double STALE_SECONDS = 10;
+
+  final double[] ideal;
+
+  private final List<ShareBounds> claims;
+  private final double[] copies;
+  private final double[] least;
+  private final double[] most;
+  private final double[] shares;
+  private final double[] costs;
+  private final double dearest;
+  private final double price;
+
+  ShareSolver(List<ShareBounds> claims, Observation observation) {
+    this.claims = claims;
+    int count = claims.size();
+    Stream<MarginalValue.Lot> homeLots = claims.stream().map(ShareBounds::homeLot);
+    List<MarginalValue.Lot> lots =
+        Stream.concat(homeLots, claims.stream().map(ShareBounds::copyLot)).toList();
+    MarginalValue.Sold outcome = MarginalValue.sell(lots, 1);
+    double[] sold = outcome.sizes();
+    price = outcome.price();
+    ideal = each(i -> Math.min(claims.get(i).rule.ceiling(), sold[i] + sold[count + i]));
+
+    double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
+    copies = each(i -> claims.get(i).copiesToward(sold[count + i], pace * observation.seconds()));
+
+    double seconds = pace * (observation.seconds() + observation.ageSeconds());
+    boolean floorWaits = claims.stream().anyMatch(ShareBounds::awaitsIdleFloor);
+    double[] bearable = each(i -> claims.get(i).bearable(seconds, copies[i], floorWaits));
+    least = each(i -> Math.max(bearable[i], claims.get(i).rule.floor()));
+    // If floors ask for more than donors can bear in one step, the floors wait.
+    cutToWhole(least, i -> bearable[i]);
+    cutToWhole(least, i -> claims.get(i).granted());
+    most = each(i -> Math.max(least[i], claims.get(i).most(copies[i])));
+
+    shares =
+        each(i -> Math.max(least[i], Math.min(ideal[i], claims.get(i).reach(pace) + copies[i])));
+    cutToWhole(shares, i -> least[i]);
+    // Space that is not about to be filled goes to who will want it, and then to all alike.
+    fillToWhole(shares, i -> ideal[i]);
+    fillToWhole(shares, i -> claims.get(i).rule.ceiling());
+    fillToWhole(ideal, i -> shares[i]);
+
+    costs = each(i -> claims.get(i).missCost());
+    dearest = Arrays.stream(costs).max().orElse(0) + Double.MIN_NORMAL;
+  }
+
+  Share share(int backend) {
+    ShareBounds claim = claims.get(backend);
+    int all = Split.millionths(shares[backend]);
+    var terms =
+        new Terms(
+            Math.min(all, Split.millionths(least[backend])),
+            Math.min(Share.WHOLE, Split.millionths(most[backend])),
+            relative(costs[backend]));
+    return new Share(
+        all,
+        Math.min(all, Split.millionths(copies[backend])),
+        claim.pooled,
+        claim.isWorthPrefetching(price),
+        terms);
+  }
+
+  /** Returns the cost of a backend's miss, over that of the fleet's mean miss. */
+  double costOverMean(int backend) {
+    double misses = claims.stream().mapToDouble(ShareBounds::fetchesPerSecond).sum();
+    double harm = Arrays.stream(each(i -> costs[i] * claims.get(i).fetchesPerSecond())).sum();
+    return harm > 0 ? costs[backend] * misses / harm : 1;
+  }
+
+  private float relative(double cost) {
+    float part = (float) (cost / dearest);
+    return part > Terms.LEAST_COST ? Math.min(Terms.MOST_COST, part) : Terms.LEAST_COST;
+  }
+
+  private void cutToWhole(double[] parts, IntToDoubleFunction limit) {
+    approach(parts, i -> Math.min(parts[i], limit.applyAsDouble(i)));
+  }
+
+  private void fillToWhole(double[] parts, IntToDoubleFunction limit) {
+    approach(parts, i -> Math.max(parts[i], limit.applyAsDouble(i)));
+  }
+
+  /** Moves every part the same fraction of the way to its goal, until they add up to the whole. */
+  private void approach(double[] parts, IntToDoubleFunction goal) {
+    double[] goals = each(goal);
+    double sum = Arrays.stream(parts).sum();
+    double gap = Arrays.stream(goals).sum() - sum;
+    double fraction = gap == 0 ? 0 : Math.max(0, Math.min(1, (1 - sum) / gap));
+    Arrays.setAll(parts, i -> parts[i] + fraction * (goals[i] - parts[i]));
+  }
+
+  private double[] each(IntToDoubleFunction value) {
+    return IntStream.range(0, claims.size()).mapToDouble(value).toArray();
+  }
+}

@@ -1,0 +1,156 @@
+package io.tailblame.allocator.plan;
+
+import io.tailblame.allocator.model.FleetForecast;
+import io.tailblame.allocator.model.FleetModel;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Allocation.Mode;
+import io.tailblame.policy.Share;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@code tail-blame} policy: space goes where it removes the most harm to the tail.
+ *
+ * <p>Each step has three parts. It learns about each backend ({@code BackendModel}). It works out
+ * the {@code TailCostModel} of one more miss there, and the bounds that the backend's space must
+ * keep to ({@link ShareBounds}). And it sets those out as terms ({@link ShareSolver}). Each
+ * server's store then keeps the entries that save the most harm for each byte, so it is the store
+ * that picks the donors.
+ */
+public final class TailBlame implements Allocator {
+  /** If no share would move by this much, it is not worth a new policy on every server's disk. */
+  private static final int LEAST_MOVE_MILLIONTHS = 50;
+
+  /** Nor is it if no cost would change by this factor. */
+  private static final double LEAST_COST_CHANGE = 1.05;
+
+  private final AllocatorSettings settings;
+  private final FleetModel fleet;
+
+  public TailBlame(AllocatorSettings settings) {
+    this.settings = settings;
+    this.fleet = new FleetModel((double) settings.goalNanos());
+  }
+
+  @Override
+  public Decision step(Observation observation, Allocation current) {
+    var split = new Split(settings, observation, current);
+    if (split.size() == 0) {
+      return Decision.keep(current);
+    }
+    if (observation.pages().perSecond() * observation.seconds() * observation.capacityBytes()
+        <= 0) {
+      return withoutNews(split, current);
+    }
+    FleetForecast outlook =
+        fleet.learn(observation, split.names(), current.fetchBudgets().keySet());
+    List<ShareBounds> claims = new ArrayList<>();
+    for (String name : split.names()) {
+      Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);
+      var claim =
+          new ShareBounds(
+              fleet.of(name), settings.rule(name), settings.mayPool(name), share, outlook);
+      claim.foresee(observation.seconds());
+      claims.add(claim);
+    }
+    var sale = new ShareSolver(claims, observation);
+    Allocation sold = split.allocation(Mode.LENDING, sale::share);
+    Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
+    return explain(split, claims, sale, current, next);
+  }
+
+  @Override
+  public byte[] learned() {
+    return fleet.toBytes();
+  }
+
+  @Override
+  public void restore(byte[] learned) {
+    if (learned.length > 0) {
+      fleet.restore(learned);
+    }
+  }
+
+  /** Keeps the split in force, unless there is none yet or it breaks the operator's rules. */
+  private Decision withoutNews(Split split, Allocation current) {
+    if (isLawful(split, current)) {
+      return Decision.keep(current);
+    }
+    double[] shares =
+        split.fit(covers(split, current) ? split.parts(current) : split.configured(), 1);
+    Allocation next = split.fixed(Mode.LENDING, shares);
+    return new Decision(
+        next, split.moves(current, next, i -> "set by the configuration"), Map.of());
+  }
+
+  private static Decision explain(
+      Split split,
+      List<ShareBounds> claims,
+      ShareSolver sale,
+      Allocation current,
+      Allocation next) {
+    List<Decision.Move> moves = new ArrayList<>();
+    Map<String, Integer> ideal = new HashMap<>();
+    Map<String, Double> cuts = new HashMap<>();
+    for (int i = 0; i < split.size(); i++) {
+      String name = split.names().get(i);
+      int from = Split.millionths(current, name);
+      int to = Split.millionths(next, name);
+      if (from != to || claims.get(i).isBeyondHelp()) {
+        String reason =
+            claims.get(i).reason(Split.part(from), Split.part(to), sale.costOverMean(i));
+        moves.add(new Decision.Move(name, from, to, reason));
+      }
+      ideal.put(name, Split.millionths(sale.ideal[i]));
+      cuts.put(name, claims.get(i).cutAtTwiceTheSpace());
+    }
+    return new Decision(next, moves, ideal, cuts);
+  }
+
+  private static boolean covers(Split split, Allocation allocation) {
+    return allocation.mode() == Mode.LENDING
+        && allocation.shares().keySet().containsAll(split.names());
+  }
+
+  private boolean isLawful(Split split, Allocation allocation) {
+    return covers(split, allocation)
+        && allocation.shares().entrySet().stream()
+            .allMatch(e -> isLawful(e.getKey(), e.getValue()));
+  }
+
+  private boolean isLawful(String name, Share share) {
+    BackendRule rule = settings.rule(name);
+    return share.pooled() == settings.mayPool(name)
+        && share.millionths() >= Split.millionths(rule.floor())
+        && share.millionths() <= Split.millionths(rule.ceiling())
+        && share.terms().leastMillionths() >= Split.millionths(rule.floor())
+        && share.terms().mostMillionths() <= Split.millionths(rule.ceiling());
+  }
+
+  private static boolean isNear(Allocation one, Allocation other) {
+    return one.shares().entrySet().stream()
+        .allMatch(entry -> isNear(entry.getValue(), other.shares().get(entry.getKey())));
+  }
+
+  private static boolean isNear(Share one, @Nullable Share other) {
+    return other != null
+        && one.prefetched() == other.prefetched()
+        && isNear(one.millionths(), other.millionths())
+        && isNear(one.copyMillionths(), other.copyMillionths())
+        && isNear(one.terms().leastMillionths(), other.terms().leastMillionths())
+        && isNear(one.terms().mostMillionths(), other.terms().mostMillionths())
+        && isAlike(one.terms().missCost(), other.terms().missCost());
+  }
+
+  private static boolean isNear(int millionths, int other) {
+    return Math.abs(millionths - other) < LEAST_MOVE_MILLIONTHS;
+  }
+
+  private static boolean isAlike(float cost, float other) {
+    return Math.max(cost, other) < LEAST_COST_CHANGE * Math.min(cost, other);
+  }
+}
