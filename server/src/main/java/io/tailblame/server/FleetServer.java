@@ -107,7 +107,7 @@ final class FleetServer {
     ChangeFeed feed =
         switch (plan.route()) {
           case NONE -> null;
-          case RELAY -> Objects.requireNonNull(relays).feed(plan.feedName());
+          case RELAY -> Objects.requireNonNull(relays).feed(name).of(plan.connector().dataset());
           case DIRECT -> plan.connector().openFeed(wiring);
         };
     engine.addBackend(plan.config().settings(source).withFeed(feed));

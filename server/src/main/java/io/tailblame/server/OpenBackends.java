@@ -1,6 +1,5 @@
 package io.tailblame.server;
 
-import io.tailblame.data.Key;
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
@@ -17,12 +16,7 @@ final class OpenBackends implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenBackends.class);
 
   /** A backend of the file, checked in full. */
-  record Plan(BackendConfig config, Connector connector, FeedRoute route) {
-    /** Names its feed at a relay, so that a feed of other data never renews its entries. */
-    String feedName() {
-      return config.name() + "@" + Long.toHexString(Key.of(connector.dataset()).hash());
-    }
-  }
+  record Plan(BackendConfig config, Connector connector, FeedRoute route) {}
 
   /** Puts a backend to use, and gives the wiring whatever undoes that. */
   @FunctionalInterface

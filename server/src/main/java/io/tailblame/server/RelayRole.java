@@ -11,7 +11,6 @@ import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.server.status.RelayStatus;
 import io.tailblame.source.Changes;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -47,12 +46,9 @@ final class RelayRole implements Role {
           wiring.own(Mirror.follow(name, plan.connector().openFeed(wiring), node.scheduler()));
       mirrors.put(name, mirror);
       wiring.own(() -> mirrors.remove(name));
-      // An embedded server has no fleet file, and asks by the name alone.
-      for (String offered : List.of(plan.feedName(), name)) {
-        server.offer(offered, mirror);
-        wiring.own(() -> server.withdraw(offered));
-      }
-      LOG.info("Relaying the feed of {}", plan.feedName());
+      server.offer(name, plan.connector().dataset(), mirror);
+      wiring.own(() -> server.withdraw(name));
+      LOG.info("Relaying the feed of {}", name);
     }
   }
 

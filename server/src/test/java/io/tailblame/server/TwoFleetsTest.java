@@ -104,7 +104,7 @@ class TwoFleetsTest {
     start(new RelayCommand(), "staging", "controllers: [" + freePort() + relays, "", taken);
     server("production", "controllers: [" + freePort() + relays, 0);
 
-    eventually(() -> log.text().matches("(?s).*feed.* link to \\S+: " + REFUSED + ".*"));
+    eventually(() -> log.text().matches("(?s).*changes link to \\S+: " + REFUSED + ".*"));
   }
 
   private void assertKeptApart(RawClient production) {

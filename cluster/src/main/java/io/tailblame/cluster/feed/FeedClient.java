@@ -1,12 +1,14 @@
 package io.tailblame.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.feed.FeedCodec.Answer;
 import io.tailblame.cluster.feed.FeedCodec.Poll;
 import io.tailblame.cluster.feed.Inquiry.Caller;
+import io.tailblame.cluster.feed.Inquiry.Reset;
 import io.tailblame.cluster.feed.Inquiry.Subject;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
@@ -15,6 +17,7 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -23,16 +26,21 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the feeds of {@link FeedServer}s that all offer the same backends. Any thread may call it;
  * its state belongs to one event loop, where its futures complete.
  *
- * <p>It keeps a link to each server, and polls made together travel in one frame. Each backend
- * sticks to one server, at first a random one, because a move can cost a fresh start. It moves when
- * that server fails, gives old evidence or is slow.
+ * <p>It keeps a link to each server, and polls made together travel in one frame. It holds the
+ * servers in a random order, and reads from the first. A backend moves on when that server fails,
+ * gives old evidence or is slow, and tries the first again every few seconds. So a server that has
+ * restarted or paused gets its share of readers back.
+ *
+ * <p>A reset empties a cache, so it is passed on only once no server can go on from the position.
  *
  * <p>A slow poll is repeated on the next server, and the first answer wins. But the slowness may be
  * this process's own, and then repeats would feed it. So "slow" is measured against the last answer
@@ -40,7 +48,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * a poll is not repeated while its server is answering earlier ones, and no more than two work on
  * it at once.
  */
-@SuppressWarnings("FutureReturnValueIgnored") // Timers are never cancelled.
+@SuppressWarnings("FutureReturnValueIgnored") // Only the watch is ever cancelled.
 public final class FeedClient implements AutoCloseable {
   /** Both leave time to get fresh evidence elsewhere before a lease runs out. */
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(350);
@@ -49,6 +57,11 @@ public final class FeedClient implements AutoCloseable {
 
   /** Polls are gathered for this long, so that a round of them shares one frame. */
   private static final long GATHER_MILLIS = 1;
+
+  private static final long RETURN_NANOS = SECONDS.toNanos(5);
+
+  /** How long a reset waits for a silent server, and the oldest evidence that is better than it. */
+  private static final long RESET_PATIENCE_NANOS = SECONDS.toNanos(2);
 
   private static final long WATCH_MILLIS = 100;
   private static final int MAX_DOUBLINGS = 4;
@@ -64,11 +77,12 @@ public final class FeedClient implements AutoCloseable {
   private final Queue<Call> calls = new ArrayBlockingQueue<>(FeedCodec.MAX_POLLS);
   private final AtomicBoolean gathering = new AtomicBoolean();
   private final List<Server> servers = new ArrayList<>();
-  private final Map<String, Server> routes = new HashMap<>();
+  private final Map<Topic, Server> routes = new HashMap<>();
   private final Map<Subject, Inquiry> open = new HashMap<>();
   private long lastId;
   private long roundTripNanos;
-  private boolean watching;
+  private long returnedNanos = Clock.SYSTEM.nanos();
+  private @Nullable Future<?> watch;
 
   /** Starts to dial, and returns at once. Polls fail while no server can be reached. */
   public FeedClient(Network network, List<Address> addresses) {
@@ -77,21 +91,45 @@ public final class FeedClient implements AutoCloseable {
     this.dialer = network.dial(loop, addresses, FeedCodec.PROTOCOL, "reader", new Handler());
   }
 
-  /** Returns the feed that is offered under a backend's name. */
+  /**
+   * Returns the feed that is offered under a backend's name. If it is given to a source that has a
+   * dataset, it fails unless the server follows the same.
+   */
   public ChangeFeed feed(String backend) {
-    return since -> {
+    return new Feed(Topic.of(backend, ""));
+  }
+
+  private final class Feed implements ChangeFeed {
+    private final Topic topic;
+
+    Feed(Topic topic) {
+      this.topic = topic;
+    }
+
+    @Override
+    public CompletableFuture<Changes> changesSince(@Nullable Position since) {
       Caller caller = new Caller(new CompletableFuture<>(), Clock.SYSTEM.nanos());
-      if (loop.isShuttingDown() || !calls.offer(new Call(new Subject(backend, since), caller))) {
+      if (loop.isShuttingDown() || !calls.offer(new Call(new Subject(topic, since), caller))) {
         caller.fail("the feed client is closed or too far behind");
       } else if (gathering.compareAndSet(false, true)) {
-        loop.schedule(this::takeCalls, GATHER_MILLIS, MILLISECONDS);
+        loop.schedule(FeedClient.this::takeCalls, GATHER_MILLIS, MILLISECONDS);
       }
       return caller.result();
-    };
+    }
+
+    @Override
+    public ChangeFeed of(String dataset) {
+      return topic.dataset() == 0 ? new Feed(Topic.of(topic.backend(), dataset)) : this;
+    }
   }
 
   private void takeCalls() {
     gathering.set(false);
+    long nowNanos = Clock.SYSTEM.nanos();
+    if (nowNanos - returnedNanos > RETURN_NANOS) {
+      returnedNanos = nowNanos;
+      routes.clear();
+    }
     for (Call call = calls.poll(); call != null; call = calls.poll()) {
       Inquiry inquiry = open.computeIfAbsent(call.subject(), Inquiry::new);
       inquiry.join(call.caller());
@@ -106,29 +144,34 @@ public final class FeedClient implements AutoCloseable {
   private void poll(Inquiry inquiry) {
     Server server = servers.isEmpty() ? null : route(inquiry);
     if (server == null || server.waiting.size() >= FeedCodec.MAX_POLLS) {
-      open.remove(inquiry.subject);
-      inquiry.fail(server == null ? "no link to " + addresses : "too many polls are unanswered");
+      giveUp(inquiry, server == null ? "no link to " + addresses : "too many polls are unanswered");
       return;
     }
     inquiry.polls++;
     inquiry.lastPollId = ++lastId;
     inquiry.lastSentNanos = Clock.SYSTEM.nanos();
     server.waiting.put(lastId, new Sent(inquiry, inquiry.lastSentNanos));
-    server.unsent.add(new Poll(lastId, inquiry.subject.backend(), inquiry.subject.since()));
+    server.unsent.add(new Poll(lastId, inquiry.subject.topic(), inquiry.subject.since()));
   }
 
   private void flush() {
     servers.forEach(Server::flush);
-    if (!watching && !open.isEmpty()) {
-      watching = true;
-      loop.schedule(this::repeatSlowPolls, WATCH_MILLIS, MILLISECONDS);
+    if (watch == null && !open.isEmpty()) {
+      watch = loop.schedule(this::repeatSlowPolls, WATCH_MILLIS, MILLISECONDS);
+    } else if (watch != null && open.isEmpty()) {
+      watch.cancel(false);
+      watch = null;
     }
   }
 
   private void repeatSlowPolls() {
-    watching = false;
+    watch = null;
     long nowNanos = Clock.SYSTEM.nanos();
     for (Inquiry inquiry : List.copyOf(open.values())) {
+      if (inquiry.reset != null && nowNanos - inquiry.reset.nanos() > RESET_PATIENCE_NANOS) {
+        giveUp(inquiry, "");
+        continue;
+      }
       long backoffNanos = SLOW_NANOS << Math.min(inquiry.polls - 1, MAX_DOUBLINGS);
       long patienceNanos = Math.max(backoffNanos, 2 * roundTripNanos);
       if (nowNanos - inquiry.lastSentNanos <= patienceNanos) {
@@ -152,21 +195,30 @@ public final class FeedClient implements AutoCloseable {
   }
 
   private Server route(Inquiry inquiry) {
-    return routes.computeIfAbsent(inquiry.subject.backend(), backend -> servers.get(0));
+    return routes.computeIfAbsent(inquiry.subject.topic(), topic -> servers.get(0));
   }
 
   private void leave(Server server, Inquiry inquiry) {
     if (!servers.isEmpty()) {
       Server next = servers.get((servers.indexOf(server) + 1) % servers.size());
-      routes.replace(inquiry.subject.backend(), server, next);
+      routes.replace(inquiry.subject.topic(), server, next);
     }
   }
 
   private void answered(Server by, Sent sent, Changes changes) {
     Inquiry inquiry = sent.inquiry();
-    if (open.remove(inquiry.subject, inquiry)) {
+    if (changes.from() == null && inquiry.subject.since() != null) {
+      if (inquiry.reset == null) {
+        inquiry.reset = new Reset(by.link, changes, Clock.SYSTEM.nanos());
+      }
+      refused(by, inquiry, "");
+    } else if (inquiry.reset != null
+        && !changes.more()
+        && changes.ageNanos() > RESET_PATIENCE_NANOS) {
+      refused(by, inquiry, ""); // It is cut off from the backend, and has yet to hear of the gap.
+    } else if (open.remove(inquiry.subject, inquiry)) {
       roundTripNanos = Math.min(Clock.SYSTEM.nanos() - sent.nanos(), SLOW_NANOS << MAX_DOUBLINGS);
-      routes.put(inquiry.subject.backend(), by);
+      routes.put(inquiry.subject.topic(), by);
       if (!changes.more() && changes.ageNanos() > OLD_EVIDENCE_NANOS - roundTripNanos) {
         leave(by, inquiry);
       }
@@ -179,13 +231,33 @@ public final class FeedClient implements AutoCloseable {
     if (!inquiry.equals(open.get(inquiry.subject))) {
       return;
     }
-    leave(by, inquiry);
-    if (++inquiry.refusals >= servers.size() + (servers.contains(by) ? 0 : 1)) {
-      open.remove(inquiry.subject);
-      inquiry.fail(reason);
+    inquiry.refusals++;
+    inquiry.refusedBy.add(by.link);
+    Server next =
+        servers.stream()
+            .filter(server -> !inquiry.refusedBy.contains(server.link))
+            .findFirst()
+            .orElse(null);
+    if (next == null) {
+      giveUp(inquiry, reason);
     } else if (inquiry.refusals == inquiry.polls) {
+      routes.put(inquiry.subject.topic(), next);
       poll(inquiry);
     }
+  }
+
+  /** Passes on a reset if there was one, and stays with the server that gave it. */
+  private void giveUp(Inquiry inquiry, String reason) {
+    open.remove(inquiry.subject);
+    Reset reset = inquiry.reset;
+    if (reset == null) {
+      inquiry.fail(reason);
+      return;
+    }
+    servers.stream()
+        .filter(server -> server.link.equals(reset.from()))
+        .forEach(server -> routes.put(inquiry.subject.topic(), server));
+    inquiry.answer(reset.changes(), reset.nanos());
   }
 
   @Override
@@ -195,6 +267,7 @@ public final class FeedClient implements AutoCloseable {
 
   private static final class Server {
     final Link link;
+    final FeedCodec codec = new FeedCodec();
     final Map<Long, Sent> waiting = new HashMap<>();
     final List<Poll> unsent = new ArrayList<>();
     long heardNanos = Clock.SYSTEM.nanos();
@@ -209,9 +282,14 @@ public final class FeedClient implements AutoCloseable {
       return heardNanos - sinceNanos >= 0 && newestAnsweredId < inquiry.lastPollId;
     }
 
+    @Nullable Position asked(long id) {
+      Sent sent = waiting.get(id);
+      return sent == null ? null : sent.inquiry().subject.since();
+    }
+
     void flush() {
       if (!unsent.isEmpty()) {
-        link.send(48 * unsent.size(), out -> FeedCodec.writePolls(out, unsent));
+        link.send(8 * unsent.size(), out -> codec.writePolls(out, unsent));
         unsent.clear();
       }
     }
@@ -228,7 +306,7 @@ public final class FeedClient implements AutoCloseable {
     public void received(Link link, ByteBuf frame) {
       Server server = server(link);
       server.heardNanos = Clock.SYSTEM.nanos();
-      for (Answer answer : FeedCodec.readAnswers(frame)) {
+      for (Answer answer : FeedCodec.readAnswers(frame, server::asked)) {
         Sent sent = server.waiting.remove(answer.id());
         server.newestAnsweredId = Math.max(server.newestAnsweredId, answer.id());
         Changes changes = answer.changes();

@@ -1,129 +1,268 @@
 package io.tailblame.cluster.feed;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Wire;
-import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The feed's messages. A frame holds a list of polls one way, and a list of answers the other. */
+/**
+ * The feed's messages. A frame holds a list of polls one way, and a list of answers the other.
+ *
+ * <p>A poll gives only how it differs from the link's last one for its topic, and an answer how it
+ * differs from its poll. A backend with no changes costs about 3 bytes one way and 5 the other. An
+ * instance keeps that state for one end of one link, for one thread at a time.
+ */
 final class FeedCodec {
-  static final Protocol PROTOCOL = new Protocol("feed", 1, 16 << 20);
+  static final Protocol PROTOCOL = new Protocol("changes", 1, 16 << 20);
 
   /** The most polls or answers in a frame, and the most that may be unanswered on a link. */
   static final int MAX_POLLS = 4096;
 
+  /** The most topics that one link may name. */
+  static final int MAX_TOPICS = 4096;
+
   /** The most keys in an answer, which bounds what reading one can allocate. */
   static final int MAX_KEYS = 1 << 18;
 
-  /**
-   * Answers are added to a frame until it has this many bytes: far under {@link #MAX_KEYS} keys.
-   */
-  static final int FULL_FRAME_BYTES = 32 << 10;
+  /** Answers are added to a frame until it has this many bytes, and so at most as many keys. */
+  static final int FULL_FRAME_BYTES = MAX_KEYS;
 
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
-  private static final int ANSWER_OVERHEAD_BYTES = 64;
+  private static final int ANSWER_OVERHEAD_BYTES = 32;
   private static final int MAX_ANSWER_BYTES = PROTOCOL.maxFrameBytes() / 2;
 
-  record Poll(long id, String backend, @Nullable Position since) {}
+  // How a poll gives its position.
+  private static final int NO_POSITION = 0;
+  private static final int UNMOVED = 1;
+  private static final int MOVED = 2;
+  private static final int NEW_EPOCH = 3;
+
+  // The kinds of answer.
+  private static final int FAILED = 0;
+  private static final int RESET = 1;
+  private static final int CURRENT = 2;
+  private static final int MORE = 3;
+
+  /** An age is sent in whole milliseconds, rounded up, and one this great as no evidence. */
+  private static final int MAX_AGE_MILLIS = Integer.MAX_VALUE;
+
+  record Poll(long id, Topic topic, @Nullable Position since) {}
 
   /** Holds the changes, or else the reason why there are none. */
   record Answer(long id, @Nullable Changes changes, String failure) {
-    /** Returns an answer that fits a frame. One that would not tells the reader to start afresh. */
-    static Answer of(long id, Changes changes) {
-      Answer whole = new Answer(id, changes, "");
-      return changes.keys().size() <= MAX_KEYS && whole.maxBytes() <= MAX_ANSWER_BYTES
-          ? whole
-          : new Answer(id, Changes.startAt(changes.to()), "");
+    /** Returns an answer that fits its poll and a frame, or else a reset. */
+    static Answer of(Poll poll, Changes changes) {
+      Position since = poll.since();
+      Position to = changes.to();
+      if (since == null || !since.equals(changes.from()) || !to.covers(since)) {
+        return new Answer(poll.id(), Changes.startAt(to, shorten(changes.reason())), "");
+      }
+      PackedKeys keys = PackedKeys.of(changes.keys());
+      if (keys.size() > MAX_KEYS || keys.bytes() > MAX_ANSWER_BYTES) {
+        String reason = "one write changed %d keys, too many to send; split it up";
+        return new Answer(poll.id(), Changes.startAt(to, reason.formatted(keys.size())), "");
+      }
+      return new Answer(
+          poll.id(), new Changes(since, to, keys, changes.ageNanos(), changes.more()), "");
     }
 
     static Answer failed(long id, String reason) {
-      return new Answer(id, null, reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)));
+      return new Answer(id, null, shorten(reason));
     }
 
-    long maxBytes() {
-      long bytes = ANSWER_OVERHEAD_BYTES + 3L * failure.length();
-      if (changes != null) {
-        for (Key key : changes.keys()) {
-          bytes += key.length() + 2;
-        }
+    private static String shorten(String reason) {
+      return reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS));
+    }
+
+    /** Returns about how many bytes it takes. */
+    int bytes() {
+      return ANSWER_OVERHEAD_BYTES
+          + (changes == null
+              ? failure.length()
+              : changes.reason().length() + (int) PackedKeys.of(changes.keys()).bytes());
+    }
+  }
+
+  /** A topic that the link has named, and the position of its last poll. */
+  private static final class Slot {
+    final int number;
+    final Topic topic;
+    @Nullable Position since;
+
+    Slot(int number, Topic topic) {
+      this.number = number;
+      this.topic = topic;
+    }
+  }
+
+  private final List<Slot> slots = new ArrayList<>();
+  private final Map<Topic, Slot> slotsByTopic = new HashMap<>();
+
+  void writePolls(ByteBuf out, List<Poll> polls) {
+    Wire.writeCount(out, polls.size());
+    long lastId = 0;
+    for (Poll poll : polls) {
+      writeDifference(out, poll.id() - lastId);
+      lastId = poll.id();
+      Slot slot = slotsByTopic.get(poll.topic());
+      Wire.writeCount(out, slot == null ? slots.size() : slot.number);
+      if (slot == null) {
+        slot = addSlot(poll.topic());
+        Wire.writeText(out.writeLong(poll.topic().dataset()), poll.topic().backend());
       }
-      return bytes;
+      writeSince(out, slot.since, poll.since());
+      slot.since = poll.since();
     }
   }
 
-  private FeedCodec() {}
-
-  static void writePolls(ByteBuf frame, List<Poll> polls) {
-    Wire.writeList(
-        frame,
-        polls,
-        (out, poll) -> {
-          Wire.writeText(out.writeLong(poll.id()), poll.backend());
-          Wire.writeOptional(out, poll.since(), Wire::writePosition);
-        });
+  List<Poll> readPolls(ByteBuf in) {
+    List<Poll> polls = new ArrayList<>();
+    long id = 0;
+    for (int left = Wire.readCount(in, MAX_POLLS); left > 0; left--) {
+      id += readDifference(in);
+      int number = Wire.readCount(in, Math.min(slots.size(), MAX_TOPICS - 1));
+      if (number == slots.size()) {
+        long dataset = in.readLong();
+        addSlot(new Topic(Wire.readText(in), dataset));
+      }
+      Slot slot = slots.get(number);
+      slot.since = readSince(in, slot.since);
+      polls.add(new Poll(id, slot.topic, slot.since));
+    }
+    return polls;
   }
 
-  static List<Poll> readPolls(ByteBuf frame) {
-    return Wire.readList(
-        frame,
-        MAX_POLLS,
-        in ->
-            new Poll(in.readLong(), Wire.readText(in), Wire.readOptional(in, Wire::readPosition)));
+  private Slot addSlot(Topic topic) {
+    Slot slot = new Slot(slots.size(), topic);
+    slots.add(slot);
+    slotsByTopic.put(topic, slot);
+    return slot;
   }
 
-  static void writeAnswers(ByteBuf frame, List<Answer> answers) {
-    Wire.writeList(
-        frame,
-        answers,
-        (out, answer) -> {
-          Wire.writeOptional(out.writeLong(answer.id()), answer.changes(), FeedCodec::writeChanges);
-          Wire.writeText(out, answer.failure());
-        });
+  private static void writeSince(ByteBuf out, @Nullable Position last, @Nullable Position since) {
+    if (since == null) {
+      out.writeByte(NO_POSITION);
+    } else if (last == null || last.epoch() != since.epoch()) {
+      Wire.writePosition(out.writeByte(NEW_EPOCH), since);
+    } else if (since.equals(last)) {
+      out.writeByte(UNMOVED);
+    } else {
+      writeDifference(out.writeByte(MOVED), since.offset() - last.offset());
+    }
   }
 
-  static List<Answer> readAnswers(ByteBuf in) {
+  private static @Nullable Position readSince(ByteBuf in, @Nullable Position last) {
+    return switch (in.readByte()) {
+      case NO_POSITION -> null;
+      case UNMOVED -> moved(last, 0);
+      case MOVED -> moved(last, readDifference(in));
+      case NEW_EPOCH -> Wire.readPosition(in);
+      default -> throw new IllegalArgumentException("a poll is of an unknown kind");
+    };
+  }
+
+  /** Writes answers that {@link Answer#of} or {@link Answer#failed} made. */
+  static void writeAnswers(ByteBuf out, List<Answer> answers) {
+    Wire.writeCount(out, answers.size());
+    long lastId = 0;
+    for (Answer answer : answers) {
+      writeDifference(out, answer.id() - lastId);
+      lastId = answer.id();
+      Changes changes = answer.changes();
+      if (changes == null) {
+        Wire.writeText(out.writeByte(FAILED), answer.failure());
+      } else {
+        writeChanges(out, changes);
+      }
+    }
+  }
+
+  private static void writeChanges(ByteBuf out, Changes changes) {
+    Position from = changes.from();
+    if (from == null) {
+      Wire.writePosition(out.writeByte(RESET), changes.to());
+      Wire.writeText(out, changes.reason());
+      return;
+    }
+    out.writeByte(changes.more() ? MORE : CURRENT);
+    writeDifference(out, changes.to().offset() - from.offset());
+    long ageMillis = changes.ageNanos() == 0 ? 0 : NANOSECONDS.toMillis(changes.ageNanos() - 1) + 1;
+    Wire.writeCount(out, (int) Math.min(ageMillis, MAX_AGE_MILLIS));
+    PackedKeys.of(changes.keys()).write(out);
+  }
+
+  /** Takes what gives the position that a poll asked from, by its id. */
+  static List<Answer> readAnswers(ByteBuf in, LongFunction<@Nullable Position> asked) {
     List<Answer> answers = new ArrayList<>();
     int keys = 0;
+    long id = 0;
     for (int left = Wire.readCount(in, MAX_POLLS); left > 0; left--) {
       if (keys > MAX_KEYS) {
         throw new IllegalArgumentException("a frame goes on after " + keys + " keys");
       }
-      long id = in.readLong();
-      Changes changes = Wire.readOptional(in, FeedCodec::readChanges);
-      keys += changes == null ? 0 : changes.keys().size();
-      answers.add(new Answer(id, changes, Wire.readText(in)));
+      id += readDifference(in);
+      int kind = in.readByte();
+      if (kind == FAILED) {
+        answers.add(new Answer(id, null, Wire.readText(in)));
+      } else {
+        Changes changes = readChanges(in, kind, asked.apply(id));
+        keys += changes.keys().size();
+        answers.add(new Answer(id, changes, ""));
+      }
     }
     return answers;
   }
 
-  private static void writeChanges(ByteBuf out, Changes changes) {
-    Wire.writeOptional(out, changes.from(), Wire::writePosition);
-    Wire.writePosition(out, changes.to());
-    Wire.writeList(out, cacheable(changes.keys()), Wire::writeKey);
-    out.writeLong(changes.ageNanos()).writeBoolean(changes.more());
+  private static Changes readChanges(ByteBuf in, int kind, @Nullable Position since) {
+    if (kind == RESET) {
+      return Changes.startAt(Wire.readPosition(in), Wire.readText(in));
+    }
+    if (kind != CURRENT && kind != MORE) {
+      throw new IllegalArgumentException("an answer is of an unknown kind");
+    }
+    Position to = moved(since, readDifference(in));
+    int ageMillis = Wire.readCount(in, MAX_AGE_MILLIS);
+    long ageNanos =
+        ageMillis == MAX_AGE_MILLIS ? Changes.NO_EVIDENCE : MILLISECONDS.toNanos(ageMillis);
+    return new Changes(
+        since, to, Wire.readList(in, MAX_KEYS, Wire::readKey), ageNanos, kind == MORE);
   }
 
-  /** A backend may change a key too long to look up. No cache holds it, so none needs to know. */
-  private static List<Key> cacheable(List<Key> keys) {
-    for (Key key : keys) {
-      if (key.length() > Key.MAX_BYTES) {
-        return keys.stream().filter(each -> each.length() <= Key.MAX_BYTES).toList();
+  private static Position moved(@Nullable Position from, long by) {
+    if (from == null || from.offset() + by < 0) {
+      throw new IllegalArgumentException("a position is given from one that cannot lead to it");
+    }
+    return by == 0 ? from : new Position(from.epoch(), from.offset() + by);
+  }
+
+  /** Writes a number seven bits to a byte. A negative one, which is rare, takes ten bytes. */
+  private static void writeDifference(ByteBuf out, long difference) {
+    long rest = difference;
+    for (; (rest & ~0x7fL) != 0; rest >>>= 7) {
+      out.writeByte((int) rest | 0x80);
+    }
+    out.writeByte((int) rest);
+  }
+
+  private static long readDifference(ByteBuf in) {
+    long difference = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      byte next = in.readByte();
+      difference |= (long) (next & 0x7f) << shift;
+      if (next >= 0) {
+        return difference;
       }
     }
-    return keys;
-  }
-
-  private static Changes readChanges(ByteBuf in) {
-    return new Changes(
-        Wire.readOptional(in, Wire::readPosition),
-        Wire.readPosition(in),
-        Wire.readList(in, MAX_KEYS, Wire::readKey),
-        in.readLong(),
-        in.readBoolean());
+    throw new IllegalArgumentException("a number runs on past 64 bits");
   }
 }

@@ -9,13 +9,13 @@ import io.tailblame.cluster.feed.FeedCodec.Answer;
 import io.tailblame.cluster.feed.FeedCodec.Poll;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -40,21 +40,34 @@ public final class FeedServer implements AutoCloseable {
   private static final int MAX_WAITING_A_FEED = 8192;
   private static final long MAX_WAIT_SECONDS = 3;
 
-  private record Offer(ChangeFeed feed, Semaphore room) {}
+  private static final String NOT_OFFERED =
+      "no feed is offered for %s. List that backend in the relay's fleet file, with a feed in its"
+          + " source, and without 'feed: direct' or 'feed: none'";
+  private static final String OTHER_DATASET =
+      "the relay follows another source for %s than this server reads. Give both the same URL,"
+          + " query and other source settings, and restart the one that has the old ones";
+
+  private record Offer(Topic topic, ChangeFeed feed, Semaphore room) {}
 
   private final Map<String, Offer> offers = new ConcurrentHashMap<>();
-  private final Map<Link, Queue<Poll>> backlogs = new HashMap<>();
+  private final Map<Link, Reader> readers = new ConcurrentHashMap<>();
   private final ScheduledExecutorService loops;
   private final Listener listener;
 
   public FeedServer(Network network, Address address) {
     loops = network.loops();
-    listener = network.listen(address, FeedCodec.PROTOCOL, "feed", this::received);
+    listener = network.listen(address, FeedCodec.PROTOCOL, "feed", new Handler());
   }
 
-  /** Serves {@code feed} under a backend's name, in place of any other. */
+  /** Serves {@code feed} under a backend's name, in place of any other, to any reader. */
   public void offer(String backend, ChangeFeed feed) {
-    offers.put(backend, new Offer(feed, new Semaphore(MAX_WAITING_A_FEED)));
+    offer(backend, "", feed);
+  }
+
+  /** Serves it, but not to a reader that {@linkplain ChangeFeed#of names} another dataset. */
+  public void offer(String backend, String dataset, ChangeFeed feed) {
+    offers.put(
+        backend, new Offer(Topic.of(backend, dataset), feed, new Semaphore(MAX_WAITING_A_FEED)));
   }
 
   public void withdraw(String backend) {
@@ -65,94 +78,107 @@ public final class FeedServer implements AutoCloseable {
     return listener.address();
   }
 
-  private void received(Link link, ByteBuf frame) {
-    if (enqueue(link, FeedCodec.readPolls(frame))) {
-      takeTurn(link);
-    }
-  }
-
-  /** Returns whether the link needs a turn, having none under way or to come. */
-  private synchronized boolean enqueue(Link link, List<Poll> polls) {
-    Queue<Poll> backlog = backlogs.putIfAbsent(link, new ArrayDeque<>(polls));
-    if (backlog != null && backlog.size() + polls.size() > FeedCodec.MAX_POLLS) {
-      link.close();
-    } else if (backlog != null) {
-      backlog.addAll(polls);
-    }
-    return backlog == null;
-  }
-
-  private synchronized @Nullable Poll next(Link link) {
-    Poll poll = requireNonNull(backlogs.get(link)).poll();
-    if (poll == null) {
-      forget(link);
-    }
-    return poll;
-  }
-
-  private synchronized void forget(Link link) {
-    backlogs.remove(link);
-  }
-
-  /** Answers a link's polls until a frame is full, and leaves the rest for a later turn. */
-  @SuppressWarnings("FutureReturnValueIgnored") // An answer's future never fails.
-  private void takeTurn(Link link) {
-    List<Answer> ready = new ArrayList<>();
-    long readyBytes = 0;
-    for (Poll poll = next(link); poll != null; poll = next(link)) {
-      CompletableFuture<Answer> answer = ask(poll);
-      if (answer.isDone()) {
-        ready.add(answer.join());
-        readyBytes += answer.join().maxBytes();
-      } else {
-        answer.thenAccept(late -> send(link, List.of(late), late.maxBytes()));
-      }
-      if (readyBytes >= FeedCodec.FULL_FRAME_BYTES) {
-        if (send(link, ready, readyBytes)) {
-          loops.schedule(() -> takeTurn(link), 1, MILLISECONDS);
-        } else {
-          forget(link);
-        }
-        return;
-      }
-    }
-    if (!ready.isEmpty()) {
-      send(link, ready, readyBytes);
-    }
-  }
-
-  private static boolean send(Link link, List<Answer> answers, long bytes) {
-    return link.send((int) bytes, out -> FeedCodec.writeAnswers(out, answers));
-  }
-
-  private CompletableFuture<Answer> ask(Poll poll) {
-    Offer offer = offers.get(poll.backend());
-    if (offer == null || !offer.room().tryAcquire()) {
-      String reason = offer == null ? "no feed is offered for " : "too many polls wait for ";
-      return CompletableFuture.completedFuture(Answer.failed(poll.id(), reason + poll.backend()));
-    }
-    CompletableFuture<Changes> asked = ChangeFeed.ask(offer.feed(), poll.since());
-    return (asked.isDone() ? asked : asked.copy().orTimeout(MAX_WAIT_SECONDS, SECONDS))
-        .handle(
-            (changes, failure) -> {
-              offer.room().release();
-              asked.cancel(false);
-              return failure == null
-                  ? Answer.of(poll.id(), changes)
-                  : Answer.failed(poll.id(), reason(failure));
-            });
-  }
-
-  private static String reason(Throwable failure) {
-    @Nullable Throwable cause =
-        failure instanceof CompletionException ? failure.getCause() : failure;
-    return cause == null || cause.getMessage() == null
-        ? "the feed did not answer"
-        : cause.getMessage();
-  }
-
   @Override
   public void close() {
     listener.close();
+  }
+
+  private final class Handler implements LinkHandler {
+    @Override
+    public void opened(Link link) {
+      readers.put(link, new Reader(link));
+    }
+
+    @Override
+    public void received(Link link, ByteBuf frame) {
+      requireNonNull(readers.get(link)).receive(frame);
+    }
+
+    @Override
+    public void closed(Link link) {
+      readers.remove(link);
+    }
+  }
+
+  /** One link's polls. */
+  @SuppressWarnings("FutureReturnValueIgnored") // No timer is cancelled, and no answer fails.
+  private final class Reader {
+    private final Link link;
+    private final FeedCodec codec = new FeedCodec();
+
+    /** It has polls only while a turn is to come. */
+    private final Queue<Poll> backlog = new ArrayDeque<>();
+
+    Reader(Link link) {
+      this.link = link;
+    }
+
+    synchronized void receive(ByteBuf frame) {
+      boolean hasTurn = !backlog.isEmpty();
+      backlog.addAll(codec.readPolls(frame));
+      if (backlog.size() > FeedCodec.MAX_POLLS) {
+        link.close();
+      } else if (!hasTurn) {
+        takeTurn();
+      }
+    }
+
+    /** Answers polls until a frame is full, and leaves the rest for a later turn. */
+    private synchronized void takeTurn() {
+      List<Answer> ready = new ArrayList<>(backlog.size());
+      int bytes = 0;
+      while (bytes < FeedCodec.FULL_FRAME_BYTES && !backlog.isEmpty()) {
+        Answer answer = ask(backlog.remove());
+        if (answer != null) {
+          ready.add(answer);
+          bytes += answer.bytes();
+        }
+      }
+      if (!ready.isEmpty() && send(ready, bytes) && !backlog.isEmpty()) {
+        loops.schedule(this::takeTurn, 1, MILLISECONDS);
+      }
+    }
+
+    private boolean send(List<Answer> answers, int bytes) {
+      return link.send(bytes, out -> FeedCodec.writeAnswers(out, answers));
+    }
+
+    /** Returns the answer, or null if it will be sent by itself when it comes. */
+    private @Nullable Answer ask(Poll poll) {
+      String backend = poll.topic().backend();
+      Offer offer = offers.get(backend);
+      if (offer == null || offer.topic().conflictsWith(poll.topic())) {
+        return Answer.failed(
+            poll.id(), (offer == null ? NOT_OFFERED : OTHER_DATASET).formatted(backend));
+      }
+      CompletableFuture<Changes> asked = ChangeFeed.ask(offer.feed(), poll.since());
+      if (asked.isDone()) {
+        return asked.handle((changes, failure) -> answer(poll, changes, failure)).join();
+      }
+      if (!offer.room().tryAcquire()) {
+        asked.cancel(false);
+        return Answer.failed(poll.id(), "too many polls wait for " + backend);
+      }
+      asked
+          .copy()
+          .orTimeout(MAX_WAIT_SECONDS, SECONDS)
+          .whenComplete(
+              (changes, failure) -> {
+                offer.room().release();
+                asked.cancel(false);
+                Answer late = answer(poll, changes, failure);
+                send(List.of(late), late.bytes());
+              });
+      return null;
+    }
+  }
+
+  private static Answer answer(Poll poll, @Nullable Changes changes, @Nullable Throwable failure) {
+    if (changes != null) {
+      return Answer.of(poll, changes);
+    }
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    String reason = cause == null ? null : cause.getMessage();
+    return Answer.failed(poll.id(), reason == null ? "the feed did not answer" : reason);
   }
 }

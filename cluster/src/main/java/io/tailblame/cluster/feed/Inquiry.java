@@ -1,10 +1,13 @@
 package io.tailblame.cluster.feed;
 
+import io.tailblame.cluster.link.Link;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -23,12 +26,21 @@ final class Inquiry {
     }
   }
 
-  record Subject(String backend, @Nullable Position since) {}
+  record Subject(Topic topic, @Nullable Position since) {}
+
+  record Reset(Link from, Changes changes, long nanos) {}
 
   private static final int MAX_CALLERS = 8192;
 
   final Subject subject;
   private final List<Caller> callers = new ArrayList<>();
+
+  /** The links whose servers have failed it, or could not go on from its position. */
+  final Set<Link> refusedBy = new HashSet<>();
+
+  /** The first reset that it got, which stands only if no other server can do better. */
+  @Nullable Reset reset;
+
   int polls;
   int refusals;
   long lastPollId;
@@ -56,10 +68,7 @@ final class Inquiry {
     for (Caller caller : callers) {
       long laterNanos = Math.max(0, caller.askedNanos() - sentNanos);
       long ageNanos = Math.min(changes.ageNanos(), Changes.NO_EVIDENCE - laterNanos) + laterNanos;
-      caller
-          .result()
-          .complete(
-              new Changes(changes.from(), changes.to(), changes.keys(), ageNanos, changes.more()));
+      caller.result().complete(changes.withAgeNanos(ageNanos));
     }
   }
 

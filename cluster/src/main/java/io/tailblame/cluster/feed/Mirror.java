@@ -3,7 +3,6 @@ package io.tailblame.cluster.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.source.ChangeFeed;
-import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Scheduler;
@@ -31,12 +30,10 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   /** A shorter failure costs no hits, and every start has one while the upstream is dialled. */
   private static final long WARN_AFTER_NANOS = MILLISECONDS.toNanos(2000);
 
-  private static final long LOG_BYTES = 16 << 20;
-
   private final String backend;
   private final ChangeFeed upstream;
   private final Scheduler scheduler;
-  private final ChangeLog log;
+  private final RelayLog log = new RelayLog(RelayLog.Budget.PROCESS);
   private volatile boolean closed;
   private volatile boolean warned;
   private volatile long answeredNanos;
@@ -45,7 +42,6 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     this.backend = backend;
     this.upstream = upstream;
     this.scheduler = scheduler;
-    this.log = ChangeLog.mirror(scheduler, LOG_BYTES);
     this.answeredNanos = scheduler.nanos();
   }
 
@@ -58,11 +54,8 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
-    if (log.head() == null) {
-      return ChangeFeed.ask(upstream, since);
-    }
-    Changes changes = log.read(since);
-    return changes.from() == null && since != null
+    Changes changes = log.read(since, scheduler.nanos());
+    return changes == null
         ? ChangeFeed.ask(upstream, since)
         : CompletableFuture.completedFuture(changes);
   }
@@ -73,6 +66,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
       return;
     }
     long sentNanos = scheduler.nanos();
+    log.trim();
     Position since = log.head();
     CompletableFuture<Changes> asked = ChangeFeed.ask(upstream, since);
     CompletableFuture<Boolean> more = asked.thenApply(changes -> take(since, changes, sentNanos));
@@ -98,7 +92,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
       throw new IllegalStateException("the feed answered a request that was not made");
     }
     if (!to.equals(since)) {
-      log.append(to.offset(), changes.keys());
+      log.append(to, PackedKeys.of(changes.keys()));
     }
     if (changes.ageNanos() != Changes.NO_EVIDENCE) {
       log.confirm(sentNanos - Math.min(changes.ageNanos(), Long.MAX_VALUE / 2));

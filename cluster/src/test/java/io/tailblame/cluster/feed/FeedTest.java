@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -97,7 +99,9 @@ class FeedTest {
         log.append(
             1, IntStream.range(0, 20_000).mapToObj(longest::formatted).map(Key::of).toList());
 
-    assertThat(ask(read("reviews", server.address()), START)).isEqualTo(Changes.startAt(end));
+    assertThat(ask(read("reviews", server.address()), START))
+        .isEqualTo(
+            Changes.startAt(end, "one write changed 20000 keys, too many to send; split it up"));
   }
 
   @Test
@@ -248,7 +252,8 @@ class FeedTest {
   void aReaderThatIsFarBehindTakesTurnsWithTheOthers() {
     try (Network oneLoop = new Network(Security.NONE, 1)) {
       FeedServer relay = new FeedServer(oneLoop, Address.loopback(0));
-      IntStream.range(0, Changes.MAX_KEYS).forEach(i -> log.append(Key.of("a long key " + i)));
+      IntStream.range(0, Changes.MAX_KEYS)
+          .forEach(i -> log.append(Key.of("a key so long that an answer fills a frame " + i)));
       CompletableFuture<Boolean> otherTurn = new CompletableFuture<>();
       AtomicInteger answered = new AtomicInteger();
       relay.offer("ready", log);
@@ -306,17 +311,112 @@ class FeedTest {
 
   @Test
   void messagesSurviveTheWireAndFuzzing() {
-    List<Poll> polls = List.of(new Poll(1, "réviews", null), new Poll(2, "b", START));
+    Topic topic = Topic.of("réviews", "a query");
+    Position ahead = new Position(7, 1L << 60);
+    List<Poll> polls =
+        List.of(
+            new Poll(1, topic, null),
+            new Poll(2, Topic.of("b", ""), START),
+            new Poll(300, topic, ahead),
+            new Poll(301, topic, ahead),
+            new Poll(302, topic, START));
     log.append(3, List.of(Key.of("a"), Key.of(""), Key.of("b".repeat(200))));
     List<Answer> answers =
         List.of(
-            Answer.of(1, log.read(null)), Answer.of(2, log.read(START)), Answer.failed(3, "no"));
-    byte[] pollBytes = Fuzz.bytes(out -> FeedCodec.writePolls(out, polls));
+            Answer.of(polls.get(1), log.read(START)),
+            Answer.of(polls.get(0), log.read(null)),
+            Answer.of(polls.get(2), Changes.startAt(START, "a gap")),
+            Answer.of(
+                polls.get(3), new Changes(ahead, ahead, List.of(), Changes.NO_EVIDENCE, true)),
+            Answer.failed(302, "no"));
+    LongFunction<Position> asked = id -> id == 2 ? START : id == 301 ? ahead : null;
+    byte[] pollBytes = Fuzz.bytes(out -> new FeedCodec().writePolls(out, polls));
     byte[] answerBytes = Fuzz.bytes(out -> FeedCodec.writeAnswers(out, answers));
 
-    assertThat(FeedCodec.readPolls(Unpooled.wrappedBuffer(pollBytes))).isEqualTo(polls);
-    assertThat(FeedCodec.readAnswers(Unpooled.wrappedBuffer(answerBytes))).isEqualTo(answers);
-    Fuzz.parser(List.of(pollBytes), FeedCodec::readPolls);
-    Fuzz.parser(List.of(answerBytes), FeedCodec::readAnswers);
+    assertThat(new FeedCodec().readPolls(Unpooled.wrappedBuffer(pollBytes))).isEqualTo(polls);
+    assertThat(FeedCodec.readAnswers(Unpooled.wrappedBuffer(answerBytes), asked))
+        .isEqualTo(answers);
+    Fuzz.parser(List.of(pollBytes), in -> new FeedCodec().readPolls(in));
+    Fuzz.parser(List.of(answerBytes), in -> FeedCodec.readAnswers(in, asked));
+  }
+
+  @Test
+  void aQuietTickOfTwentyBackendsIsTinyAndNeverUnderstatesAnAge() {
+    List<Poll> polls =
+        IntStream.range(0, 20).mapToObj(i -> new Poll(i, Topic.of("b" + i, "d"), START)).toList();
+    Changes none = new Changes(START, START, List.of(), 99_000_001, false);
+    FeedCodec codec = new FeedCodec();
+    codec.writePolls(Unpooled.buffer(), polls);
+    byte[] answers =
+        Fuzz.bytes(
+            out ->
+                FeedCodec.writeAnswers(
+                    out, polls.stream().map(poll -> Answer.of(poll, none)).toList()));
+
+    assertThat(Fuzz.bytes(out -> codec.writePolls(out, polls))).hasSize(1 + 3 * 20);
+    assertThat(answers).hasSize(1 + 5 * 20);
+    assertThat(FeedCodec.readAnswers(Unpooled.wrappedBuffer(answers), id -> START))
+        .allMatch(answer -> answer.changes().ageNanos() == 100_000_000);
+  }
+
+  @Test
+  void aReaderOfAnotherDatasetIsRefusedByName() {
+    server.offer("reviews", "SELECT a", log);
+    ChangeFeed remote = read("reviews", server.address());
+
+    assertThat(ask(remote.of("SELECT a"), START).ageNanos()).isZero();
+    assertThatThrownBy(remote.of("SELECT a JOIN b").changesSince(START)::join)
+        .hasMessageContaining("the relay follows another source for reviews");
+  }
+
+  @Test
+  void aResetIsPassedOnOnlyIfNoRelayCanDoBetter() {
+    FeedServer other = new FeedServer(network, Address.loopback(0));
+    List<FeedServer> relays = List.of(server, other);
+    FeedClient client = linkedToAll(relays);
+    Changes reset = Changes.startAt(new Position(7, 9), "it restarted");
+    Changes cutOff = new Changes(START, START, List.of(), SECONDS.toNanos(5), false);
+    for (int restarted = 0; restarted < 2; restarted++) {
+      ChangeFeed feed = client.feed("reviews");
+      relays.get(restarted).offer("reviews", since -> CompletableFuture.completedFuture(reset));
+      FeedServer survivor = relays.get(1 - restarted);
+
+      survivor.offer("reviews", log);
+      assertThat(feed.changesSince(START).join()).isEqualTo(log.read(START));
+      survivor.offer(
+          "reviews",
+          since ->
+              CompletableFuture.supplyAsync(
+                  () -> log.read(since), CompletableFuture.delayedExecutor(1, SECONDS)));
+      assertThat(feed.changesSince(START).join().from()).isEqualTo(START);
+      survivor.offer("reviews", since -> CompletableFuture.completedFuture(cutOff));
+      Await.until("the reset comes", () -> feed.changesSince(START).join().equals(reset));
+      survivor.offer("reviews", since -> new CompletableFuture<>());
+      assertThat(feed.changesSince(START).join()).isEqualTo(reset);
+    }
+  }
+
+  @Test
+  void aRestartedRelayGetsItsShareOfReadersBack() {
+    FeedServer down = new FeedServer(network, Address.loopback(0));
+    down.close();
+    server.offer("reviews", log);
+    List<ChangeFeed> feeds =
+        Stream.generate(() -> read("reviews", server.address(), down.address()))
+            .limit(100)
+            .toList();
+    feeds.parallelStream().forEach(feed -> ask(feed, START));
+
+    Changes marked = new Changes(START, START, List.of(Key.of("back")), 0, false);
+    new FeedServer(network, down.address())
+        .offer("reviews", since -> CompletableFuture.completedFuture(marked));
+
+    LongSupplier back =
+        () ->
+            feeds.stream().map(feed -> feed.changesSince(START)).toList().stream()
+                .filter(answer -> !answer.join().keys().isEmpty())
+                .count();
+    Await.until("about half have moved", () -> back.getAsLong() >= 25);
+    assertThat(back.getAsLong()).isLessThan(75);
   }
 }

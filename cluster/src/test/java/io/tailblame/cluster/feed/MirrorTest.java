@@ -96,6 +96,53 @@ class MirrorTest {
   }
 
   @Test
+  void aReaderThatWasAwayForTenMinutesIsAnsweredByTheRelayAlone() {
+    Mirror relay = relay();
+    time.runMillis(500);
+    int writes = 0;
+    for (int tenth = 0; tenth < 6000; tenth++) {
+      for (int i = 0; i < 100; i++) {
+        backend.append(Key.of("k" + writes++));
+      }
+      time.runMillis(100);
+    }
+    time.runMillis(500);
+    assertThat(backend.read(START).from()).as("the backend's log is too short").isNull();
+
+    int named = 0;
+    Changes changes = Changes.startAt(START);
+    while (changes.more()) {
+      changes = relay.changesSince(changes.to()).getNow(null);
+      for (Key key : changes.keys()) {
+        assertThat(key).isEqualTo(Key.of("k" + named++));
+      }
+    }
+    assertThat(named).isEqualTo(writes);
+  }
+
+  @Test
+  void logsThatShareABudgetKeepTheLatestChangesOfAll() {
+    RelayLog.Budget budget = new RelayLog.Budget(10_000);
+    RelayLog quiet = new RelayLog(budget);
+    RelayLog busy = new RelayLog(budget);
+    PackedKeys keys = PackedKeys.of(List.of(Key.of("k".repeat(800))));
+    quiet.restartAt(START);
+    busy.restartAt(START);
+    quiet.append(new Position(1, 5), keys);
+    assertThat(quiet.read(new Position(1, 3), 0).keys()).hasSize(1);
+    for (int offset = 1; offset <= 20; offset++) {
+      busy.append(new Position(1, offset), keys);
+    }
+    quiet.trim();
+    busy.trim();
+
+    assertThat(quiet.read(new Position(1, 3), 0)).isNull();
+    assertThat(quiet.read(new Position(1, 5), 0).keys()).isEmpty();
+    assertThat(busy.read(new Position(1, 9), 0)).isNull();
+    assertThat(busy.read(new Position(1, 10), 0).keys()).hasSize(10);
+  }
+
+  @Test
   void aNewEpochReachesItsReaders() {
     Mirror relay = relay();
     time.runMillis(500);

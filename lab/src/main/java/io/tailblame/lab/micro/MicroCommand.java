@@ -14,6 +14,7 @@ import picocli.CommandLine.ParameterException;
       EmbeddedCommand.class,
       FullCommand.class,
       EvictionCommand.class,
+      FanOutCommand.class,
       StormCommand.class
     })
 public final class MicroCommand {

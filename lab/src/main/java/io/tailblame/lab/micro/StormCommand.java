@@ -3,7 +3,6 @@ package io.tailblame.lab.micro;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.channel.EventLoop;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.feed.Mirror;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.locks.LockSupport;
 import picocli.CommandLine.Command;
@@ -147,7 +147,7 @@ final class StormCommand implements Callable<Integer> {
     return cpuNanos(network.loops().next()) + cpuNanos(network.upkeepLoop());
   }
 
-  private static long cpuNanos(EventLoop loop) {
+  static long cpuNanos(Executor loop) {
     return CompletableFuture.supplyAsync(
             ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, loop)
         .join();

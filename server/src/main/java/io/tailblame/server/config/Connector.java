@@ -11,7 +11,9 @@ public interface Connector {
    */
   FeedRoute feed();
 
-  /** Returns the dataset that its source reads a feed for. Relays serve only those with the same. */
+  /**
+   * Returns the dataset that its source reads a feed for. Relays serve only those with the same.
+   */
   default String dataset() {
     return "";
   }

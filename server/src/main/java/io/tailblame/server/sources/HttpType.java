@@ -1,10 +1,10 @@
 package io.tailblame.server.sources;
 
-import io.tailblame.sources.http.CacheBuster;
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Field;
 import io.tailblame.server.config.SourceType;
+import io.tailblame.sources.http.CacheBuster;
 import io.tailblame.sources.http.HttpBackend;
 
 /** {@code type: http}. */

@@ -1,0 +1,121 @@
+package io.tailblame.cluster.feed;
+
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that a relay holds for one backend, packed as they came. Any thread may call it.
+ *
+ * <p>A change takes its key's length and a byte, so the log reaches back far enough for a server
+ * that restarts with its memory. All of a process's logs share one budget, and keep the latest
+ * changes that fit it.
+ */
+final class RelayLog {
+  private static final int SEGMENT_OVERHEAD_BYTES = 160;
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** The latest bytes that some logs have taken between them, which are all that they may keep. */
+  record Budget(long bytes, AtomicLong taken) {
+    static final Budget PROCESS = new Budget(Runtime.getRuntime().maxMemory() / 4);
+
+    Budget(long bytes) {
+      this(bytes, new AtomicLong());
+    }
+  }
+
+  /**
+   * The keys of one answer from upstream.
+   *
+   * @param stamp how much of the budget had been taken before them
+   */
+  private record Segment(PackedKeys keys, long stamp) {}
+
+  private final Budget budget;
+
+  /** By the offset at which each ends. */
+  private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+
+  private @Nullable Position head;
+  private long oldestOffset;
+  private long confirmedNanos = NEVER;
+
+  RelayLog(Budget budget) {
+    this.budget = budget;
+  }
+
+  /** Returns the latest position, or null before the first. */
+  synchronized @Nullable Position head() {
+    return head;
+  }
+
+  /** Forgets everything, and goes on from a position. */
+  synchronized void restartAt(Position position) {
+    segments.clear();
+    head = position;
+    oldestOffset = position.offset();
+    confirmedNanos = NEVER;
+  }
+
+  /** Adds the keys that changed after the head, up to a later position in its epoch. */
+  synchronized void append(Position to, PackedKeys keys) {
+    if (!keys.isEmpty()) {
+      long stamp = budget.taken().getAndAdd(keys.bytes() + SEGMENT_OVERHEAD_BYTES);
+      segments.put(to.offset(), new Segment(keys, stamp));
+    }
+    head = to;
+  }
+
+  /** Says that it holds every write acknowledged before this instant. */
+  synchronized void confirm(long asOfNanos) {
+    confirmedNanos = Math.max(confirmedNanos, asOfNanos);
+  }
+
+  /** Drops what later changes, to any backend, have pushed out of the budget. */
+  synchronized void trim() {
+    long oldestStamp = budget.taken().get() - budget.bytes();
+    while (!segments.isEmpty() && segments.firstEntry().getValue().stamp() < oldestStamp) {
+      oldestOffset = segments.pollFirstEntry().getKey();
+    }
+  }
+
+  /** Returns the changes after a position, or null if it does not reach back to there. */
+  synchronized @Nullable Changes read(@Nullable Position since, long nowNanos) {
+    if (head == null) {
+      return null;
+    }
+    if (since == null) {
+      return Changes.startAt(head);
+    }
+    if (since.epoch() != head.epoch() || since.offset() < oldestOffset) {
+      return null;
+    }
+    long ageNanos =
+        confirmedNanos == NEVER ? Changes.NO_EVIDENCE : Math.max(0, nowNanos - confirmedNanos);
+    // A reader that came from another relay may be ahead of this one.
+    Position to = since.covers(head) ? since : head;
+    if (segments.isEmpty() || segments.lastKey() <= since.offset()) {
+      return new Changes(since, to, PackedKeys.NONE, ageNanos, false);
+    }
+    List<PackedKeys> parts = new ArrayList<>();
+    int count = 0;
+    long reachedOffset = since.offset();
+    for (Map.Entry<Long, Segment> next : segments.tailMap(since.offset(), false).entrySet()) {
+      PackedKeys keys = next.getValue().keys();
+      if (count > 0 && count + keys.size() > Changes.MAX_KEYS) {
+        Position reached = new Position(head.epoch(), reachedOffset);
+        return new Changes(since, reached, PackedKeys.join(parts), Changes.NO_EVIDENCE, true);
+      }
+      parts.add(keys);
+      count += keys.size();
+      reachedOffset = next.getKey();
+    }
+    return new Changes(since, to, PackedKeys.join(parts), ageNanos, false);
+  }
+}
