@@ -11,6 +11,8 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,9 +84,20 @@ public final class FleetMember implements AutoCloseable {
     return cell;
   }
 
-  /** Leaves the fleet. The engine goes on alone, on the last policy. */
+  /** Completes when the server should be sent pages: it has found its peers and taken its keys. */
+  public CompletionStage<Void> ready() {
+    return cell == null ? CompletableFuture.completedStage(null) : cell.serving();
+  }
+
+  /**
+   * Hands its entries to its peers, which may take 15 s, and leaves the fleet. The engine goes on
+   * alone, on the last policy.
+   */
   @Override
   public void close() {
+    if (cell != null) {
+      cell.handOver();
+    }
     control.close();
     if (cell != null) {
       cell.close();

@@ -13,7 +13,6 @@ import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.Policy;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ControlLinkTest {
@@ -28,8 +27,12 @@ class ControlLinkTest {
     }
 
     @Override
-    public boolean send(int expectedBytes, Consumer<ByteBuf> writer) {
-      writer.accept(sent);
+    public ByteBuf newFrame(int expectedBytes) {
+      return sent;
+    }
+
+    @Override
+    public boolean send(ByteBuf frame) {
       return true;
     }
 

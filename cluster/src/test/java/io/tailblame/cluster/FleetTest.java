@@ -41,6 +41,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -300,27 +301,37 @@ class FleetTest {
 
   @Test
   void asksToAPeerWhoseLinkClosesNeedNoTimerToTurnToTheBackend() {
+    SystemScheduler running = new SystemScheduler();
+    opened.add(running);
+    AtomicLong stoppedNanos = new AtomicLong(Long.MAX_VALUE);
     Scheduler stopped =
         new Scheduler() {
           @Override
           public long nanos() {
-            return 0;
+            return Math.min(running.nanos(), stoppedNanos.get());
           }
 
           @Override
           public Timer schedule(long delayNanos, Runnable task) {
-            return () -> {};
+            return running.schedule(
+                delayNanos,
+                () -> {
+                  if (stoppedNanos.get() == Long.MAX_VALUE) {
+                    task.run();
+                  }
+                });
           }
         };
     Server p = new Server(FleetSettings.of("p", List.of()).withCell(EAST), 8 << 20, stopped);
     CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
     Server q = new Server(FleetSettings.of("q", List.of()).withCell(seeded), 8 << 20, stopped);
     Await.until("the cell forms", () -> q.readsFrom(p));
+    stoppedNanos.set(running.nanos());
     p.hung = true;
 
     CompletableFuture<List<Miss>> page = q.startLookingUpNew(64);
     assertThat(page).isNotDone();
-    p.member.close();
+    p.member.cell().close();
 
     Await.until("the page is answered", page::isDone);
     assertThat(page.join()).allMatch(miss -> miss.value() != null);

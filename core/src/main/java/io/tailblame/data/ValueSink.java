@@ -10,6 +10,19 @@ import java.nio.ByteBuffer;
  * has reported a hit.
  */
 public interface ValueSink {
+  /** Keeps nothing. */
+  ValueSink DISCARD =
+      new ValueSink() {
+        @Override
+        public void begin(int lengthBytes, int sizeBytes) {}
+
+        @Override
+        public void append(ByteBuffer source, int offset, int length) {}
+
+        @Override
+        public void notFound() {}
+      };
+
   /**
    * Starts a value, dropping anything given earlier in the same lookup.
    *

@@ -1,20 +1,22 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Key;
-import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.FetchLimits;
+import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.FeedFollower;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.KeptEntries;
-import io.tailblame.internal.freshness.Lease;
-import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.freshness.SpotChecks;
+import io.tailblame.internal.lookup.CatchUp;
+import io.tailblame.internal.lookup.Refreshes;
+import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
-import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
-import io.tailblame.internal.store.Tier;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
 import java.util.Arrays;
 import java.util.Objects;
@@ -24,26 +26,23 @@ import org.jspecify.annotations.Nullable;
 public final class Backend {
   volatile BackendSettings settings;
 
-  /** A hash of the source's dataset. */
-  final long dataset;
-
   final Partition partition;
   final BackendRecorder recorder;
   final Freshness freshness;
-  final FlightTable flights;
   final KeptEntries kept;
+  final PooledBackend pooled;
+  final Fetcher fetcher;
+  final Refreshes refreshes;
   final CatchUp catchUp;
   final Scheduler scheduler;
-  final Hop hop = new Hop();
 
   final Refetcher refetcher;
   private final long addedNanos;
   private final @Nullable FeedFollower follower;
-  private volatile @Nullable Pool pool;
 
   Backend(BackendSettings settings, Store store, BackendRecorder recorder, Scheduler scheduler) {
     this.settings = settings;
-    this.dataset = Key.of(settings.source().dataset()).hash();
+    long dataset = Key.of(settings.source().dataset()).hash();
     this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
     this.scheduler = scheduler;
@@ -58,13 +57,33 @@ public final class Backend {
             refetcher,
             checks,
             scheduler);
-    this.flights = new FlightTable(settings, recorder, scheduler);
+    Source source = settings.source();
+    this.pooled =
+        new PooledBackend(
+            settings.name(),
+            source.dataset(),
+            settings.feed() != null,
+            freshness,
+            recorder,
+            homes ->
+                new Fetcher(
+                    source, limits(settings), freshness, refetcher, homes, recorder, scheduler));
+    this.fetcher = pooled.fetcher();
+    this.refreshes = new Refreshes(pooled);
     this.addedNanos = scheduler.nanos();
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
-    this.catchUp = new CatchUp(this, addedNanos);
+    this.catchUp = new CatchUp(pooled, scheduler);
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
+  }
+
+  private static FetchLimits limits(BackendSettings settings) {
+    return new FetchLimits(
+        settings.deadlineNanos(),
+        settings.maxFetches(),
+        settings.fetchLifetimeNanos(),
+        settings.refresh());
   }
 
   private void warm(Store store, Key[] keys) {
@@ -80,7 +99,7 @@ public final class Backend {
           "backend " + name() + ": to change its source or feed, remove it and add it again");
     }
     settings = next;
-    flights.change(next);
+    fetcher.change(limits(next));
   }
 
   public String name() {
@@ -108,65 +127,7 @@ public final class Backend {
 
   /** Returns how many keys are outstanding at the backend. */
   public int fetchesInFlight() {
-    return flights.fetchesInFlight();
-  }
-
-  /** Sets the pool through which misses go, or null for none. */
-  void poolThrough(@Nullable Pool pool) {
-    this.pool = settings.pooled() ? pool : null;
-  }
-
-  /** Returns whether a miss that has already queued so long should leave its key's home out. */
-  boolean skipsHop(Key key, long queuedNanos) {
-    Peer home = homeOf(key);
-    if (home == null || hop.pays(key, queuedNanos + home.asker.queueingNanos())) {
-      return false;
-    }
-    recorder.count(Counter.PEER_BYPASSES);
-    return true;
-  }
-
-  /** Notes that a fetch has been answered, or has failed. */
-  void fetchEnded(long tookNanos, boolean failed) {
-    recorder.fetchEnded(tookNanos, failed);
-    if (pool != null) {
-      hop.fetched(tookNanos);
-    }
-  }
-
-  /** Returns the key's home, or null if that is this server. */
-  @Nullable Peer homeOf(Key key) {
-    Pool current = pool;
-    return current == null ? null : current.homeOf(key);
-  }
-
-  Tier tierOf(Key key) {
-    return homeOf(key) == null ? Tier.HOME : Tier.COPY;
-  }
-
-  /** Calls {@link Freshness#admit} with the key's tier. */
-  Evidenced admit(Key key, Evidenced arrival, long spanNanos) {
-    return freshness.admit(key, arrival, spanNanos, tierOf(key));
-  }
-
-  /** Returns whether a hit on this entry should also fetch it in the background. */
-  boolean needsRefresh(Reading entry, long nowNanos) {
-    return !entry.renewed()
-        && settings.refresh()
-        && nowNanos - Lease.evidenceNanos(entry.stamp()) > refreshAgeNanos();
-  }
-
-  /**
-   * With a feed, an entry that is not renewed has changed, so there is no reason to wait. Without
-   * one, each refresh is an extra fetch, so the entry first serves most of its time.
-   */
-  private long refreshAgeNanos() {
-    return follower == null ? (Lease.NANOS - settings.deadlineNanos()) * 3 / 4 : Engine.TICK_NANOS;
-  }
-
-  /** Returns a changed key to fetch ahead of need, or null. Copies are left to their homes. */
-  @Nullable Key nextRefetch() {
-    return settings.refresh() ? refetcher.take(key -> homeOf(key) == null, scheduler) : null;
+    return fetcher.fetchesInFlight();
   }
 
   void tick() {
@@ -176,9 +137,9 @@ public final class Backend {
       follower.poll();
     }
     Dispatch dispatch = new Dispatch();
-    flights.sweep(dispatch);
+    refreshes.tick(scheduler.nanos());
     refetcher.tick(settings.deadlineNanos());
-    flights.refetchIfIdle(this, dispatch);
+    fetcher.tick(dispatch);
     dispatch.run();
   }
 
@@ -187,7 +148,7 @@ public final class Backend {
       follower.close();
     }
     Dispatch dispatch = new Dispatch();
-    flights.close(dispatch);
+    fetcher.close(dispatch);
     dispatch.run();
     catchUp.release();
     partition.close();

@@ -3,8 +3,12 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.peer.PeerNetwork;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.Recorder;
@@ -24,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * One server's read-through cache. It has no thread or socket of its own: time, backends and peers
  * are passed in. Any thread may call any method.
  *
- * <p>A hit takes no lock and goes from {@link Round} to the store. A miss waits in its backend's
- * {@link FlightTable} for a peer or the backend, and the answer is stored by {@link Freshness}.
+ * <p>A hit takes no lock and goes from {@link Round} to the store. A miss goes to its key's home
+ * through the {@link Pool}, or to the backend's {@link Fetcher}, and the answer is stored by {@link
+ * Freshness}.
  */
 public final class Engine implements AutoCloseable {
   /**
@@ -105,15 +110,21 @@ public final class Engine implements AutoCloseable {
   }
 
   private void publish(Map<String, Backend> next) {
+    Pool current = pool;
     long longestDeadlineNanos = 0;
     for (Backend backend : next.values()) {
       longestDeadlineNanos = Math.max(longestDeadlineNanos, backend.settings.deadlineNanos());
       Share share = policy.allocation().shares().get(backend.name());
-      backend.poolThrough(share == null || share.pooled() ? pool : null);
+      boolean pooled = backend.settings.pooled() && (share == null || share.pooled());
+      backend.pooled.poolThrough(pooled ? current : null);
       backend.refetcher.prefetch(share != null && share.prefetched());
     }
     maxAgeNanos = Lease.NANOS - longestDeadlineNanos;
     backends = next;
+    if (current != null) {
+      current.setBackends(
+          next.values().stream().filter(it -> it.settings.pooled()).map(it -> it.pooled).toList());
+    }
   }
 
   public @Nullable Backend backend(String name) {
@@ -158,7 +169,8 @@ public final class Engine implements AutoCloseable {
       policy = next;
       publish(backends);
       Map<String, Float> budgets = next.allocation().fetchBudgets();
-      backends.forEach((name, each) -> each.flights.pace(budgets.getOrDefault(name, 0f), dispatch));
+      backends.forEach(
+          (name, each) -> each.fetcher.limit(budgets.getOrDefault(name, 0f), dispatch));
     }
     dispatch.run();
     return true;
@@ -179,16 +191,19 @@ public final class Engine implements AutoCloseable {
     if (pool != null) {
       throw new IllegalStateException("this server is already in a cell");
     }
-    Pool joined = new Pool(this, self, network, random.nextLong());
+    Pool joined = new Pool(self, random.nextLong(), store, scheduler, network);
     pool = joined;
     publish(backends);
     return joined;
   }
 
-  synchronized void leaveCell(Pool left) {
-    if (left.equals(pool)) {
+  /** Makes every key at home here again. The engine may then join another cell. */
+  public synchronized void leaveCell() {
+    Pool left = pool;
+    if (left != null) {
       pool = null;
       publish(backends);
+      left.close();
     }
   }
 
@@ -226,6 +241,7 @@ public final class Engine implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
+    leaveCell();
     backends.values().forEach(backend -> backend.kept.keep());
     backends.keySet().forEach(this::removeBackend);
   }

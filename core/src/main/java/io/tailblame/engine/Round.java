@@ -5,9 +5,10 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
-import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.lookup.MissRouter;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.PageTrace;
 import io.tailblame.internal.store.Tier;
@@ -15,6 +16,7 @@ import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,18 +38,16 @@ public final class Round {
   private final PageTrace trace;
   private final long beganNanos;
   private final long oldestNanos;
-  private final List<Miss> misses = new ArrayList<>();
+  private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable List<Refresh> refreshes;
   private @Nullable MeasuringSink measured;
   private long oldestHitNanos;
   private long lostNanos;
   private long stallNanos;
 
-  // Guarded by this once the round is sent.
-  private long oldestAnswerNanos;
-  private int unanswered;
+  private final AtomicInteger unanswered = new AtomicInteger();
   private @Nullable Runnable allAnswered;
-  private Scheduler.@Nullable Timer timer;
+  private volatile Scheduler.@Nullable Timer timer;
 
   Round(Scheduler scheduler, PageTrace trace, long beganNanos, long maxAgeNanos) {
     this.scheduler = scheduler;
@@ -55,7 +55,6 @@ public final class Round {
     this.beganNanos = beganNanos;
     this.oldestNanos = beganNanos - maxAgeNanos;
     this.oldestHitNanos = beganNanos;
-    this.oldestAnswerNanos = beganNanos;
   }
 
   public long beganNanos() {
@@ -90,12 +89,12 @@ public final class Round {
       measuring = new MeasuringSink(sink);
       measured = measuring;
     }
-    Tier tier = backend.tierOf(key);
+    Tier tier = backend.pooled.tierOf(key);
     Reading entry = backend.freshness.read(key, measuring);
     if (entry.satisfies(oldestNanos)) {
       oldestHitNanos = Math.min(oldestHitNanos, entry.evidenceNanos());
       trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
-      if (backend.needsRefresh(entry, beganNanos)) {
+      if (backend.pooled.needsRefresh(entry, beganNanos)) {
         addRefresh(backend, key);
       }
       return null;
@@ -103,7 +102,7 @@ public final class Round {
     if (entry.present()) {
       backend.recorder.count(Counter.EXPIRED);
     }
-    Miss miss = miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
+    OpenMiss miss = miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
     miss.revivable = entry.renewed();
     return miss;
   }
@@ -112,19 +111,18 @@ public final class Round {
    * Looks up a key past every cache: the value reflects each write acknowledged before this call.
    */
   public Miss lookupFresh(Backend backend, Key key) {
-    return miss(backend, key, backend.tierOf(key), scheduler.nanos());
+    return miss(backend, key, backend.pooled.tierOf(key), scheduler.nanos());
   }
 
-  private Miss miss(Backend backend, Key key, Tier tier, long neededNanos) {
+  private OpenMiss miss(Backend backend, Key key, Tier tier, long neededNanos) {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
     long deadlineNanos = backend.settings.deadlineNanos();
     long marginNanos =
         Math.min(Math.max(deadlineNanos / DEADLINE_MARGIN_DIVISOR, stallNanos), deadlineNanos / 2);
     long expiresNanos = beganNanos - lostNanos + deadlineNanos - marginNanos;
-    boolean direct = neededNanos > oldestNanos || backend.skipsHop(key, lostNanos);
-    Miss miss = new Miss(this, backend, key, neededNanos, expiresNanos, direct);
+    OpenMiss miss =
+        new OpenMiss(this, backend, key, neededNanos, expiresNanos, neededNanos > oldestNanos);
     misses.add(miss);
-    unanswered++;
     return miss;
   }
 
@@ -145,40 +143,48 @@ public final class Round {
       allAnswered.run();
       return;
     }
-    Dispatch dispatch = new Dispatch();
+    MissRouter router = new MissRouter();
     if (misses.isEmpty()) {
-      dispatch.later(allAnswered);
+      router.dispatch().later(allAnswered);
     } else {
-      synchronized (this) {
-        this.allAnswered = allAnswered;
-      }
+      this.allAnswered = allAnswered;
+      unanswered.set(misses.size());
     }
-    for (Miss miss : misses) {
-      if (miss.key.length() > Key.MAX_BYTES) {
-        String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
-        dispatch.fail(miss, new LookupException(Kind.REFUSED, miss.backend.name(), reason));
-      } else if (miss.expiresNanos <= beganNanos) {
-        String reason = "this server is too far behind to fetch in time";
-        dispatch.fail(miss, new LookupException(Kind.OVERLOADED, miss.backend.name(), reason));
-      } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
-        miss.backend.flights.join(miss, dispatch);
-      }
+    for (int i = 0; i < misses.size(); i++) {
+      route(misses.get(i), router);
     }
     if (refreshes != null) {
-      for (Refresh refresh : refreshes) {
-        refresh.backend().flights.refresh(refresh.backend(), refresh.key(), false, dispatch);
-      }
+      refreshes.forEach(it -> it.backend().refreshes.start(it.key(), beganNanos, router));
     }
-    dispatch.run();
+    router.run();
     scheduleDeadline();
+  }
+
+  private void route(OpenMiss miss, MissRouter router) {
+    if (miss.key.length() > Key.MAX_BYTES) {
+      String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
+      router.dispatch().fail(miss, new Failure(Failure.Kind.REFUSED, reason));
+    } else if (miss.expiresNanos <= beganNanos) {
+      String reason = "this server is too far behind to fetch in time";
+      router.dispatch().fail(miss, new Failure(Failure.Kind.OVERLOADED, reason));
+    } else if (miss.direct) {
+      miss.stuck = router.direct(miss.backend.pooled, miss);
+    } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
+      router.viaHome(miss.backend.pooled, miss);
+    }
   }
 
   /**
    * Returns the instant at which the first of the values given so far stops being fresh. It is past
    * every deadline, so only a caller that was held up, as by a pause, can be too late.
    */
-  public synchronized long freshUntilNanos() {
-    return Math.min(oldestHitNanos, oldestAnswerNanos) + Lease.NANOS;
+  public long freshUntilNanos() {
+    long oldest = oldestHitNanos;
+    for (int i = 0; i < misses.size(); i++) {
+      OpenMiss miss = misses.get(i);
+      oldest = miss.ended() ? Math.min(oldest, miss.evidenceNanos) : oldest;
+    }
+    return oldest + Lease.NANOS;
   }
 
   /** Throws a failure of a lookup to {@code backend} if {@link #freshUntilNanos} has passed. */
@@ -188,66 +194,55 @@ public final class Round {
     }
   }
 
-  /** Ends a miss with an answer or a failure, unless it has ended already. */
-  void end(
-      Miss miss, @Nullable Evidenced answer, @Nullable LookupException failure, boolean onPeer) {
-    long nowNanos = scheduler.nanos();
-    if (answer != null && nowNanos > answer.evidenceNanos() + Lease.NANOS) {
-      miss.fail(tooLate(miss.backend));
-      return;
-    }
-    Runnable finished = null;
-    synchronized (this) {
-      if (miss.ended()) {
-        return;
-      }
-      miss.waitNanos = nowNanos - beganNanos;
-      miss.onPeer = onPeer;
-      miss.end(answer == null ? null : answer.value(), failure);
-      if (answer != null) {
-        oldestAnswerNanos = Math.min(oldestAnswerNanos, answer.evidenceNanos());
-      }
-      if (--unanswered == 0) {
-        if (timer != null) {
-          timer.cancel();
-        }
-        finished = allAnswered;
-        allAnswered = null;
-      }
-    }
-    if (failure != null) {
-      miss.backend.recorder.count(Counter.FAILED_LOOKUPS);
-    }
-    miss.notifyListener();
-    if (finished != null) {
+  void missEnded() {
+    Runnable finished = allAnswered;
+    if (unanswered.decrementAndGet() == 0 && finished != null) {
+      allAnswered = null;
+      cancelDeadline();
       Tasks.runLogged(finished);
     }
   }
 
-  private synchronized void scheduleDeadline() {
-    if (unanswered == 0) {
-      return;
-    }
+  /** One timer serves all its misses. */
+  private void scheduleDeadline() {
     long firstNanos = Long.MAX_VALUE;
-    for (Miss miss : misses) {
-      if (!miss.ended()) {
-        firstNanos = Math.min(firstNanos, miss.expiresNanos);
+    for (int i = 0; i < misses.size(); i++) {
+      OpenMiss miss = misses.get(i);
+      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, miss.expiresNanos);
+    }
+    if (firstNanos != Long.MAX_VALUE) {
+      timer = scheduler.schedule(Math.max(0, firstNanos - scheduler.nanos()), this::failOverdue);
+      if (!waiting()) {
+        cancelDeadline();
       }
     }
-    timer = scheduler.schedule(Math.max(0, firstNanos - scheduler.nanos()), this::failOverdue);
+  }
+
+  private void cancelDeadline() {
+    Scheduler.Timer set = timer;
+    if (set != null) {
+      set.cancel();
+    }
   }
 
   private void failOverdue() {
     long nowNanos = scheduler.nanos();
-    for (Miss miss : misses) {
+    for (OpenMiss miss : misses) {
       if (miss.expiresNanos <= nowNanos && !miss.ended()) {
-        miss.fail(overdue(miss.backend, nowNanos - beganNanos + lostNanos));
+        miss.fail(overdue(miss, nowNanos - beganNanos + lostNanos));
       }
     }
     scheduleDeadline();
   }
 
-  private static LookupException overdue(Backend backend, long waitedNanos) {
+  private static LookupException overdue(OpenMiss miss, long waitedNanos) {
+    Backend backend = miss.backend;
+    if (miss.stuck) {
+      String reason =
+          "no answer within the deadline: it needed a newer value than the key's fetch in flight"
+              + " could give, and a server makes one fetch of a key at a time";
+      return new LookupException(Kind.DEADLINE, backend.name(), reason);
+    }
     long deadlineNanos = backend.settings.deadlineNanos();
     if (waitedNanos >= deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR) {
       return tooLate(backend);
@@ -259,26 +254,21 @@ public final class Round {
     return new LookupException(Kind.DEADLINE, backend.name(), reason);
   }
 
-  private static LookupException tooLate(Backend backend) {
+  static LookupException tooLate(Backend backend) {
     long millis = NANOSECONDS.toMillis(backend.settings.deadlineNanos());
     return new LookupException(
         Kind.DEADLINE, backend.name(), "no answer within the deadline of " + millis + " ms");
   }
 
   boolean waiting() {
-    if (misses.isEmpty()) {
-      return false;
-    }
-    synchronized (this) {
-      return unanswered > 0;
-    }
+    return unanswered.get() > 0;
   }
 
   /** Tells the page's trace what the ended misses waited for, and returns whether any failed. */
   boolean attribute() {
     boolean failed = false;
     for (int i = 0; i < misses.size(); i++) {
-      Miss miss = misses.get(i);
+      OpenMiss miss = misses.get(i);
       if (miss.ended()) {
         trace.waited(miss.backend.recorder, miss.waitNanos, miss.onPeer);
         failed |= miss.failure() != null;
@@ -292,7 +282,7 @@ public final class Round {
   }
 
   /** A lookup that was refused, or that this server left under half its time, is no backend's. */
-  private boolean backendFailed(Miss miss) {
+  private boolean backendFailed(OpenMiss miss) {
     LookupException failure = miss.failure();
     if (failure == null || failure.kind() == Kind.REFUSED) {
       return false;

@@ -8,9 +8,10 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
-import io.tailblame.engine.PeerMessage;
-import io.tailblame.engine.Pool;
 import io.tailblame.engine.Round;
+import io.tailblame.internal.peer.Frame;
+import io.tailblame.internal.peer.MessageKind;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
@@ -22,7 +23,9 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -293,11 +296,12 @@ final class Server {
     return reply;
   }
 
-  private void sendToPeer(String peer, PeerMessage message) {
-    if (message instanceof PeerMessage.Ask) {
+  private void sendToPeer(String peer, Frame frame) {
+    byte[] message = Arrays.copyOf(frame.array(), frame.length());
+    if (frame.kind() == MessageKind.ASK) {
       asksSent++;
       peersAsked.add(peer);
-    } else if (message instanceof PeerMessage.Ping) {
+    } else if (frame.kind() == MessageKind.PING) {
       lastPingNanos = cell.time.now();
     }
     String trueName = trueNames.getOrDefault(peer, peer);
@@ -305,7 +309,13 @@ final class Server {
         .carry(
             () -> {
               Server to = cell.servers.get(trueName);
-              to.host.run(() -> to.pool.receive(to.aliases.getOrDefault(name, name), message));
+              if (to == null) {
+                return;
+              }
+              to.host.run(
+                  () ->
+                      to.pool.receive(
+                          to.aliases.getOrDefault(name, name), ByteBuffer.wrap(message)));
             });
   }
 }

@@ -13,6 +13,8 @@ import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +45,8 @@ abstract class Daemon implements Callable<Integer> {
   private @Nullable Integer threads;
 
   /** A process that has started. Closing it stops it cleanly. */
-  record Running(Address address, @Nullable Address http, Resources resources)
+  record Running(
+      Address address, @Nullable Address http, CompletionStage<Void> ready, Resources resources)
       implements AutoCloseable {
     @Override
     public void close() {
@@ -88,6 +91,7 @@ abstract class Daemon implements Callable<Integer> {
           log.info("Stopped");
         };
     Runtime.getRuntime().addShutdownHook(new Thread(stop, "tailblame-stop"));
+    running.ready().toCompletableFuture().join();
     System.out.println(
         "ready on "
             + running.address()
@@ -116,7 +120,7 @@ abstract class Daemon implements Callable<Integer> {
       httpAddress = serveHttp(httpAddress, role, watcher, resources, roleResources);
     }
     roleResources.own(watcher).watch(role::apply);
-    return new Running(role.address(), httpAddress, resources);
+    return new Running(role.address(), httpAddress, role.ready(), resources);
   }
 
   /** It has a thread of its own, so that a scrape never holds up a page. */
@@ -127,9 +131,11 @@ abstract class Daemon implements Callable<Integer> {
       Resources resources,
       Resources roleResources) {
     Network network = resources.own(new Network(watcher.first().security(), 1));
-    AtomicBoolean ready = new AtomicBoolean(true);
+    AtomicBoolean stopping = new AtomicBoolean();
+    CompletableFuture<Void> ready = role.ready().toCompletableFuture();
     Prometheus prometheus = resources.own(new Prometheus());
-    HttpPort port = resources.own(new HttpPort(network, address, ready::get));
+    HttpPort port =
+        resources.own(new HttpPort(network, address, () -> ready.isDone() && !stopping.get()));
     port.route(
         "/metrics",
         Prometheus.CONTENT_TYPE,
@@ -138,7 +144,7 @@ abstract class Daemon implements Callable<Integer> {
     role.route(port);
     // Readiness is withdrawn first, and health is served until the role has drained.
     resources.own(roleResources);
-    resources.own(() -> ready.set(false));
+    resources.own(() -> stopping.set(true));
     return port.address();
   }
 

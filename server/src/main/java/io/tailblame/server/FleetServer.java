@@ -18,6 +18,7 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -117,5 +118,10 @@ final class FleetServer {
     } else {
       LOG.info("Opened backend {}", name);
     }
+  }
+
+  /** See {@link FleetMember#ready}. */
+  CompletionStage<Void> ready() {
+    return member.ready();
   }
 }

@@ -5,6 +5,8 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Status;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 
 /** A server, controller or relay at work. Any thread may call it. */
 interface Role {
@@ -23,4 +25,9 @@ interface Role {
 
   /** Adds pages of its own to the HTTP port. */
   default void route(HttpPort http) {}
+
+  /** Completes when it should be sent work. */
+  default CompletionStage<Void> ready() {
+    return CompletableFuture.completedStage(null);
+  }
 }

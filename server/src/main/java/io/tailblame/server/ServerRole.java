@@ -11,6 +11,7 @@ import io.tailblame.server.resp.RespServer;
 import io.tailblame.server.status.ServerStatus;
 import io.tailblame.time.Scheduler;
 import java.security.SecureRandom;
+import java.util.concurrent.CompletionStage;
 
 /** A sidecar: a {@link FleetServer}, and the port at which apps read it. */
 final class ServerRole implements Role {
@@ -40,6 +41,11 @@ final class ServerRole implements Role {
   @Override
   public Address address() {
     return resp.address();
+  }
+
+  @Override
+  public CompletionStage<Void> ready() {
+    return server.ready();
   }
 
   @Override

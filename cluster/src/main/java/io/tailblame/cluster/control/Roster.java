@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.cluster.control.Report.Echo;
-import io.tailblame.engine.Pool;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.policy.PolicyVersion;
 import java.util.ArrayList;
 import java.util.Collection;

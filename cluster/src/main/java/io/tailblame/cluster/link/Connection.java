@@ -20,7 +20,6 @@ import java.security.cert.CertificateEncodingException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSession;
@@ -86,16 +85,25 @@ final class Connection extends ByteToMessageDecoder implements Link {
   }
 
   @Override
-  public boolean send(int expectedBytes, Consumer<ByteBuf> writer) {
-    if (failure != null || !channel.isActive()) {
-      return false;
-    }
-    if (!channel.isWritable()) {
+  public ByteBuf newFrame(int expectedBytes) {
+    int maxBytes = HEADER_BYTES + protocol.maxFrameBytes();
+    return channel
+        .alloc()
+        .ioBuffer(Math.min(HEADER_BYTES + expectedBytes, maxBytes), maxBytes)
+        .writerIndex(HEADER_BYTES);
+  }
+
+  @Override
+  public boolean send(ByteBuf frame) {
+    if (channel.isActive() && !channel.isWritable()) {
       fail("the other end is not reading what is sent");
+    }
+    if (failure != null || !channel.isActive()) {
+      frame.release();
       return false;
     }
     pulse.sent();
-    write(handshake.version(), expectedBytes, writer);
+    write(handshake.version(), frame);
     return true;
   }
 
@@ -105,20 +113,11 @@ final class Connection extends ByteToMessageDecoder implements Link {
   }
 
   private void sendHandshake(byte[] body) {
-    write(Handshake.FORMAT, body.length, out -> out.writeBytes(body));
+    write(Handshake.FORMAT, newFrame(body.length).writeBytes(body));
   }
 
-  private void write(int version, int expectedBytes, Consumer<ByteBuf> writer) {
-    int maxBytes = HEADER_BYTES + protocol.maxFrameBytes();
-    ByteBuf frame =
-        channel.alloc().ioBuffer(Math.min(HEADER_BYTES + expectedBytes, maxBytes), maxBytes);
-    try {
-      writer.accept(frame.writeInt(0).writeByte(version));
-    } catch (RuntimeException e) {
-      frame.release();
-      throw e;
-    }
-    frame.setInt(0, frame.readableBytes() - HEADER_BYTES);
+  private void write(int version, ByteBuf frame) {
+    frame.setInt(0, frame.readableBytes() - HEADER_BYTES).setByte(Integer.BYTES, version);
     channel.writeAndFlush(frame, channel.voidPromise());
   }
 
@@ -166,7 +165,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
     if (need == Pulse.Need.CLOSING) {
       fail("the other end fell silent");
     } else if (need == Pulse.Need.HEARTBEAT) {
-      write(handshake.version(), 0, out -> {});
+      write(handshake.version(), newFrame(0));
     }
   }
 

@@ -23,7 +23,22 @@ public interface Link {
    * @return false if the link is closed
    * @throws IndexOutOfBoundsException if the frame is longer than the protocol allows
    */
-  boolean send(int expectedBytes, Consumer<ByteBuf> writer);
+  default boolean send(int expectedBytes, Consumer<ByteBuf> writer) {
+    ByteBuf frame = newFrame(expectedBytes);
+    try {
+      writer.accept(frame);
+    } catch (RuntimeException e) {
+      frame.release();
+      throw e;
+    }
+    return send(frame);
+  }
+
+  /** Sends a frame that {@link #newFrame} began, as the other method does, and releases it. */
+  boolean send(ByteBuf frame);
+
+  /** Returns a buffer with room for this many bytes, to which a frame's are to be appended. */
+  ByteBuf newFrame(int expectedBytes);
 
   /** Returns how much has been sent that the socket has yet to take. */
   long backlogBytes();

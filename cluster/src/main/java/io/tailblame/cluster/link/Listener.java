@@ -2,6 +2,7 @@ package io.tailblame.cluster.link;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.EventLoopGroup;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -19,9 +20,16 @@ public final class Listener implements AutoCloseable {
   private volatile boolean closed;
   private volatile long warnedNanos = System.nanoTime() - WARNING_GAP_NANOS;
 
-  Listener(Network network, Address address, Protocol protocol, String name, LinkHandler handler) {
+  Listener(
+      Network network,
+      EventLoopGroup loops,
+      Address address,
+      Protocol protocol,
+      String name,
+      LinkHandler handler) {
     this.bound =
         network.bind(
+            loops,
             address,
             child ->
                 track(

@@ -8,6 +8,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoEventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
@@ -95,6 +96,11 @@ public final class Network implements AutoCloseable {
     return upkeep.next();
   }
 
+  /** Returns the one of {@link #loops()} that peers' links share, so that they can share writes. */
+  public EventLoop firstLoop() {
+    return (EventLoop) loops.iterator().next();
+  }
+
   /** Returns the event loops, so that a process can run its other sockets on the same threads. */
   public IoEventLoopGroup loops() {
     return loops;
@@ -108,9 +114,13 @@ public final class Network implements AutoCloseable {
    * @throws UncheckedIOException if the port is taken
    */
   public Bound bind(Address address, Consumer<Channel> setUp) {
+    return bind(loops, address, setUp);
+  }
+
+  Bound bind(EventLoopGroup on, Address address, Consumer<Channel> setUp) {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(on)
             .channel(
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -166,7 +176,15 @@ public final class Network implements AutoCloseable {
    * @throws UncheckedIOException if the port is taken
    */
   public Listener listen(Address address, Protocol protocol, String name, LinkHandler handler) {
-    return new Listener(this, address, protocol, name, handler);
+    return new Listener(this, loops, address, protocol, name, handler);
+  }
+
+  /**
+   * Accepts links as the other method does, with every call to the handler made on {@code loop}.
+   */
+  public Listener listen(
+      EventLoop loop, Address address, Protocol protocol, String name, LinkHandler handler) {
+    return new Listener(this, loop, address, protocol, name, handler);
   }
 
   /**

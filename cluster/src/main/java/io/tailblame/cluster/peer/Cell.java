@@ -1,51 +1,50 @@
 package io.tailblame.cluster.peer;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Protocol;
+import io.tailblame.cluster.link.Wire;
 import io.tailblame.engine.Engine;
-import io.tailblame.engine.PeerMessage;
-import io.tailblame.engine.PeerMessage.Declined;
-import io.tailblame.engine.PeerMessage.Found;
-import io.tailblame.engine.PeerMessage.Pong;
-import io.tailblame.engine.PeerMessage.Reply;
-import io.tailblame.engine.PeerMessage.Result;
-import io.tailblame.engine.Pool;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.time.Clock;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One server's links with the rest of its cell. Any thread may call it, but an event loop must not
  * join or close.
  *
- * <p>A server asks on the link that it dialled, and the reply comes back on the same one. So it can
- * answer a peer that it has yet to hear of, and its members are simply those it has a link to. A
- * peer that dies or falls silent drops out when the link does, and its keys pass to their next
- * homes until it is back. Messages are encoded on the sender's thread and handled on the event loop
- * that read them, with no queue between.
+ * <p>Its members are simply the servers that it has dialled a link to. A peer that dies or falls
+ * silent drops out when the link does. All the links share one event loop, on which the {@link
+ * Router} writes messages and the pool handles them, with no queue between.
  */
 public final class Cell implements AutoCloseable {
-  /**
-   * Behind this much, large values are left to the asker, or they would hold up every backend's.
-   */
-  private static final int MAX_BACKLOG_BYTES = 4 << 20;
-
-  private static final int LARGE_BYTES = 64 << 10;
+  private static final Logger LOG = LoggerFactory.getLogger(Cell.class);
+  private static final long MAX_HANDOVER_SECONDS = 20;
 
   private final String self;
-  private final LinkTable dialled = new LinkTable();
-  private final LinkTable accepted = new LinkTable();
-  private final LongAdder sentBytes = new LongAdder();
+  private final Engine engine;
+  private final Router router;
   private final Pool pool;
   private final Membership membership;
   private final Listener listener;
@@ -54,17 +53,20 @@ public final class Cell implements AutoCloseable {
   private volatile List<String> members;
 
   private Cell(Engine engine, Network network, String self, CellSettings settings) {
-    Protocol protocol = PeerCodec.protocol(settings.name());
+    Protocol protocol = Records.protocol(settings.name());
     String host = reachableHost(network, settings);
+    EventLoop loop = network.firstLoop();
     this.self = self;
+    this.engine = engine;
+    this.router = new Router(self, loop, Clock.SYSTEM);
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
-      pool = engine.joinCell(self, this::send);
+      pool = engine.joinCell(self, router);
       try {
-        listener = network.listen(settings.listen(), protocol, self, new Accepted());
+        listener = network.listen(loop, settings.listen(), protocol, self, new Links(false));
       } catch (RuntimeException e) {
-        pool.leave();
+        engine.leaveCell();
         throw e;
       }
       advertised =
@@ -77,8 +79,8 @@ public final class Cell implements AutoCloseable {
               self,
               settings.seeds(),
               Clock.SYSTEM,
-              (addresses, handler) -> network.dial(addresses, protocol, self, handler),
-              new Dialled());
+              (addresses, handler) -> network.dial(loop, addresses, protocol, self, handler),
+              new Links(true));
     }
     sweeps = network.loops().scheduleWithFixedDelay(membership::forgetDeparted, 1, 1, MINUTES);
   }
@@ -108,7 +110,7 @@ public final class Cell implements AutoCloseable {
 
   /** Returns the bytes of all the messages sent to peers so far. */
   public long sentBytes() {
-    return sentBytes.sum();
+    return router.sentBytes();
   }
 
   /** Says where a peer can be dialled. */
@@ -116,46 +118,33 @@ public final class Cell implements AutoCloseable {
     membership.discover(name, address);
   }
 
-  private void send(String peer, PeerMessage message) {
-    boolean answers = message instanceof Reply || message instanceof Pong;
-    Link link = (answers ? accepted : dialled).get(peer);
-    if (link == null) {
-      return;
-    }
-    if (message instanceof Reply reply && link.backlogBytes() > MAX_BACKLOG_BYTES) {
-      send(link, new Reply(reply.id(), reply.results().stream().map(Cell::declineLarge).toList()));
-    } else {
-      send(link, message);
-    }
+  /** Returns the server through which its requests go, or null if they go direct. */
+  public @Nullable String hub() {
+    return router.hubName();
   }
 
-  private static Result declineLarge(Result result) {
-    return result instanceof Found found && found.value().bytes().length > LARGE_BYTES
-        ? new Declined(found.index())
-        : result;
+  /** See {@link Pool#serving}. */
+  public CompletionStage<Void> serving() {
+    return pool.serving();
   }
 
-  private void send(Link link, PeerMessage message) {
-    long bytes = PeerCodec.expectedBytes(message);
-    if (bytes > PeerCodec.MAX_FRAME_BYTES
-        && message instanceof Reply reply
-        && reply.results().size() > 1) {
-      for (Result result : reply.results()) {
-        send(link, new Reply(reply.id(), List.of(result)));
-      }
-      return;
+  /** Gives this server's entries to their next homes, and waits for that. */
+  public void handOver() {
+    try {
+      pool.handOver().toCompletableFuture().get(MAX_HANDOVER_SECONDS, SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | TimeoutException e) {
+      LOG.warn("Leaving the cell without handing over every entry", e);
     }
-    link.send(
-        (int) bytes,
-        out -> {
-          PeerCodec.write(out, message);
-          sentBytes.add(out.readableBytes());
-        });
   }
 
   private synchronized void updateMembers() {
     Set<String> names = new TreeSet<>(List.of(self));
-    dialled.names().stream().takeWhile(name -> names.size() < Pool.MAX_MEMBERS).forEach(names::add);
+    router.dialledPeers().stream()
+        .map(peer -> peer.name)
+        .takeWhile(name -> names.size() < Pool.MAX_MEMBERS)
+        .forEach(names::add);
     if (!members.equals(List.copyOf(names))) {
       members = List.copyOf(names);
       pool.setMembers(members);
@@ -165,57 +154,76 @@ public final class Cell implements AutoCloseable {
   /** Leaves the cell. From then on every key is at home here. */
   @Override
   public void close() {
-    pool.leave();
+    engine.leaveCell();
     sweeps.cancel(false);
     membership.close();
     listener.close();
   }
 
-  private final class Dialled implements LinkHandler {
+  /** Handles the links that this server dialled, or those that it accepted. */
+  private final class Links implements LinkHandler {
+    private final boolean dialled;
+    private final Map<Link, PeerLink> open = new HashMap<>();
+
+    Links(boolean dialled) {
+      this.dialled = dialled;
+    }
+
     @Override
     public void opened(Link link) {
       synchronized (Cell.this) {
-        link.send(64, out -> PeerCodec.writeHello(out, advertised));
-        dialled.add(link);
+        PeerLink opened = router.opened(link, dialled);
+        open.put(link, opened);
+        if (dialled) {
+          ByteBuf hello = Unpooled.buffer();
+          Wire.writeAddress(hello, advertised);
+          router.send(opened, Records.HELLO, 0, hello);
+          updateMembers();
+        }
+      }
+    }
+
+    @Override
+    public void received(Link link, ByteBuf frame) {
+      PeerLink from = requireNonNull(open.get(link));
+      from.heardNanos = Clock.SYSTEM.nanos();
+      while (frame.isReadable()) {
+        byte kind = frame.readByte();
+        long number = frame.readLong();
+        int length = frame.readInt();
+        if (length < 0 || length > frame.readableBytes()) {
+          throw new IllegalArgumentException("a record runs past the end of its frame");
+        }
+        handle(from, kind, number, frame, length);
+        frame.skipBytes(length);
+      }
+    }
+
+    private void handle(PeerLink link, byte kind, long number, ByteBuf frame, int length) {
+      switch (kind) {
+        case Records.DIRECT, Records.TO, Records.FROM -> {
+          String sender = router.received(link, kind, number, frame, length);
+          if (sender != null) {
+            pool.receive(sender, frame.nioBuffer(frame.readerIndex(), length));
+          }
+        }
+        case Records.PROBE -> router.probed(link, number);
+        case Records.ECHO -> router.echoed(link, number);
+        case Records.HELLO ->
+            membership.discover(
+                link.peer.name, Wire.readAddress(frame.slice(frame.readerIndex(), length)));
+        default -> throw new IllegalArgumentException("there is no record of kind " + kind);
+      }
+    }
+
+    @Override
+    public void closed(Link link) {
+      router.closed(requireNonNull(open.remove(link)));
+      if (dialled) {
+        // First, since the pool ignores news of a server that is no longer a member.
+        pool.unreachable(link.remoteName());
         updateMembers();
       }
-    }
-
-    @Override
-    public void received(Link link, ByteBuf frame) {
-      pool.receive(link.remoteName(), PeerCodec.read(frame));
-    }
-
-    @Override
-    public void closed(Link link) {
-      dialled.remove(link);
-      // First, since the pool ignores news of a server that is no longer a member.
-      pool.unreachable(link.remoteName());
-      updateMembers();
-    }
-  }
-
-  private final class Accepted implements LinkHandler {
-    @Override
-    public void opened(Link link) {
-      synchronized (Cell.this) {
-        accepted.add(link);
-      }
-    }
-
-    @Override
-    public void received(Link link, ByteBuf frame) {
-      Address address = PeerCodec.readHello(frame);
-      if (address != null) {
-        membership.discover(link.remoteName(), address);
-      } else {
-        pool.receive(link.remoteName(), PeerCodec.read(frame));
-      }
-    }
-
-    @Override
-    public void closed(Link link) {
-      accepted.remove(link);
     }
   }
 }

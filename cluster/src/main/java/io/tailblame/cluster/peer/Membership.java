@@ -7,7 +7,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
-import io.tailblame.engine.Pool;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.time.Clock;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -157,6 +157,18 @@ public final class Freshness {
     }
   }
 
+  /** Reads for the pool's own upkeep, which is no use of the key. */
+  public Reading peek(Key key, ValueSink sink) {
+    FeedState before = feed;
+    return new Reading(before, partition.peek(key, sink));
+  }
+
+  /** Stores a value that has been moved here, and whose key has had this many uses. */
+  public void adopt(Key key, Evidenced arrival, int uses) {
+    partition.credit(key, uses);
+    admit(key, arrival, Lease.FOREVER, Tier.HOME);
+  }
+
   /** What an answer from the feed did. */
   enum Outcome {
     /** Another answer had already moved the position on. */

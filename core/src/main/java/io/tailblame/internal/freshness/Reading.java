@@ -2,6 +2,8 @@ package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Value;
 import io.tailblame.internal.store.Partition;
+import io.tailblame.source.Position;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a read of one key found: its entry's stamp, with the feed's state from just before.
@@ -31,5 +33,10 @@ public record Reading(FeedState feed, long stamp) {
   /** Attaches that evidence to the entry's value. */
   public Evidenced vouchFor(Value value) {
     return feed.vouchFor(value, stamp);
+  }
+
+  /** Returns a feed position up to which the entry reflects every change, if one is known. */
+  public @Nullable Position goodAt() {
+    return vouchFor(Value.NOT_FOUND).goodAt();
   }
 }

@@ -14,7 +14,13 @@ public enum Condition {
   REFILLING("is refilling"),
 
   /** Spot checks found changes that its feed left out. */
-  FEED_NOT_BELIEVED("has a feed that is not believed");
+  FEED_NOT_BELIEVED("has a feed that is not believed"),
+
+  /** The server has joined its cell, and is taking its keys from those who hold them. */
+  TAKING_OVER("is being taken over from peers"),
+
+  /** The server is stopping, and is giving its entries to their next homes. */
+  HANDING_OVER("is being handed over to peers");
 
   /** A longer reason is cut short. */
   static final int MAX_REASON_CHARS = 300;

@@ -56,7 +56,7 @@ public enum Counter {
   /** Those of {@link #PEER_ASKS} that the home answered from memory. */
   PEER_HITS,
 
-  /** Keys fetched directly because their home was silent, or the cell too busy to ask. */
+  /** Keys fetched directly because no home answered. */
   PEER_BYPASSES,
 
   FAILED_LOOKUPS,
@@ -77,7 +77,10 @@ public enum Counter {
   REFILLS,
 
   /** Entries that came from this server's last process, through shared memory. */
-  REATTACHED;
+  REATTACHED,
+
+  /** Entries taken from a peer with no lookup waiting: spares, and keys that have moved here. */
+  TAKEN_FROM_PEERS;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.

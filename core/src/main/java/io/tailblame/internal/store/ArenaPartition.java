@@ -59,7 +59,19 @@ final class ArenaPartition implements Partition {
 
   @Override
   public long read(Key key, ValueSink sink) {
-    return reader.read(key, sink);
+    return reader.read(key, sink, true);
+  }
+
+  @Override
+  public long peek(Key key, ValueSink sink) {
+    return reader.read(key, sink, false);
+  }
+
+  @Override
+  public synchronized void credit(Key key, int uses) {
+    if (index.buckets() > 0) {
+      table.remember(key, History.ofUses(uses));
+    }
   }
 
   @Override

@@ -116,7 +116,12 @@ final class ArenaScan implements Scan {
             Slab slab = partition.slabs.of(slot);
             int ordinal = Slot.ordinal(slot);
             found.add(
-                new Entry(partition.backend, slab.key(ordinal), slab.valueBytes(ordinal), worth));
+                new Entry(
+                    partition.backend,
+                    slab.key(ordinal),
+                    slab.valueBytes(ordinal),
+                    History.uses(Slot.history(slot)),
+                    worth));
           }
         }
         position = position < end ? position : Index.NONE;

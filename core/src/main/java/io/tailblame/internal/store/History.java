@@ -72,6 +72,16 @@ final class History {
     return (level * LEVELS + age) << 4;
   }
 
+  /** Returns the history of a key that was last used a moment ago, if ever. */
+  static int ofUses(int uses) {
+    return of((int) levelOf(uses), JUST_USED);
+  }
+
+  /** Returns about how many times a key has been used. */
+  static int uses(int history) {
+    return count(kind(history) / LEVELS);
+  }
+
   static int count(int level) {
     return COUNTS[level];
   }

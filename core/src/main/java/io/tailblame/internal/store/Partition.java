@@ -22,6 +22,17 @@ public interface Partition {
    */
   long read(Key key, ValueSink sink);
 
+  /** Reads without counting a use, in a store that can. */
+  default long peek(Key key, ValueSink sink) {
+    return read(key, sink);
+  }
+
+  /**
+   * Says how many uses to credit a key with if it is written next, in place of the usual one. It
+   * does nothing for a key whose uses the store already knows.
+   */
+  default void credit(Key key, int uses) {}
+
   /**
    * Offers an entry. Any older entry for the key is gone afterwards, even if the store declines
    * this one as too large or not worth its space.

@@ -25,11 +25,11 @@ final class Reader {
     this.memory = index.memory;
   }
 
-  long read(Key key, ValueSink sink) {
+  long read(Key key, ValueSink sink, boolean isUse) {
     long hash = key.hash();
     while (true) {
       int version = index.version(hash);
-      long stamp = tryRead(key, sink);
+      long stamp = tryRead(key, sink, isUse);
       VarHandle.acquireFence();
       if (stamp != MOVED && index.version(hash) == version) {
         return stamp;
@@ -37,7 +37,7 @@ final class Reader {
     }
   }
 
-  private long tryRead(Key key, ValueSink sink) {
+  private long tryRead(Key key, ValueSink sink, boolean isUse) {
     long hash = key.hash();
     long layout = index.layout();
     if (index.buckets() == 0) {
@@ -57,10 +57,12 @@ final class Reader {
         Slab slab = slabs.find(slot);
         if (slab != null && slab.hasKey(Slot.ordinal(slot), key)) {
           long stamp = slab.read(Slot.ordinal(slot), key.length(), sink);
-          countUse(address, slot);
+          if (isUse) {
+            countUse(address, slot);
+          }
           return stamp;
         }
-        if (Slot.isGhostOf(slot, hash)) {
+        if (isUse && Slot.isGhostOf(slot, hash)) {
           // Two keys can look alike as ghosts, so this one may yet be live in a later slot.
           countUse(address, slot);
         }

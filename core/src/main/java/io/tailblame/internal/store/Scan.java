@@ -25,10 +25,11 @@ public interface Scan {
   /**
    * An entry, without its value.
    *
+   * @param uses about how many times its key has been used
    * @param worth the cost of the misses that it saves, for each byte. It is comparable across the
    *     backends of one store.
    */
-  record Entry(String backend, Key key, int sizeBytes, float worth) {}
+  record Entry(String backend, Key key, int sizeBytes, int uses, float worth) {}
 
   boolean done();
 

@@ -84,6 +84,14 @@ final class Table {
     return Outcome.STORED;
   }
 
+  /** Gives a key that is not known a ghost with this history. */
+  void remember(Key key, int history) {
+    long hash = key.hash();
+    if (index.find(key) == Index.NONE && index.findGhost(hash) == Index.NONE) {
+      overwrite(ranking.vacancy(index.firstBucket(hash)), Slot.ghost(hash, 0, history));
+    }
+  }
+
   private void overwrite(long vacancy, long slot) {
     if (vacancy != Index.NONE) {
       ranking.forget(index.get(vacancy));

@@ -4,7 +4,6 @@ import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Page;
 import io.tailblame.engine.Engine;
-import io.tailblame.engine.PeerMessage.Reply;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.lab.backend.Values;
 import io.tailblame.lab.check.PolicyWatch;

@@ -69,9 +69,7 @@ final class Agenda {
     while (firstNanos < nanos) {
       nowNanos = firstNanos;
       while (firstNanos == nowNanos) {
-        Task task = removeFirst();
-        task.announce();
-        dueNow.add(task);
+        dueNow.add(removeFirst());
       }
       for (Task task = dueNow.poll(); task != null; task = dueNow.poll()) {
         earlyNanos = task.earlyNanos;

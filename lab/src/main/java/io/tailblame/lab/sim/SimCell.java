@@ -3,14 +3,16 @@ package io.tailblame.lab.sim;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.engine.Engine;
-import io.tailblame.engine.PeerMessage;
-import io.tailblame.engine.Pool;
+import io.tailblame.internal.peer.Frame;
+import io.tailblame.internal.peer.Pool;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** The servers that pool their memory, and the network between them. */
 final class SimCell {
-  /** About what a message, or one result in it, takes on the wire besides keys and values. */
-  private static final int FIELDS_BYTES = 28;
+  /** What a server can send, and what it can receive: 1 GB a second. */
+  private static final double NANOS_A_BYTE = 1e9 / (1 << 30);
 
   final Directory members = new Directory();
 
@@ -20,7 +22,7 @@ final class SimCell {
   }
 
   Pool join(SimServer server, Engine engine) {
-    Pool pool = engine.joinCell(server.name(), (peer, message) -> send(server, peer, message));
+    Pool pool = engine.joinCell(server.name(), (peer, frame) -> send(server, peer, frame));
     pool.setMembers(members.names(server));
     return pool;
   }
@@ -39,57 +41,48 @@ final class SimCell {
     }
   }
 
-  private void send(SimServer from, String peer, PeerMessage message) {
-    from.tally.peerBytes += wireBytes(message);
+  private void send(SimServer from, String peer, Frame frame) {
+    from.tally.peerBytes += frame.sizeBytes();
     SimServer to = members.find(peer);
     if (to != null && from.reaches(to)) {
-      from.machine.send(new Delivery(from.name(), to, message), from.machine.nanos());
+      long wireNanos = (long) (frame.sizeBytes() * NANOS_A_BYTE);
+      long leavesNanos = Math.max(from.machine.nanos(), from.sendingUntilNanos);
+      from.sendingUntilNanos = leavesNanos + wireNanos;
+      byte[] bytes = Arrays.copyOf(frame.array(), frame.length());
+      from.machine.send(new Delivery(from.name(), to, bytes, wireNanos), leavesNanos);
     }
   }
 
+  /** A frame waits for those ahead of it at each end. Its own time is in the fixed delay. */
   private static final class Delivery extends Task implements Consumer<SimServer.Run> {
     private final String from;
     private final SimServer to;
-    private final PeerMessage message;
+    private final byte[] bytes;
+    private final long wireNanos;
 
-    Delivery(String from, SimServer to, PeerMessage message) {
+    Delivery(String from, SimServer to, byte[] bytes, long wireNanos) {
       super(to.machine);
       this.from = from;
       this.to = to;
-      this.message = message;
-    }
-
-    @Override
-    void announce() {
-      if (message instanceof PeerMessage.Ask ask) {
-        to.asked.addAll(ask.wanted());
-      }
+      this.bytes = bytes;
+      this.wireNanos = wireNanos;
     }
 
     @Override
     void run() {
-      to.warmAsked();
-      to.receive(this);
+      long nowNanos = to.machine.nanos();
+      long takenNanos = Math.max(nowNanos, to.receivingUntilNanos);
+      to.receivingUntilNanos = takenNanos + wireNanos;
+      if (takenNanos - nowNanos < VirtualTime.HOP_NANOS) {
+        to.receive(this);
+      } else {
+        to.machine.at(takenNanos, () -> to.receive(this));
+      }
     }
 
     @Override
     public void accept(SimServer.Run run) {
-      requireNonNull(run.pool()).receive(from, message);
+      requireNonNull(run.pool()).receive(from, ByteBuffer.wrap(bytes));
     }
-  }
-
-  private static long wireBytes(PeerMessage message) {
-    long bytes = FIELDS_BYTES;
-    if (message instanceof PeerMessage.Ask ask) {
-      for (PeerMessage.Wanted wanted : ask.wanted()) {
-        bytes += wanted.backend().length() + wanted.key().length();
-      }
-    } else if (message instanceof PeerMessage.Reply reply) {
-      for (PeerMessage.Result result : reply.results()) {
-        bytes += FIELDS_BYTES;
-        bytes += result instanceof PeerMessage.Found found ? found.value().sizeBytes() : 0;
-      }
-    }
-    return bytes;
   }
 }

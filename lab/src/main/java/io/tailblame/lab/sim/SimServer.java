@@ -1,15 +1,11 @@
 package io.tailblame.lab.sim;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
-import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
-import io.tailblame.engine.PeerMessage.Wanted;
-import io.tailblame.engine.Pool;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Usage;
@@ -20,7 +16,6 @@ import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
 import io.tailblame.policy.Policy;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,8 +56,9 @@ final class SimServer {
   final Tally tally;
   final Set<OpenPage> open = new LinkedHashSet<>();
 
-  /** The keys of the asks that arrive at this instant, until they have been warmed. */
-  final List<Wanted> asked = new ArrayList<>();
+  // When its network will have carried what it has been given.
+  long sendingUntilNanos;
+  long receivingUntilNanos;
 
   private final List<SimBackend> backends;
   private final SimCell cell;
@@ -136,20 +132,6 @@ final class SimServer {
     }
   }
 
-  /** Loads what the asks' reads will need, so that their waits for memory overlap. */
-  void warmAsked() {
-    if (run != null && asked.size() > 1) {
-      Backend[] from = new Backend[asked.size()];
-      Key[] keys = new Key[from.length];
-      for (int i = 0; i < from.length; i++) {
-        from[i] = requireNonNull(run.engine().backend(asked.get(i).backend()));
-        keys[i] = asked.get(i).key();
-      }
-      run.engine().warm(from, keys, keys.length);
-    }
-    asked.clear();
-  }
-
   /** Starts, freezes or wakes the process, as the time requires. */
   void followTimeline() {
     boolean held = deploying != null && !deploying.mayStart;
@@ -187,16 +169,27 @@ final class SimServer {
   private static void onStarted(Run current, Runnable ready) {
     if (current.engine().isReplaying()) {
       current.host().schedule(POLL_NANOS, () -> onStarted(current, ready));
-    } else {
+    } else if (current.pool() == null) {
       ready.run();
+    } else {
+      var unused = current.pool().serving().thenRun(ready);
     }
   }
 
   /** What a process does between SIGTERM and its exit. */
   private void onSigterm(Run current, Runnable exit) {
     if (open.isEmpty()) {
-      control.sendLastReport(this, current);
-      exit.run();
+      Runnable leave =
+          () -> {
+            control.sendLastReport(this, current);
+            exit.run();
+          };
+      Pool pool = current.pool();
+      if (pool == null) {
+        leave.run();
+      } else {
+        var unused = pool.handOver().thenRun(leave);
+      }
     } else {
       current.host().schedule(POLL_NANOS, () -> onSigterm(current, exit));
     }

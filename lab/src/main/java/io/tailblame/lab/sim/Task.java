@@ -40,9 +40,6 @@ abstract class Task implements Scheduler.Timer {
     };
   }
 
-  /** Is called before any task runs that is due at the same instant. It must change no result. */
-  void announce() {}
-
   abstract void run();
 
   @Override

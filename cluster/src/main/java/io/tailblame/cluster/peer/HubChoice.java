@@ -1,0 +1,174 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the hub through which one server sends its requests, or none. Not thread-safe.
+ *
+ * <p>Any server will act as a hub, so there is nothing to elect, and a wrong choice costs only
+ * time. All rank the cell alike and prefer the first. When that one answers probes more slowly than
+ * the next few, its users drift to the second, and so on, so a cell has as many hubs as its traffic
+ * needs. The last candidate is only a yardstick: those who would use it go direct.
+ */
+final class HubChoice {
+  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
+  /** In a smaller cell, a page's few messages cost less than a hub's ticks. */
+  private static final int MIN_MEMBERS = 8;
+
+  /** A hub pays only if a server has this many requests to send in each of the hub's ticks. */
+  private static final double MIN_REQUESTS_A_BATCH = 2;
+
+  private static final int CANDIDATES = 5;
+
+  /** A candidate is judged by the best of this many probes, so that one stall does not count. */
+  private static final int SAMPLES = 4;
+
+  private static final long SLACK_NANOS = MILLISECONDS.toNanos(3);
+  private static final long UNKNOWN = Long.MAX_VALUE / 2;
+
+  /** The users of a hub would all leave it, and all come back, if they did not take turns. */
+  private static final int ODDS_AGAINST_MOVING = 8;
+
+  private static final class Candidate {
+    final Neighbour server;
+    final long[] lagNanos = new long[SAMPLES];
+
+    Candidate(Neighbour server) {
+      this.server = server;
+      forget();
+    }
+
+    void forget() {
+      Arrays.fill(lagNanos, UNKNOWN);
+    }
+
+    long lagNanos() {
+      return Arrays.stream(lagNanos).min().orElseThrow();
+    }
+  }
+
+  private final Neighbour self;
+  private final RandomGenerator random;
+  private List<Candidate> candidates = List.of();
+  private @Nullable Neighbour hub;
+  private long requests;
+  private int round;
+  private long probedNanos;
+  private long chosenNanos;
+  private long failedNanos = Long.MIN_VALUE;
+
+  HubChoice(Neighbour self, RandomGenerator random) {
+    this.self = self;
+    this.random = random;
+  }
+
+  /** Counts a request, and returns the hub for it, which may be this server. */
+  @Nullable Neighbour forRequest() {
+    requests++;
+    return hub;
+  }
+
+  @Nullable Neighbour hub() {
+    return hub;
+  }
+
+  /** Takes the servers that this one can send to. */
+  void setPeers(List<Neighbour> peers, long nowNanos) {
+    List<Neighbour> all = new ArrayList<>(peers);
+    all.add(self);
+    all.sort(Comparator.comparingLong(server -> server.id));
+    List<Candidate> before = candidates;
+    candidates = new ArrayList<>();
+    for (Neighbour server : all.subList(0, all.size() < MIN_MEMBERS ? 0 : CANDIDATES)) {
+      Candidate known = find(before, server);
+      candidates.add(known == null ? new Candidate(server) : known);
+    }
+    if (hub != null && find(candidates, hub) == null) {
+      fail(nowNanos);
+    }
+  }
+
+  /**
+   * Chooses again and sends probes.
+   *
+   * @return false if there were no requests, so that there is no need to tick until there are
+   */
+  boolean tick(Consumer<Neighbour> probe, long nowNanos) {
+    long counted = requests;
+    requests = 0;
+    double aBatch = counted * (double) Router.BATCH_NANOS / TICK_NANOS;
+    if (aBatch < (hub == null ? MIN_REQUESTS_A_BATCH : MIN_REQUESTS_A_BATCH / 2)) {
+      hub = null;
+      candidates.forEach(Candidate::forget);
+      return counted > 0;
+    }
+    Neighbour best = best();
+    if (best != hub && (hub == null || random.nextInt(ODDS_AGAINST_MOVING) == 0)) {
+      hub = best;
+      chosenNanos = nowNanos;
+    }
+    round = (round + 1) % SAMPLES;
+    probedNanos = nowNanos;
+    for (Candidate candidate : candidates) {
+      candidate.lagNanos[round] = UNKNOWN;
+      if (candidate.server != self) {
+        probe.accept(candidate.server);
+      }
+    }
+    return true;
+  }
+
+  /** Takes the echo of a probe, whose number is when it was sent. */
+  void echoed(Neighbour by, long sentNanos, long nowNanos) {
+    Candidate candidate = find(candidates, by);
+    if (candidate != null && sentNanos == probedNanos) {
+      candidate.lagNanos[round] = nowNanos - sentNanos;
+    }
+  }
+
+  /** See {@code PeerNetwork.rerouted}. */
+  boolean rerouted(long sentNanos, boolean overdue, long nowNanos) {
+    PeerLink link = hub == null ? null : hub.forRequests();
+    if (overdue
+        && link != null
+        && sentNanos >= chosenNanos
+        && nowNanos - link.heardNanos > 3 * Router.BATCH_NANOS) {
+      fail(nowNanos);
+    }
+    return sentNanos < failedNanos;
+  }
+
+  private void fail(long nowNanos) {
+    Candidate failed = find(candidates, hub);
+    if (failed != null) {
+      failed.forget();
+    }
+    failedNanos = nowNanos;
+    chosenNanos = nowNanos;
+    hub = best();
+  }
+
+  private @Nullable Neighbour best() {
+    long leastNanos = candidates.stream().mapToLong(Candidate::lagNanos).min().orElse(UNKNOWN);
+    for (int rank = 0; rank < candidates.size() - 1 && leastNanos < UNKNOWN; rank++) {
+      Candidate candidate = candidates.get(rank);
+      if (candidate.server == self || candidate.lagNanos() <= leastNanos + SLACK_NANOS) {
+        return candidate.server;
+      }
+    }
+    return null;
+  }
+
+  private static @Nullable Candidate find(List<Candidate> among, @Nullable Neighbour server) {
+    return among.stream().filter(each -> each.server == server).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,52 @@
+package io.tailblame.cluster.peer;
+
+import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.link.Link;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A link to a peer, and the records that are waiting to go on it. Guarded by the {@link Router}.
+ */
+final class PeerLink {
+  private static final int FIRST_BYTES = 4 << 10;
+
+  final Link link;
+  final Neighbour peer;
+
+  /** When a frame last came on it. */
+  volatile long heardNanos;
+
+  /** Whether it is lined up for the end of this turn, and for the hub's next tick. */
+  boolean urgent;
+
+  boolean held;
+
+  private @Nullable ByteBuf waiting;
+  private int usualBytes = FIRST_BYTES;
+
+  PeerLink(Link link, Neighbour peer) {
+    this.link = link;
+    this.peer = peer;
+  }
+
+  /** Starts a record, and returns the buffer to which its {@code length} bytes must be added. */
+  ByteBuf append(byte kind, long number, int length) {
+    int bytes = Records.HEADER_BYTES + length;
+    if (waiting != null && waiting.writableBytes() < bytes) {
+      // Room for more next time, where growing the buffer now would copy it.
+      usualBytes = Math.min(2 * usualBytes, Router.MAX_BATCH_BYTES);
+      flush();
+    }
+    if (waiting == null) {
+      waiting = link.newFrame(Math.max(usualBytes, bytes));
+    }
+    return waiting.writeByte(kind).writeLong(number).writeInt(length);
+  }
+
+  void flush() {
+    if (waiting != null) {
+      link.send(waiting);
+      waiting = null;
+    }
+  }
+}

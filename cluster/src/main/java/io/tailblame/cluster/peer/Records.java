@@ -1,0 +1,36 @@
+package io.tailblame.cluster.peer;
+
+import io.tailblame.cluster.link.Protocol;
+import io.tailblame.internal.peer.Frame;
+
+/**
+ * What a frame on a peer link is made of. Each record is a kind (1 byte), a number (8), a length
+ * (4) and that many bytes, so that everything bound for one link can leave in one write.
+ */
+final class Records {
+  static final int HEADER_BYTES = 13;
+
+  /** The dialler's first record. Its bytes say where it can be dialled in turn. */
+  static final byte HELLO = 0;
+
+  /** A message from the pool at one end to the pool at the other. */
+  static final byte DIRECT = 1;
+
+  /** A message for a hub to pass on. The number is its receiver's id. */
+  static final byte TO = 2;
+
+  /** A message that a hub has passed on. The number is its sender's id. */
+  static final byte FROM = 3;
+
+  /** Asks for its number to be sent back at once, in an echo. */
+  static final byte PROBE = 4;
+
+  static final byte ECHO = 5;
+
+  private Records() {}
+
+  /** Names the cell, so that the handshake refuses a server from any other. */
+  static Protocol protocol(String cell) {
+    return new Protocol("cell/" + cell, 1, Frame.MAX_BYTES);
+  }
+}

@@ -1,0 +1,146 @@
+package io.tailblame.engine;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.peer.Search;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.time.Tasks;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link Miss} on its way. Peers, the backend and its deadline race to end it, with no lock. */
+final class OpenMiss extends Search implements Miss {
+  private static final int OPEN = 0;
+  private static final int ENDING = 1;
+  private static final int ENDED = 2;
+  private static final VarHandle STATE;
+
+  static {
+    try {
+      STATE = MethodHandles.lookup().findVarHandle(OpenMiss.class, "state", int.class);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError(e.getMessage(), e);
+    }
+  }
+
+  final Backend backend;
+
+  /** Whether it needs a newer value than any cache is likely to have. */
+  final boolean direct;
+
+  /** Whether the key has an entry that newer evidence from the feed would make a hit. */
+  boolean revivable;
+
+  /** Whether it must sit out a fetch that began too early for it. */
+  boolean stuck;
+
+  // Written by whoever ends it, and read once it has ended.
+  long waitNanos;
+  boolean onPeer;
+  long evidenceNanos = Long.MAX_VALUE;
+  private @Nullable Value value;
+  private @Nullable LookupException failure;
+
+  private final Round round;
+  private @Nullable Runnable listener;
+
+  @SuppressWarnings("FieldCanBeFinal") // Written through STATE.
+  private volatile int state = OPEN;
+
+  OpenMiss(
+      Round round, Backend backend, Key key, long oldestNanos, long expiresNanos, boolean direct) {
+    super(backend.pooled, key, oldestNanos, expiresNanos);
+    this.round = round;
+    this.backend = backend;
+    this.direct = direct;
+  }
+
+  @Override
+  public @Nullable Value value() {
+    return ended() ? value : null;
+  }
+
+  @Override
+  public @Nullable Value takeValue() {
+    Value taken = value();
+    if (taken != null) {
+      value = null;
+    }
+    return taken;
+  }
+
+  @Override
+  public @Nullable LookupException failure() {
+    return ended() ? failure : null;
+  }
+
+  @Override
+  public Value valueOrThrow() {
+    Value found = value();
+    if (found == null) {
+      LookupException failed = failure();
+      throw failed == null ? new IllegalStateException("the lookup has not ended") : failed;
+    }
+    return found;
+  }
+
+  @Override
+  public void whenEnded(Runnable listener) {
+    this.listener = listener;
+  }
+
+  boolean ended() {
+    return state == ENDED;
+  }
+
+  @Override
+  public boolean waiting(long nowNanos) {
+    return state == OPEN && super.waiting(nowNanos);
+  }
+
+  @Override
+  public void answer(Evidenced answer, long backendNanos) {
+    long nowNanos = backend.scheduler.nanos();
+    if (nowNanos > answer.evidenceNanos() + Lease.NANOS) {
+      fail(Round.tooLate(backend));
+    } else if (STATE.compareAndSet(this, OPEN, ENDING)) {
+      value = answer.value();
+      evidenceNanos = answer.evidenceNanos();
+      onPeer = peerNanos > backendNanos;
+      end(nowNanos);
+    }
+  }
+
+  @Override
+  public void fail(Failure why) {
+    Kind kind =
+        switch (why.kind()) {
+          case BACKEND -> Kind.BACKEND;
+          case OVERLOADED -> Kind.OVERLOADED;
+          case REFUSED -> Kind.REFUSED;
+        };
+    fail(new LookupException(kind, backend.name(), why.reason(), why.cause()));
+  }
+
+  void fail(LookupException why) {
+    if (STATE.compareAndSet(this, OPEN, ENDING)) {
+      failure = why;
+      backend.recorder.count(Counter.FAILED_LOOKUPS);
+      end(backend.scheduler.nanos());
+    }
+  }
+
+  private void end(long nowNanos) {
+    waitNanos = nowNanos - round.beganNanos();
+    STATE.setRelease(this, ENDED);
+    if (listener != null) {
+      Tasks.runLogged(listener);
+    }
+    round.missEnded();
+  }
+}

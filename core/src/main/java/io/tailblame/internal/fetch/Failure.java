@@ -1,0 +1,22 @@
+package io.tailblame.internal.fetch;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a waiter gets no value.
+ *
+ * @param reason shown to clients and logged, so it holds no value and no secret
+ * @param cause shown only to an app that embeds this server
+ */
+public record Failure(Kind kind, String reason, @Nullable Throwable cause) {
+  /** Whose failure it is. */
+  public enum Kind {
+    BACKEND,
+    OVERLOADED,
+    REFUSED
+  }
+
+  public Failure(Kind kind, String reason) {
+    this(kind, reason, null);
+  }
+}

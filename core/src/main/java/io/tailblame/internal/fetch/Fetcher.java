@@ -1,0 +1,307 @@
+package io.tailblame.internal.fetch;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Failure.Kind;
+import io.tailblame.internal.fetch.Flight.Stage;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.refresh.Refetcher;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Tier;
+import io.tailblame.source.Source;
+import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * One backend's keys in flight, and so the keeper of promise 5. Lookups, refreshes and peers'
+ * requests all pass through it, and a key has at most one {@link Flight}.
+ *
+ * <p>Fetches beyond the cap, or the {@link FetchLimiter}'s budget, wait in a queue that is served
+ * newest first: when a backend cannot keep up, some lookups are then quick and the rest fail, where
+ * oldest first would make all of them late.
+ *
+ * <p>Any thread may call any method. Each only decides, under this object's lock, and leaves the
+ * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.
+ */
+public final class Fetcher {
+  private static final int MAX_QUEUED = 16_384;
+  private static final Failure REMOVED = new Failure(Kind.REFUSED, "it has been removed");
+
+  final Source source;
+  final Freshness freshness;
+  final BackendRecorder recorder;
+  final KeyHomes homes;
+  final Clock clock;
+
+  private final Refetcher refetcher;
+  private final Map<Key, Flight> flights = new HashMap<>();
+  private final FlightQueue queued = new FlightQueue();
+  private final Deque<SourceBatch> sent = new ArrayDeque<>();
+  private final FetchLimiter limiter;
+  private volatile FetchLimits limits;
+  private BackendReachability reachability;
+  private int fetchesInFlight;
+  private boolean closed;
+
+  public Fetcher(
+      Source source,
+      FetchLimits limits,
+      Freshness freshness,
+      Refetcher refetcher,
+      KeyHomes homes,
+      BackendRecorder recorder,
+      Clock clock) {
+    this.source = source;
+    this.limits = limits;
+    this.freshness = freshness;
+    this.refetcher = refetcher;
+    this.homes = homes;
+    this.recorder = recorder;
+    this.clock = clock;
+    this.limiter = new FetchLimiter(clock);
+    this.reachability = new BackendReachability(limits.deadlineNanos());
+  }
+
+  public FetchLimits limits() {
+    return limits;
+  }
+
+  public synchronized void change(FetchLimits next) {
+    limits = next;
+    reachability = new BackendReachability(next.deadlineNanos());
+  }
+
+  public synchronized int fetchesInFlight() {
+    return fetchesInFlight;
+  }
+
+  /** See {@link FetchLimiter#limit}. */
+  public synchronized void limit(double budget, Dispatch dispatch) {
+    limiter.limit(budget);
+    drainQueue(dispatch);
+  }
+
+  /** Adds a waiter to its key's flight, starting one if need be. */
+  public synchronized void join(Waiter waiter, Dispatch dispatch) {
+    if (closed) {
+      dispatch.fail(waiter, REMOVED);
+      return;
+    }
+    Flight flight = flights.computeIfAbsent(waiter.key, Flight::new);
+    if (flight.stage == Stage.LOST) {
+      dispatch.fail(waiter, new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
+      return;
+    }
+    flight.waiters.add(waiter);
+    if (flight.stage == Stage.QUEUED) {
+      // It starts afresh, or a hot key would sink under newer ones and fail every lookup.
+      queued.remove(flight);
+    }
+    if (flight.stage != Stage.SENT) {
+      startOrQueue(flight, dispatch);
+    }
+  }
+
+  /** Joins a peer's request, unless the peer would do better to fetch for itself. */
+  public synchronized boolean joinForPeer(Waiter waiter, long nowNanos, Dispatch dispatch) {
+    if (!reachability.lost(nowNanos)) {
+      join(waiter, dispatch);
+      return true;
+    }
+    if (reachability.takeTrial(nowNanos)) {
+      refresh(waiter.key, dispatch);
+    }
+    return false;
+  }
+
+  /**
+   * Returns whether the waiter would have to sit out a fetch that began too early for it, and may
+   * then have no time left for its own.
+   */
+  public synchronized boolean isStuck(Waiter waiter) {
+    Flight flight = flights.get(waiter.key);
+    return flight != null
+        && flight.stage == Stage.SENT
+        && flight.sentNanos < waiter.oldestNanos
+        && flight.sentNanos + 2 * reachability.expectedNanos()
+            > waiter.expiresNanos - limits.deadlineNanos() / 4;
+  }
+
+  /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
+  public synchronized void refresh(Key key, Dispatch dispatch) {
+    if (!closed && fetchesInFlight * 2L < limits.maxFetches() && !flights.containsKey(key)) {
+      Flight flight = new Flight(key);
+      flights.put(key, flight);
+      recorder.count(Counter.REFRESHES);
+      start(flight, dispatch);
+    }
+  }
+
+  /** Ends the batches and waiters that have had their time, and queued keys that nobody wants. */
+  public synchronized void tick(Dispatch dispatch) {
+    long nowNanos = clock.nanos();
+    while (!sent.isEmpty() && (sent.getFirst().ended() || sent.getFirst().overdue(nowNanos))) {
+      dispatch.later(sent.removeFirst()::expire);
+    }
+    if (!flights.isEmpty()) {
+      for (Flight flight : List.copyOf(flights.values())) {
+        if (!flight.stillWanted(nowNanos) && flight.stage == Stage.QUEUED) {
+          abandon(flight);
+        }
+      }
+    }
+    limiter.lapseIfDue(nowNanos);
+    drainQueue(dispatch);
+    refetchIfIdle(dispatch);
+  }
+
+  public synchronized void close(Dispatch dispatch) {
+    closed = true;
+    flights.values().forEach(flight -> failWaiters(flight, REMOVED, dispatch));
+    sent.forEach(batch -> dispatch.later(batch::expire));
+    sent.clear();
+  }
+
+  /** Sends flights to the backend together, or else to wait in the queue. */
+  void send(List<Flight> group, Dispatch running) {
+    SourceBatch batch;
+    synchronized (this) {
+      if (limiter.isOn() && !limiter.admits(group, fetchesInFlight - group.size())) {
+        countInFlight(-group.size());
+        group.forEach(flight -> enqueue(flight, running));
+        return;
+      }
+      batch = new SourceBatch(this, group);
+      reachability.sent(batch.beganNanos);
+      sent.add(batch);
+    }
+    batch.send(running);
+  }
+
+  /** Gives the answer to each waiter for which it is fresh enough, and fetches for the rest. */
+  synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
+    noteAnswer(tookNanos);
+    List<Waiter> waiters = flight.waiters;
+    for (int i = waiters.size() - 1; i >= 0; i--) {
+      if (answer.evidenceNanos() >= waiters.get(i).oldestNanos) {
+        dispatch.answer(waiters.remove(i), answer, tookNanos);
+      }
+    }
+    endFetch(flight, dispatch);
+    refetchIfIdle(dispatch);
+  }
+
+  /** Takes the backend's refusal. */
+  synchronized void fetchFailed(Flight flight, Failure failure, long tookNanos, Dispatch dispatch) {
+    noteAnswer(tookNanos);
+    failWaiters(flight, failure, dispatch);
+    endFetch(flight, dispatch);
+  }
+
+  /** Fails the waiters of a fetch that stays outstanding. */
+  synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
+    failWaiters(flight, new Failure(Kind.BACKEND, reason), dispatch);
+    flight.stage = Stage.LOST;
+  }
+
+  /** Ends a fetch, and starts another if any waiter is left. */
+  synchronized void endFetch(Flight flight, Dispatch dispatch) {
+    countInFlight(-1);
+    if (!flight.waiters.isEmpty() && flight.stillWanted(clock.nanos())) {
+      startOrQueue(flight, dispatch);
+    } else {
+      flights.remove(flight.key);
+    }
+    // Waiting for room lets queued keys leave in batches, not one for each answer.
+    if (limits.maxFetches() - fetchesInFlight >= limits.maxFetches() / 4) {
+      drainQueue(dispatch);
+    }
+  }
+
+  /** Notes that some batch has had its last answer. */
+  synchronized void batchEnded(Dispatch dispatch) {
+    while (!sent.isEmpty() && sent.getFirst().ended()) {
+      sent.removeFirst();
+    }
+    drainQueue(dispatch);
+  }
+
+  /** Starts one of the {@link Refetcher}'s fetches, if this server has no other at the backend. */
+  private void refetchIfIdle(Dispatch dispatch) {
+    if (fetchesInFlight > 0 || limiter.isOn() || !limits.refresh()) {
+      return;
+    }
+    // Copies are left to their homes.
+    Key key = refetcher.take(changed -> homes.tierOf(changed) == Tier.HOME, clock);
+    if (key != null && !flights.containsKey(key)) {
+      recorder.count(Counter.REFETCHES);
+      refresh(key, dispatch);
+    }
+  }
+
+  private void startOrQueue(Flight flight, Dispatch dispatch) {
+    if (fetchesInFlight < limits.maxFetches()) {
+      start(flight, dispatch);
+    } else {
+      enqueue(flight, dispatch);
+    }
+  }
+
+  private void start(Flight flight, Dispatch dispatch) {
+    flight.stage = Stage.SENT;
+    flight.sentNanos = clock.nanos();
+    countInFlight(1);
+    dispatch.fetch(this, flight);
+  }
+
+  private void enqueue(Flight flight, Dispatch dispatch) {
+    Flight oldest = queued.oldest();
+    if (oldest != null && queued.size() == MAX_QUEUED) {
+      failWaiters(oldest, new Failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
+      abandon(oldest);
+    }
+    flight.stage = Stage.QUEUED;
+    queued.add(flight);
+  }
+
+  private void drainQueue(Dispatch dispatch) {
+    Flight flight;
+    while (fetchesInFlight < limits.maxFetches()
+        && (flight = queued.newest()) != null
+        && limiter.hasRoomToSpare(fetchesInFlight)) {
+      if (flight.stillWanted(clock.nanos())) {
+        queued.remove(flight);
+        start(flight, dispatch);
+      } else {
+        abandon(flight);
+      }
+    }
+  }
+
+  private void abandon(Flight flight) {
+    queued.remove(flight);
+    flights.remove(flight.key);
+  }
+
+  private void noteAnswer(long tookNanos) {
+    long nowNanos = clock.nanos();
+    reachability.answered(nowNanos, tookNanos, fetchesInFlight > 1);
+    limiter.answered(tookNanos, limits.deadlineNanos(), nowNanos);
+    refetcher.answered(tookNanos, nowNanos);
+  }
+
+  private void countInFlight(int more) {
+    limiter.settle(fetchesInFlight);
+    fetchesInFlight += more;
+  }
+
+  private static void failWaiters(Flight flight, Failure failure, Dispatch dispatch) {
+    flight.waiters.forEach(waiter -> dispatch.fail(waiter, failure));
+    flight.waiters.clear();
+  }
+}

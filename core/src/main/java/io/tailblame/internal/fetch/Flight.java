@@ -1,0 +1,47 @@
+package io.tailblame.internal.fetch;
+
+import io.tailblame.data.Key;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The one fetch of a key, which all its waiters share. Guarded by its {@link Fetcher}. */
+final class Flight {
+  enum Stage {
+    NEW,
+
+    /** Waiting for the backend to have fewer fetches in flight. */
+    QUEUED,
+    SENT,
+
+    /** No answer will come, but the backend may be at work on it until its lifetime ends. */
+    LOST
+  }
+
+  final Key key;
+  final List<Waiter> waiters = new ArrayList<>(1);
+  Stage stage = Stage.NEW;
+
+  /** When it was last sent, or just before. */
+  long sentNanos;
+
+  /** Its neighbours in a {@link FlightQueue}. */
+  @Nullable Flight older;
+
+  @Nullable Flight newer;
+
+  Flight(Key key) {
+    this.key = key;
+  }
+
+  /** Lets go of the waiters that have ended, each of which holds on to its whole page. */
+  boolean stillWanted(long nowNanos) {
+    waiters.removeIf(waiter -> !waiter.waiting(nowNanos));
+    return !waiters.isEmpty();
+  }
+
+  /** Returns whether it renews a key that is being hit, or has been asked for more than once. */
+  boolean isHot() {
+    return waiters.size() != 1;
+  }
+}

@@ -1,0 +1,226 @@
+package io.tailblame.internal.fetch;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.internal.fetch.Failure.Kind;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.source.Batch;
+import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Flights that went to their backend together. It lets each end once, whatever the source does. */
+final class SourceBatch implements Batch {
+  /** Allows for the request's time on the way, since the backend counts a lifetime from arrival. */
+  private static final long GRACE_NANOS = MILLISECONDS.toNanos(250);
+
+  private final Fetcher fetcher;
+  private final Clock clock;
+  private final List<Key> keys;
+  private final @Nullable Position position;
+  final long beganNanos;
+  private final long lifetimeNanos;
+
+  /** A flight's place is cleared when it ends. Guarded by this. */
+  private final @Nullable Flight[] flights;
+
+  /**
+   * When the source had surely taken it. A lease counts from before that, a lifetime from after.
+   */
+  private volatile long sentNanos = Long.MAX_VALUE / 2;
+
+  private final Thread sender = Thread.currentThread();
+
+  /** The dispatch that is inside the source's {@code fetch}. Only the sender may touch it. */
+  private @Nullable Dispatch sending;
+
+  private volatile int unanswered;
+  private boolean lost;
+  private boolean expired;
+  private @Nullable Runnable cancel;
+
+  SourceBatch(Fetcher fetcher, List<Flight> flights) {
+    this.fetcher = fetcher;
+    this.clock = fetcher.clock;
+    this.flights = flights.toArray(new Flight[0]);
+    Key[] keyArray = new Key[flights.size()];
+    Arrays.setAll(keyArray, index -> flights.get(index).key);
+    this.keys = List.of(keyArray);
+    this.unanswered = keyArray.length;
+    this.position = fetcher.freshness.feed().position();
+    this.lifetimeNanos = fetcher.limits().lifetimeNanos();
+    this.beganNanos = clock.nanos();
+  }
+
+  /** Hands it to the source, on behalf of a dispatch that is running. */
+  void send(Dispatch running) {
+    fetcher.recorder.fetchStarted(keys.size());
+    sending = running;
+    try {
+      fetcher.source.fetch(this);
+    } catch (Throwable thrown) {
+      for (int index = 0; index < flights.length; index++) {
+        fail(index, "the source threw " + thrown.getClass().getName(), thrown);
+      }
+    }
+    sending = null;
+    sentNanos = clock.nanos();
+  }
+
+  @Override
+  public List<Key> keys() {
+    return keys;
+  }
+
+  @Override
+  public long lifetimeNanos() {
+    return lifetimeNanos;
+  }
+
+  @Override
+  public @Nullable Position notBefore() {
+    return position;
+  }
+
+  @Override
+  public void answer(int index, Value value) {
+    answerExpiring(index, value, Lease.FOREVER);
+  }
+
+  @Override
+  public void answerExpiring(int index, Value value, long validForNanos) {
+    if (value.bytes().length > Value.MAX_BYTES) {
+      fail(index, "the value is over the limit of " + Value.MAX_BYTES + " bytes");
+      return;
+    }
+    Flight flight = take(index);
+    if (flight != null) {
+      long tookNanos = recordEnd(false);
+      Evidenced arrival = new Evidenced(value, beganNanos, position);
+      Evidenced answer =
+          fetcher.freshness.admit(
+              flight.key, arrival, validForNanos, fetcher.homes.tierOf(flight.key));
+      Dispatch dispatch = dispatch();
+      fetcher.fetched(flight, answer, tookNanos, dispatch);
+      fetcher.homes.fetched(flight.key);
+      finish(dispatch);
+    }
+  }
+
+  @Override
+  public void fail(int index, String reason) {
+    fail(index, new Failure(Kind.BACKEND, reason));
+  }
+
+  @Override
+  public void fail(int index, String reason, Throwable cause) {
+    fail(index, new Failure(Kind.BACKEND, reason, cause));
+  }
+
+  private void fail(int index, Failure failure) {
+    Flight flight = take(index);
+    if (flight != null) {
+      Dispatch dispatch = dispatch();
+      fetcher.fetchFailed(flight, failure, recordEnd(true), dispatch);
+      finish(dispatch);
+    }
+  }
+
+  @Override
+  public void lose(String reason) {
+    Dispatch dispatch = new Dispatch();
+    synchronized (this) {
+      if (!lost) {
+        lost = true;
+        for (Flight flight : flights) {
+          if (flight != null) {
+            fetcher.fetchLost(flight, reason, dispatch);
+          }
+        }
+      }
+    }
+    dispatch.run();
+  }
+
+  @Override
+  public void onExpiry(Runnable cancel) {
+    synchronized (this) {
+      if (!expired) {
+        this.cancel = cancel;
+        return;
+      }
+    }
+    cancel.run();
+  }
+
+  boolean ended() {
+    return unanswered == 0;
+  }
+
+  boolean overdue(long nowNanos) {
+    return nowNanos - sentNanos - GRACE_NANOS >= lifetimeNanos();
+  }
+
+  /** Cancels what is unanswered, and only then lets those keys be fetched again. */
+  void expire() {
+    Runnable toCancel;
+    synchronized (this) {
+      if (ended()) {
+        return;
+      }
+      expired = true;
+      toCancel = cancel;
+    }
+    try {
+      if (toCancel != null) {
+        toCancel.run();
+      }
+    } finally {
+      Dispatch dispatch = new Dispatch();
+      for (int index = 0; index < flights.length; index++) {
+        Flight flight = take(index);
+        if (flight != null) {
+          recordEnd(true);
+          fetcher.endFetch(flight, dispatch);
+        }
+      }
+      finish(dispatch);
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the lock.
+  private synchronized @Nullable Flight take(int index) {
+    Flight flight = flights[index];
+    if (flight != null) {
+      flights[index] = null;
+      unanswered--;
+    }
+    return flight;
+  }
+
+  private long recordEnd(boolean failed) {
+    long tookNanos = clock.nanos() - beganNanos;
+    fetcher.recorder.fetchEnded(tookNanos, failed);
+    return tookNanos;
+  }
+
+  /**
+   * A source that answers inside {@code fetch} adds to the dispatch that called it. A new one would
+   * send the next queued batch from deeper in the stack, and so on until that overflowed.
+   */
+  private Dispatch dispatch() {
+    return Thread.currentThread().equals(sender) && sending != null ? sending : new Dispatch();
+  }
+
+  private void finish(Dispatch dispatch) {
+    if (ended()) {
+      fetcher.batchEnded(dispatch);
+    }
+    dispatch.run();
+  }
+}

@@ -1,0 +1,36 @@
+package io.tailblame.internal.fetch;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Evidenced;
+
+/** Someone who needs a key's value: a lookup on this server, or a peer. */
+public abstract class Waiter {
+  public final Key key;
+
+  /** It takes no value whose evidence is older than this. */
+  public final long oldestNanos;
+
+  /** After this instant nothing more need be done for it. */
+  public final long expiresNanos;
+
+  protected Waiter(Key key, long oldestNanos, long expiresNanos) {
+    this.key = key;
+    this.oldestNanos = oldestNanos;
+    this.expiresNanos = expiresNanos;
+  }
+
+  /** Returns whether an answer would still be of use. */
+  public boolean waiting(long nowNanos) {
+    return expiresNanos > nowNanos;
+  }
+
+  /**
+   * Takes the value. Called with no lock held.
+   *
+   * @param backendNanos how much of the wait was the backend's
+   */
+  public abstract void answer(Evidenced answer, long backendNanos);
+
+  /** Learns that there will be no value. Called with no lock held. */
+  public abstract void fail(Failure failure);
+}

@@ -1,0 +1,97 @@
+package io.tailblame.internal.lookup;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.internal.freshness.FeedState;
+import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.peer.PooledBackend;
+import io.tailblame.internal.peer.Search;
+import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Holds one backend's lookups for a moment after this process was paused. Thread-safe.
+ *
+ * <p>On waking, every lease has run out and a backlog of pages is waiting. Fetching all their keys
+ * would swamp the backend for the whole fleet, when one answer from the feed revives nearly all of
+ * the entries. A feed that is really silent is not waited for: only one that was not being asked.
+ */
+public final class CatchUp {
+  private static final long PAUSE_NANOS = MILLISECONDS.toNanos(750);
+  private static final long CHECK_NANOS = MILLISECONDS.toNanos(2);
+  private static final int MAX_HELD = 65_536;
+
+  private final PooledBackend backend;
+  private final Scheduler scheduler;
+  private List<Search> held = new ArrayList<>();
+  private long tickedNanos;
+  private long endsNanos;
+
+  public CatchUp(PooledBackend backend, Scheduler scheduler) {
+    this.scheduler = scheduler;
+    this.backend = backend;
+    this.tickedNanos = scheduler.nanos();
+  }
+
+  /** Notes that the process is running, and asking its feeds. */
+  public synchronized void tick(long nowNanos) {
+    noticePause(nowNanos);
+    tickedNanos = nowNanos;
+  }
+
+  /** Takes a lookup whose entry the feed may yet revive, or returns false if none is awaited. */
+  public synchronized boolean hold(Search search) {
+    long nowNanos = scheduler.nanos();
+    noticePause(nowNanos);
+    if (nowNanos >= endsNanos || held.size() == MAX_HELD) {
+      return false;
+    }
+    if (held.isEmpty()) {
+      scheduler.schedule(CHECK_NANOS, this::check);
+    }
+    held.add(search);
+    return true;
+  }
+
+  private void noticePause(long nowNanos) {
+    if (nowNanos - tickedNanos > PAUSE_NANOS) {
+      tickedNanos = nowNanos;
+      endsNanos = nowNanos + backend.deadlineNanos() / 2;
+    }
+  }
+
+  private void check() {
+    FeedState feed = backend.freshness.feed();
+    synchronized (this) {
+      boolean caughtUp =
+          held.isEmpty() || feed.evidenceNanos() >= held.get(held.size() - 1).oldestNanos;
+      if (!caughtUp && scheduler.nanos() < endsNanos) {
+        scheduler.schedule(CHECK_NANOS, this::check);
+        return;
+      }
+    }
+    release();
+  }
+
+  /** Answers the held lookups that the feed has revived, and routes the rest. */
+  public void release() {
+    List<Search> released;
+    synchronized (this) {
+      released = held;
+      held = new ArrayList<>();
+    }
+    MissRouter router = new MissRouter();
+    HeapSink sink = new HeapSink();
+    for (Search search : released) {
+      Reading entry = backend.freshness.read(search.key, sink);
+      if (entry.satisfies(search.oldestNanos)) {
+        search.answer(entry.vouchFor(sink.value()), 0);
+      } else {
+        router.viaHome(backend, search);
+      }
+    }
+    router.run();
+  }
+}

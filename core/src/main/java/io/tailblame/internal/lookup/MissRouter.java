@@ -1,0 +1,59 @@
+package io.tailblame.internal.lookup;
+
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Fetcher;
+import io.tailblame.internal.peer.Pool;
+import io.tailblame.internal.peer.PooledBackend;
+import io.tailblame.internal.peer.Search;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends a page's misses on their way together: one frame to each home, and one batch to each
+ * backend. One thread fills it and then runs it, once.
+ */
+public final class MissRouter {
+  private final Dispatch dispatch = new Dispatch();
+  private final List<Search> forHomes = new ArrayList<>(16);
+  private @Nullable Pool pool;
+
+  /** Routes a miss to its key's home, or to the backend if the backend is not pooled. */
+  public void viaHome(PooledBackend backend, Search search) {
+    Pool through = backend.pool();
+    if (through == null) {
+      search.fetchHere(dispatch);
+    } else {
+      pool = through;
+      forHomes.add(search);
+    }
+  }
+
+  /**
+   * Routes a miss that needs a newer value than any cache is likely to have.
+   *
+   * @return whether it must sit out an earlier fetch here, so that a peer was asked as well
+   */
+  public boolean direct(PooledBackend backend, Search search) {
+    Fetcher fetcher = backend.fetcher();
+    Pool through = backend.pool();
+    boolean stuck = fetcher.isStuck(search);
+    fetcher.join(search, dispatch);
+    if (stuck && through != null) {
+      through.askSecond(search);
+    }
+    return stuck;
+  }
+
+  /** Returns where to put callbacks that must wait until the misses have left. */
+  public Dispatch dispatch() {
+    return dispatch;
+  }
+
+  public void run() {
+    if (pool != null) {
+      pool.ask(forHomes, dispatch);
+    }
+    dispatch.run();
+  }
+}

@@ -1,0 +1,118 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Value;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Searches that went to one peer together. Guarded by the pool's lock. */
+final class Ask {
+  private static final long NOT_YET = Long.MIN_VALUE;
+
+  final long id;
+  final MessageKind kind;
+  final Peer peer;
+  final long sentNanos;
+
+  /** Whether something must be done if it goes unanswered. If not, an answer is still used. */
+  boolean awaited;
+
+  /** The place of each is cleared when it is answered. */
+  @Nullable Search[] searches = new Search[2];
+
+  int size;
+
+  private int unanswered;
+  private long deadlineNanos = Long.MAX_VALUE;
+  private boolean repeat = true;
+  private long acknowledgedNanos = NOT_YET;
+
+  Ask(long id, MessageKind kind, Peer peer, long sentNanos) {
+    this.id = id;
+    this.kind = kind;
+    this.peer = peer;
+    this.sentNanos = sentNanos;
+    this.awaited = kind == MessageKind.ASK;
+  }
+
+  void add(Search search) {
+    if (size == searches.length) {
+      searches = Arrays.copyOf(searches, 4 * size);
+    }
+    searches[size++] = search;
+    unanswered++;
+    deadlineNanos = Math.min(deadlineNanos, search.pooled.deadlineNanos());
+    if (search.asks++ == 0) {
+      search.firstAskedNanos = sentNanos;
+      repeat = false;
+    }
+  }
+
+  /**
+   * Returns when to give it up, even if the peer seems well. That leaves over half of the shortest
+   * deadline for a second try. A repeat that gets no reply at all must leave time for a third, but
+   * is not missed before a healthy peer could have replied.
+   */
+  long dueNanos(long patienceNanos) {
+    long waitNanos = deadlineNanos * 2 / 5;
+    if (repeat && !acknowledged()) {
+      waitNanos = Math.min(waitNanos, Math.max(deadlineNanos / 5, patienceNanos));
+    }
+    return sentNanos + waitNanos;
+  }
+
+  boolean acknowledged() {
+    return acknowledgedNanos != NOT_YET;
+  }
+
+  void acknowledge(long nowNanos) {
+    acknowledgedNanos = nowNanos;
+  }
+
+  /** Returns how long the peer has been waiting for the backend. */
+  long backendNanos(long nowNanos) {
+    return acknowledged() ? nowNanos - acknowledgedNanos : 0;
+  }
+
+  /** Removes and returns one search, or returns null if there is none at that index. */
+  @Nullable Search take(int index) {
+    Search search = index >= 0 && index < size ? searches[index] : null;
+    if (search != null) {
+      searches[index] = null;
+      unanswered--;
+    }
+    return search;
+  }
+
+  /** Drops the searches that have ended, and returns whether any is left. */
+  boolean stillWanted(long nowNanos) {
+    for (int index = 0; index < size; index++) {
+      Search search = searches[index];
+      if (search != null && !search.waiting(nowNanos)) {
+        take(index);
+      }
+    }
+    return !answered();
+  }
+
+  boolean answered() {
+    return unanswered == 0;
+  }
+
+  /** Returns the greatest age that {@link #arrival} turns into evidence that a search will take. */
+  long maxAgeNanos(Search search) {
+    return (sentNanos - search.oldestNanos) / 101 * 100;
+  }
+
+  /**
+   * Puts an answer's evidence on this server's clock. Its age is lengthened by as much as two
+   * clocks may drift, and counted back from when the ask was sent. That too errs on the old side,
+   * since the ask arrived no earlier.
+   */
+  Evidenced arrival(Value value, Outcome outcome, long nowNanos) {
+    long ageNanos = Math.max(Lease.NO_EVIDENCE, Math.min(outcome.ageNanos(), -Lease.NO_EVIDENCE));
+    long evidenceNanos = sentNanos - ageNanos - Math.abs(ageNanos) / 100;
+    return new Evidenced(value, Math.min(nowNanos, evidenceNanos), outcome.goodAt());
+  }
+}

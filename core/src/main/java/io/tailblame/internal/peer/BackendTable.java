@@ -1,0 +1,32 @@
+package io.tailblame.internal.peer;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds a backend by the id that peers know it by. Immutable. */
+final class BackendTable {
+  final List<PooledBackend> all;
+
+  private final @Nullable PooledBackend[] slots;
+
+  BackendTable(List<PooledBackend> backends) {
+    all = List.copyOf(backends);
+    slots = new PooledBackend[Integer.highestOneBit(4 * backends.size() + 1)];
+    for (PooledBackend backend : backends) {
+      slots[find(backend.id)] = backend;
+    }
+  }
+
+  @Nullable PooledBackend get(long id) {
+    return slots[find(id)];
+  }
+
+  private int find(long id) {
+    for (int slot = (int) id; ; slot++) {
+      PooledBackend backend = slots[slot & (slots.length - 1)];
+      if (backend == null || backend.id == id) {
+        return slot & (slots.length - 1);
+      }
+    }
+  }
+}

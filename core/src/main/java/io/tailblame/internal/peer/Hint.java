@@ -1,0 +1,75 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.ValueSink;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.stats.Counter;
+import java.nio.ByteBuffer;
+import java.util.List;
+
+/**
+ * Names an entry that its receiver should hold. The receiver pulls the value if it lacks it. So no
+ * value is sent to a server that has it, and every value's age counts from a request of the server
+ * that stores it, however long a frame was on its way.
+ *
+ * @param uses how many uses the receiver's store should credit it with
+ */
+record Hint(PooledBackend backend, Key key, int uses) {
+  static void write(List<Hint> hints, MessageKind kind, Frame frame) {
+    frame.begin(kind);
+    for (Hint hint : hints) {
+      frame.putKey(hint.backend, hint.key).putShort((short) Math.min(hint.uses, Short.MAX_VALUE));
+    }
+  }
+
+  /** Reads hints, and lines up a pull of those that are not held. */
+  static void follow(
+      Peer from, ByteBuffer in, BackendTable backends, PeerClient client, long nowNanos) {
+    for (int count = 0; in.hasRemaining(); count++) {
+      Frame.checkCount(count);
+      PooledBackend backend = backends.get(in.getLong());
+      Key key = Frame.readKey(in);
+      int uses = Math.max(0, in.getShort());
+      if (backend == null) {
+        continue;
+      }
+      Reading held =
+          uses > 0
+              ? backend.freshness.read(key, ValueSink.DISCARD)
+              : backend.freshness.peek(key, ValueSink.DISCARD);
+      if (!held.renewed()) {
+        client.ask(MessageKind.PULL, from, new Pull(backend, key, uses, nowNanos), nowNanos);
+      }
+    }
+  }
+
+  /** Nobody waits for it, and it never leads to a fetch. */
+  private static final class Pull extends Search {
+    private final int uses;
+
+    Pull(PooledBackend backend, Key key, int uses, long nowNanos) {
+      super(backend, key, nowNanos - Lease.NANOS, nowNanos + Lease.NANOS);
+      this.uses = uses;
+    }
+
+    @Override
+    Evidenced keep(Evidenced arrival) {
+      pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
+      pooled.freshness.adopt(key, arrival, uses);
+      return arrival;
+    }
+
+    @Override
+    public void fetchHere(Dispatch dispatch) {}
+
+    @Override
+    public void answer(Evidenced answer, long backendNanos) {}
+
+    @Override
+    public void fail(Failure failure) {}
+  }
+}

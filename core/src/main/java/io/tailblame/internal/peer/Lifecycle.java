@@ -1,0 +1,101 @@
+package io.tailblame.internal.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.stats.Condition;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Moves this server through its {@link Phase}s. Guarded by the pool's lock. */
+final class Lifecycle {
+  /** Lets the rest of the cell answer after the first peer has, and their feeds pass its own. */
+  private static final long GATHER_NANOS = MILLISECONDS.toNanos(500);
+
+  /** It waits no longer than this for a peer, or for a feed. */
+  private static final long MAX_START_NANOS = SECONDS.toNanos(5);
+
+  private static final long MAX_FILL_NANOS = SECONDS.toNanos(60);
+
+  /** Half the usual grace period of systemd's and Kubernetes' stops, at the least. */
+  private static final long MAX_HANDOVER_NANOS = SECONDS.toNanos(15);
+
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  final CompletableFuture<Void> serving = new CompletableFuture<>();
+  final CompletableFuture<Void> handedOver = new CompletableFuture<>();
+
+  private final Members members;
+  private final Rebalancer rebalancer;
+  private final boolean warm;
+  private long enteredNanos;
+  private long gatheringNanos = NOT_YET;
+
+  /** A {@code warm} server already has its entries, so it has no need to wait for them. */
+  Lifecycle(Members members, Rebalancer rebalancer, boolean warm, long nowNanos) {
+    this.members = members;
+    this.rebalancer = rebalancer;
+    this.warm = warm;
+    this.enteredNanos = nowNanos;
+  }
+
+  void advance(List<PooledBackend> backends, long nowNanos, Dispatch dispatch) {
+    long spentNanos = nowNanos - enteredNanos;
+    Phase phase = members.self.phase;
+    if (phase == Phase.STARTING && (gathered(backends, nowNanos) || spentNanos > MAX_START_NANOS)) {
+      enter(warm || owing() == 0 ? Phase.SERVING : Phase.FILLING, backends, nowNanos, dispatch);
+    } else if (phase == Phase.FILLING && (owing() == 0 || spentNanos > MAX_FILL_NANOS)) {
+      enter(Phase.SERVING, backends, nowNanos, dispatch);
+    } else if (phase == Phase.LEAVING
+        && !handedOver.isDone()
+        && (!rebalancer.busy()
+            || members.receivers().isEmpty()
+            || spentNanos > MAX_HANDOVER_NANOS)) {
+      dispatch.later(() -> handedOver.complete(null));
+    }
+  }
+
+  void leave(List<PooledBackend> backends, long nowNanos, Dispatch dispatch) {
+    Phase phase = members.self.phase;
+    if (phase == Phase.SERVING) {
+      enter(Phase.LEAVING, backends, nowNanos, dispatch);
+      rebalancer.beginPass();
+    } else if (phase != Phase.LEAVING) {
+      dispatch.later(() -> handedOver.complete(null));
+    }
+  }
+
+  private boolean gathered(List<PooledBackend> backends, long nowNanos) {
+    if (gatheringNanos == NOT_YET
+        && members.peers().stream().anyMatch(peer -> peer.prompt)
+        && backends.stream().allMatch(backend -> backend.feedIsCurrent(nowNanos))) {
+      gatheringNanos = nowNanos;
+    }
+    return gatheringNanos != NOT_YET && nowNanos - gatheringNanos >= GATHER_NANOS;
+  }
+
+  /** Returns how many peers have entries yet to give it. */
+  private long owing() {
+    return members.peers().stream()
+        .filter(peer -> peer.prompt && peer.phase == Phase.SERVING && !peer.filledUs)
+        .count();
+  }
+
+  private void enter(Phase next, List<PooledBackend> backends, long nowNanos, Dispatch dispatch) {
+    enteredNanos = nowNanos;
+    members.enter(next, nowNanos);
+    for (PooledBackend backend : backends) {
+      backend.recorder.end(Condition.TAKING_OVER);
+      if (next == Phase.FILLING) {
+        backend.recorder.begin(Condition.TAKING_OVER, "its server has joined the cell");
+      } else if (next == Phase.LEAVING) {
+        backend.recorder.begin(Condition.HANDING_OVER, "its server is stopping");
+      }
+    }
+    if (next == Phase.SERVING) {
+      rebalancer.settle(nowNanos);
+      dispatch.later(() -> serving.complete(null));
+    }
+  }
+}

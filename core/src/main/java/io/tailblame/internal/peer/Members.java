@@ -1,0 +1,200 @@
+package io.tailblame.internal.peer;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.data.Key;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The servers of a cell, which of them answer, and so where keys live. Guarded by the pool's lock,
+ * but for {@link #homeOf}.
+ *
+ * <p>There are two placements. Misses go to the servers that <em>hold</em> keys now, and entries
+ * are put on those that will <em>receive</em> them. The two differ while a server fills or leaves.
+ */
+final class Members {
+  /** A peer that is silent for this long gives up its place among a key's best few servers. */
+  private static final long UNRANKED_NANOS = SECONDS.toNanos(2);
+
+  final Peer self;
+  final RoundTrips roundTrips = new RoundTrips();
+
+  private final PeerNetwork network;
+  private final Frame frame;
+  private Map<String, Peer> peers = Map.of();
+  private Ranking ranking;
+  private volatile Placement holders;
+  private Placement receivers;
+
+  Members(String name, long run, long capacityBytes, PeerNetwork network, Frame frame) {
+    this.network = network;
+    this.frame = frame;
+    self = new Peer(name);
+    self.run = run;
+    self.capacityBytes = capacityBytes;
+    self.prompt = true;
+    ranking = new Ranking(List.of(self));
+    holders = new Placement(ranking, server -> false);
+    receivers = holders;
+  }
+
+  /** Returns the peer to ask for a key, or null if this server should fetch it. */
+  @Nullable Peer homeOf(Key key) {
+    Peer home = holders.first(key);
+    return home == self ? null : home;
+  }
+
+  Placement holders() {
+    return holders;
+  }
+
+  Placement receivers() {
+    return receivers;
+  }
+
+  @Nullable Peer get(String name) {
+    return peers.get(name);
+  }
+
+  Collection<Peer> peers() {
+    return peers.values();
+  }
+
+  /** Returns whether a peer has left, or has been silent for too long to wait for. */
+  boolean isGone(Peer peer, long nowNanos) {
+    return peers.get(peer.name) != peer
+        || (!peer.prompt && nowNanos - peer.heardNanos >= UNRANKED_NANOS);
+  }
+
+  /** Replaces the peers. */
+  void set(Collection<String> names, long nowNanos) {
+    Map<String, Peer> before = peers;
+    peers = new LinkedHashMap<>();
+    for (String name : new TreeSet<>(names)) {
+      Peer peer = before.get(name);
+      if (peer == null) {
+        peer = new Peer(name);
+        ping(peer, nowNanos);
+      }
+      peers.put(name, peer);
+    }
+    place(nowNanos);
+  }
+
+  /** Gives each silent peer a chance to come back, and follows those that are on the move. */
+  void tick(long nowNanos) {
+    boolean anySilent = false;
+    for (Peer peer : peers.values()) {
+      anySilent |= !peer.prompt;
+      if (!peer.prompt) {
+        ping(peer, nowNanos);
+      } else if (peer.pingedNanos != Peer.NO_PING && nowNanos - peer.heardNanos > UNRANKED_NANOS) {
+        setPrompt(peer, false, nowNanos);
+      } else if (peer.phase != Phase.SERVING || self.phase == Phase.FILLING) {
+        ping(peer, nowNanos);
+      }
+    }
+    if (anySilent) {
+      place(nowNanos);
+    }
+  }
+
+  void enter(Phase phase, long nowNanos) {
+    self.phase = phase;
+    place(nowNanos);
+    peers.values().forEach(this::tell);
+  }
+
+  void setPrompt(Peer peer, boolean prompt, long nowNanos) {
+    peer.prompt = prompt;
+    place(nowNanos);
+  }
+
+  void ping(Peer peer, long nowNanos) {
+    peer.pingedNanos = nowNanos;
+    send(peer.name, MessageKind.PING, nowNanos, peer.filledRun);
+  }
+
+  /** Tells a peer of a change, without waiting to be pinged. */
+  void tell(Peer peer) {
+    send(peer.name, MessageKind.PONG, Peer.NO_PING, peer.filledRun);
+  }
+
+  /**
+   * Takes a ping or a pong.
+   *
+   * @return whether it may bear on what this server should be doing
+   */
+  boolean onStatus(String from, MessageKind kind, ByteBuffer in, long nowNanos) {
+    long token = in.getLong();
+    PeerStatus status = PeerStatus.read(in);
+    Peer peer = peers.get(from);
+    Placement before = holders;
+    if (peer != null) {
+      learn(peer, status, nowNanos);
+    }
+    if (kind == MessageKind.PING) {
+      send(from, MessageKind.PONG, token, peer == null ? 0 : peer.filledRun);
+    } else if (peer != null) {
+      onPong(peer, token, nowNanos);
+    }
+    return holders != before || self.phase == Phase.FILLING;
+  }
+
+  /** Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts. */
+  private void onPong(Peer peer, long pingedNanos, long nowNanos) {
+    if (pingedNanos == Peer.NO_PING || pingedNanos != peer.pingedNanos) {
+      return;
+    }
+    peer.heardNanos = nowNanos;
+    peer.pingedNanos = Peer.NO_PING;
+    if (peer.prompt) {
+      return;
+    }
+    boolean prompt = nowNanos - pingedNanos <= roundTrips.patienceNanos();
+    roundTrips.add(nowNanos - pingedNanos);
+    if (prompt) {
+      setPrompt(peer, true, nowNanos);
+    } else {
+      ping(peer, nowNanos);
+    }
+  }
+
+  private void learn(Peer peer, PeerStatus status, long nowNanos) {
+    boolean restarted = status.run() != peer.run;
+    peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
+    if (restarted || status.phase().compareTo(peer.phase) > 0) {
+      peer.run = status.run();
+      peer.phase = status.phase();
+      peer.capacityBytes = status.capacityBytes();
+      place(nowNanos);
+    }
+  }
+
+  private void send(String to, MessageKind kind, long token, long filled) {
+    PeerStatus status = new PeerStatus(self.run, self.phase, self.capacityBytes, filled);
+    status.write(frame.begin(kind).putLong(token));
+    network.send(to, frame);
+  }
+
+  private void place(long nowNanos) {
+    List<Peer> ranked = new ArrayList<>(List.of(self));
+    for (Peer peer : peers.values()) {
+      if (peer.prompt || (!isGone(peer, nowNanos) && ranking.servers.contains(peer))) {
+        ranked.add(peer);
+      }
+    }
+    if (!ranking.isOf(ranked)) {
+      ranking = new Ranking(ranked);
+    }
+    receivers = new Placement(ranking, server -> server.prompt && server.phase.receives());
+    holders = new Placement(ranking, server -> server.prompt && server.phase.holds());
+  }
+}

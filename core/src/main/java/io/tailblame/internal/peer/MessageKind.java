@@ -1,0 +1,56 @@
+package io.tailblame.internal.peer;
+
+/**
+ * The first byte of a frame. Numbers in a frame are big-endian. A <em>backend</em> is its id (8
+ * bytes), and a <em>key</em> is its length (2) and its bytes.
+ */
+public enum MessageKind {
+  /** Asks for a pong. It has a token (8), and the sender's {@link PeerStatus}. */
+  PING,
+
+  /** Echoes a ping's token, or has none and only tells of a change. The rest is as in a ping. */
+  PONG,
+
+  /**
+   * Asks a home for values, which it fetches if it must. It has an id (8) and then, for each value,
+   * a backend, a key and how old its evidence may be on arrival (8).
+   */
+  ASK,
+
+  /** An ask that is declined if the peer's own fetch of the key began too early. */
+  SECOND_ASK,
+
+  /** An ask for what a hint named. It is answered from memory only. */
+  PULL,
+
+  /**
+   * Has an ask's id (8), and then {@link Outcome}s. The first reply is sent at once, even if it is
+   * empty, and says that the keys which it leaves out are being fetched.
+   */
+  REPLY,
+
+  /** Names entries that the receiver should hold: for each a backend, a key and its uses (2). */
+  HINT,
+
+  /** A hint that must be answered with a pull, however empty, before the next is sent. */
+  TRANSFER;
+
+  private static final MessageKind[] ALL = values();
+
+  public static MessageKind of(byte code) {
+    if (code < 0 || code >= ALL.length) {
+      throw new IllegalArgumentException("there is no peer message of kind " + code);
+    }
+    return ALL[code];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
+  byte code() {
+    return (byte) ordinal();
+  }
+
+  /** Returns whether it answers a frame, and should go back the way that frame came. */
+  public boolean isAnswer() {
+    return this == PONG || this == REPLY;
+  }
+}

@@ -1,0 +1,37 @@
+package io.tailblame.internal.peer;
+
+import org.jspecify.annotations.Nullable;
+
+/** A server of the cell, and what has been heard of it. Guarded by the pool's lock. */
+final class Peer {
+  static final long NO_PING = Long.MIN_VALUE;
+
+  final String name;
+
+  // As it last said.
+  long run;
+  Phase phase = Phase.STARTING;
+  long capacityBytes;
+
+  /** Whether it has given this server every entry that it should. */
+  boolean filledUs;
+
+  /** The run of it to which this server has given every entry that it should. */
+  long filledRun;
+
+  /** Whether it answers promptly. It is home to no key until it has shown that it does. */
+  boolean prompt;
+
+  /** When it last answered. Its own asks do not count: a link can be cut one way. */
+  long heardNanos;
+
+  /** When the ping that it has yet to answer was sent. */
+  long pingedNanos = NO_PING;
+
+  /** The ask that is being put together for it. */
+  @Nullable Ask forming;
+
+  Peer(String name) {
+    this.name = name;
+  }
+}

@@ -1,0 +1,267 @@
+package io.tailblame.internal.peer;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.Value;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.stats.Counter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/**
+ * The asking half of the pool: it sends misses to their homes, and decides when to stop waiting.
+ * Guarded by the pool's lock.
+ *
+ * <p>A home replies at once, with its hits and in silence about the keys that it is fetching. That
+ * tells a silent peer from one that waits on a slow backend. The first loses its keys to their next
+ * homes within a few milliseconds, until it answers a ping promptly. The second is waited for, and
+ * pinged meanwhile, since bypassing it would double the load on a backend that is in trouble. An
+ * ask that is given up may still be answered first, as its fetch has a head start on any other.
+ */
+final class PeerClient {
+  private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
+
+  /** How many times its patience a peer gets when it has just shown that it is at work. */
+  private static final int BUSY_PEER_FACTOR = 3;
+
+  /** The most peers that are tried for a second fetch of one key. */
+  private static final int MAX_SECOND_ASKS = 4;
+
+  private final Members members;
+  private final PeerNetwork network;
+  private final Frame frame;
+  private final LongConsumer watchIn;
+  private final AskTable asks;
+  private final List<Ask> forming = new ArrayList<>();
+  private final List<Ask> awaited = new ArrayList<>();
+  private boolean watching;
+  private long watchDueNanos;
+  private long stalledNanos;
+
+  /** Takes what calls {@link #watch} after a delay. */
+  PeerClient(Members members, PeerNetwork network, Frame frame, LongConsumer watchIn) {
+    this.members = members;
+    this.network = network;
+    this.frame = frame;
+    this.watchIn = watchIn;
+    this.asks = new AskTable(members.self.run);
+  }
+
+  /** Lines a search up for its key's home, or fetches here if there is no other. */
+  void askHome(Search search, long nowNanos, Dispatch dispatch) {
+    Peer home = members.homeOf(search.key);
+    if (home == null) {
+      search.fetchHere(dispatch);
+    } else {
+      search.pooled.recorder.count(Counter.PEER_ASKS);
+      ask(MessageKind.ASK, home, search, nowNanos);
+    }
+  }
+
+  /** Lines a search up for the next peer that it has not tried, beside the fetch that it awaits. */
+  void askSecond(Search search, long nowNanos) {
+    List<Peer> others = members.holders().homes(search.key, MAX_SECOND_ASKS + 1);
+    others.remove(members.self);
+    if (search.waiting(nowNanos) && search.asks < Math.min(others.size(), MAX_SECOND_ASKS)) {
+      ask(MessageKind.SECOND_ASK, others.get(search.asks), search, nowNanos);
+    }
+  }
+
+  /** Adds a search to what {@link #send} will ask of a peer. */
+  void ask(MessageKind kind, Peer peer, Search search, long nowNanos) {
+    form(kind, peer, nowNanos).add(search);
+  }
+
+  Ask form(MessageKind kind, Peer peer, long nowNanos) {
+    Ask ask = peer.forming;
+    if (ask == null || ask.kind != kind || ask.size == Frame.MAX_KEYS) {
+      ask = asks.open(kind, peer, nowNanos);
+      peer.forming = ask;
+      forming.add(ask);
+    }
+    return ask;
+  }
+
+  /** Sends what has been lined up, as one frame for each peer. */
+  void send(long nowNanos) {
+    for (int i = 0; i < forming.size(); i++) {
+      Ask ask = forming.get(i);
+      ask.peer.forming = null;
+      frame.begin(ask.kind).putLong(ask.id);
+      for (int index = 0; index < ask.size; index++) {
+        Search search = requireNonNull(ask.searches[index]);
+        frame.putKey(search.pooled, search.key).putLong(ask.maxAgeNanos(search));
+      }
+      network.send(ask.peer.name, frame);
+      if (ask.awaited) {
+        awaited.add(ask);
+      }
+    }
+    forming.clear();
+    if (!watching && !awaited.isEmpty()) {
+      watching = true;
+      // No ask can be overdue before the oldest has used up the peer's patience.
+      long dueNanos = awaited.get(0).sentNanos + members.roundTrips.patienceNanos() + 1;
+      watchDueNanos = Math.max(dueNanos, nowNanos + WATCH_NANOS);
+      watchIn.accept(watchDueNanos - nowNanos);
+    }
+  }
+
+  void onReply(String from, ByteBuffer in, long nowNanos, Dispatch dispatch) {
+    Ask ask = asks.get(in.getLong());
+    if (ask == null || !ask.peer.name.equals(from)) {
+      return;
+    }
+    if (ask.awaited) {
+      ask.peer.heardNanos = nowNanos;
+      ask.peer.pingedNanos = Peer.NO_PING;
+    }
+    boolean first = !ask.acknowledged();
+    if (first) {
+      ask.acknowledge(nowNanos);
+      if (ask.kind == MessageKind.ASK) {
+        members.roundTrips.add(nowNanos - ask.sentNanos);
+      }
+    }
+    while (in.hasRemaining()) {
+      Outcome outcome = Outcome.read(in);
+      Search search = ask.take(outcome.index());
+      if (search != null && !takeValue(ask, search, outcome, nowNanos, dispatch)) {
+        goWithout(ask, search, outcome, nowNanos, dispatch);
+      } else if (search != null && first && ask.kind == MessageKind.ASK) {
+        search.pooled.recorder.count(Counter.PEER_HITS);
+      }
+    }
+    if (ask.answered()) {
+      ask.awaited = false;
+      asks.remove(ask);
+    }
+  }
+
+  /** Stores a peer's value, and returns whether it answers the search. */
+  private static boolean takeValue(
+      Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
+    Value value = outcome.value();
+    if (value == null) {
+      return false;
+    }
+    Evidenced answer = search.keep(ask.arrival(value, outcome, nowNanos));
+    if (answer.evidenceNanos() < search.oldestNanos) {
+      return false;
+    }
+    long backendNanos = ask.backendNanos(nowNanos);
+    search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
+    dispatch.answer(search, answer, backendNanos);
+    return true;
+  }
+
+  private void goWithout(
+      Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
+    String failure = outcome.failure();
+    if (!search.waiting(nowNanos)) {
+      return;
+    }
+    if (ask.kind == MessageKind.SECOND_ASK && failure == null) {
+      askSecond(search, nowNanos);
+    } else if (ask.awaited && failure == null) {
+      bypass(ask, search, nowNanos, dispatch);
+    } else if (ask.awaited && failure != null) {
+      search.pooled.retries.afterRefusal(
+          search, new Failure(Failure.Kind.BACKEND, failure), nowNanos, dispatch);
+    }
+  }
+
+  private static void bypass(Ask ask, Search search, long nowNanos, Dispatch dispatch) {
+    search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
+    search.pooled.recorder.count(Counter.PEER_BYPASSES);
+    search.fetchHere(dispatch);
+  }
+
+  void tick(long nowNanos) {
+    asks.sweep(nowNanos);
+  }
+
+  /** Looks for peers that have fallen silent, and for asks that have waited long enough. */
+  void watch(long nowNanos, Dispatch dispatch) {
+    watching = false;
+    if (nowNanos - watchDueNanos > WATCH_NANOS) {
+      // This process was held up, so the replies that it has not read prove nothing.
+      stalledNanos = nowNanos;
+    }
+    for (int i = 0; i < awaited.size(); i++) {
+      Ask ask = awaited.get(i);
+      if (!ask.awaited) {
+        continue;
+      }
+      boolean silent = ask.peer.prompt && seemsSilent(ask, nowNanos);
+      if (network.rerouted(nowNanos - ask.sentNanos, silent)) {
+        ask.peer.pingedNanos = Peer.NO_PING;
+        giveUp(ask, true, nowNanos, dispatch);
+      } else if (silent) {
+        members.setPrompt(ask.peer, false, nowNanos);
+        members.ping(ask.peer, nowNanos);
+      }
+    }
+    review(nowNanos, dispatch);
+  }
+
+  /** Gives up the asks to peers that are not prompt, and those that are due to be repeated. */
+  void review(long nowNanos, Dispatch dispatch) {
+    int kept = 0;
+    for (int i = 0; i < awaited.size(); i++) {
+      Ask ask = awaited.get(i);
+      if (!ask.awaited) {
+        continue;
+      }
+      if (!ask.peer.prompt) {
+        giveUp(ask, false, nowNanos, dispatch);
+      } else if (nowNanos >= ask.dueNanos(members.roundTrips.patienceNanos())) {
+        giveUp(ask, ask.acknowledged(), nowNanos, dispatch);
+      } else {
+        awaited.set(kept++, ask);
+      }
+    }
+    awaited.subList(kept, awaited.size()).clear();
+  }
+
+  /** Repeats an ask in case it or its answer was lost, or turns to the next home or the backend. */
+  private void giveUp(Ask ask, boolean repeat, long nowNanos, Dispatch dispatch) {
+    ask.awaited = false;
+    for (int index = 0; index < ask.size; index++) {
+      Search search = ask.searches[index];
+      if (search == null || !search.waiting(nowNanos)) {
+        continue;
+      }
+      boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
+      if (repeat || (early && !ask.peer.prompt)) {
+        search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
+        askHome(search, nowNanos, dispatch);
+      } else {
+        bypass(ask, search, nowNanos, dispatch);
+      }
+    }
+  }
+
+  /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */
+  private boolean seemsSilent(Ask ask, long nowNanos) {
+    Peer peer = ask.peer;
+    long patienceNanos = members.roundTrips.patienceNanos();
+    if (!ask.acknowledged()) {
+      long waitedNanos = nowNanos - Math.max(ask.sentNanos, stalledNanos);
+      return waitedNanos > patienceNanos * BUSY_PEER_FACTOR
+          || Math.min(waitedNanos, nowNanos - peer.heardNanos) > patienceNanos;
+    }
+    if (peer.pingedNanos != Peer.NO_PING) {
+      return nowNanos - Math.max(peer.pingedNanos, stalledNanos) > patienceNanos;
+    }
+    if (nowNanos - peer.heardNanos > patienceNanos * BUSY_PEER_FACTOR) {
+      members.ping(peer, nowNanos);
+    }
+    return false;
+  }
+}

@@ -1,0 +1,27 @@
+package io.tailblame.internal.peer;
+
+/**
+ * Carries frames to the other servers of a cell, which hand them to {@link Pool#receive}. Any frame
+ * may be lost, late or out of order. The pool calls it under its lock, so it must not block or call
+ * back.
+ */
+@FunctionalInterface
+public interface PeerNetwork {
+  /** Sends a copy of a frame, or drops it. */
+  void send(String peer, Frame frame);
+
+  /** Returns how much has been sent to a peer that the network has yet to take. */
+  default long backlogBytes(String peer) {
+    return 0;
+  }
+
+  /**
+   * Returns whether a frame that was sent so long ago took a route that has since been given up, so
+   * that the lack of a reply says nothing about the peer.
+   *
+   * @param overdue whether the reply is overdue, which is the time to doubt the route
+   */
+  default boolean rerouted(long agoNanos, boolean overdue) {
+    return false;
+  }
+}

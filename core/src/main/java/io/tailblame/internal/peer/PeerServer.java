@@ -1,0 +1,160 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.fetch.Waiter;
+import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Reading;
+import io.tailblame.source.Position;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answering half of the pool. It answers from the store or the backend, never from another
+ * peer, and whether or not it takes itself for the key's home. So two servers that each take the
+ * other for home cannot deadlock. Guarded by the pool's lock.
+ */
+final class PeerServer {
+  /** A reply that has grown to this is sent, and the rest follows in another. */
+  private static final int FULL_BYTES = 1 << 20;
+
+  /** Behind this much, large values are left to the asker, or they would hold up all the rest. */
+  private static final int MAX_BACKLOG_BYTES = 16 << 20;
+
+  private static final int LARGE_BYTES = 16 << 10;
+
+  /** The ask that is being answered. */
+  private record Request(String from, long id, MessageKind kind, long arrivedNanos) {}
+
+  private final Object lock;
+  private final PeerNetwork network;
+  private final Frame frame;
+  private final Outcome.Writer out;
+  private final Spares spares;
+
+  PeerServer(Object lock, PeerNetwork network, Frame frame, Spares spares) {
+    this.lock = lock;
+    this.network = network;
+    this.frame = frame;
+    this.out = new Outcome.Writer(frame);
+    this.spares = spares;
+  }
+
+  void onAsk(
+      String from,
+      MessageKind kind,
+      ByteBuffer in,
+      BackendTable backends,
+      long nowNanos,
+      Dispatch dispatch) {
+    Request request = new Request(from, in.getLong(), kind, nowNanos);
+    beginReply(request);
+    for (int index = 0; in.hasRemaining(); index++) {
+      Frame.checkCount(index);
+      if (frame.length() >= FULL_BYTES) {
+        network.send(from, frame);
+        beginReply(request);
+      }
+      PooledBackend backend = backends.get(in.getLong());
+      Key key = Frame.readKey(in);
+      long oldestNanos = nowNanos - Math.max(0, Math.min(in.getLong(), Lease.NANOS));
+      out.start(index);
+      if (backend == null) {
+        out.declined();
+      } else if (kind == MessageKind.PULL) {
+        answerPull(request, backend, key);
+      } else {
+        answer(request, index, backend, key, oldestNanos, dispatch);
+      }
+    }
+    network.send(from, frame);
+  }
+
+  private void answer(
+      Request request,
+      int index,
+      PooledBackend backend,
+      Key key,
+      long oldestNanos,
+      Dispatch dispatch) {
+    long nowNanos = request.arrivedNanos();
+    Reading entry = backend.freshness.read(key, out);
+    if (entry.satisfies(oldestNanos)) {
+      backend.recorder.peerLookup(key.hash(), out.sizeBytes());
+      found(request, entry.evidenceNanos(), entry.goodAt());
+      spares.used(backend, key);
+      if (backend.needsRefresh(entry, nowNanos)) {
+        backend.fetcher().refresh(key, dispatch);
+      }
+      return;
+    }
+    backend.recorder.peerLookup(key.hash(), -1);
+    Waiter waiter =
+        new PeerWaiter(request, index, key, oldestNanos, nowNanos + backend.deadlineNanos());
+    boolean stuck = request.kind() == MessageKind.SECOND_ASK && backend.fetcher().isStuck(waiter);
+    if (!stuck && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
+      out.omit();
+    } else {
+      out.declined();
+    }
+  }
+
+  private void answerPull(Request request, PooledBackend backend, Key key) {
+    Reading entry = backend.freshness.peek(key, out);
+    if (entry.renewed()) {
+      found(request, entry.evidenceNanos(), entry.goodAt());
+    } else {
+      out.declined();
+    }
+  }
+
+  private void beginReply(Request request) {
+    frame.begin(MessageKind.REPLY).putLong(request.id());
+  }
+
+  private void found(Request request, long evidenceNanos, @Nullable Position goodAt) {
+    if (out.sizeBytes() > LARGE_BYTES && network.backlogBytes(request.from()) > MAX_BACKLOG_BYTES) {
+      out.declined();
+    } else {
+      out.found(request.arrivedNanos() - evidenceNanos, goodAt);
+    }
+  }
+
+  private final class PeerWaiter extends Waiter {
+    private final Request request;
+    private final int index;
+
+    PeerWaiter(Request request, int index, Key key, long oldestNanos, long expiresNanos) {
+      super(key, oldestNanos, expiresNanos);
+      this.request = request;
+      this.index = index;
+    }
+
+    @Override
+    public void answer(Evidenced answer, long backendNanos) {
+      synchronized (lock) {
+        beginReply(request);
+        out.start(index);
+        out.put(answer.value());
+        found(request, answer.evidenceNanos(), answer.goodAt());
+        network.send(request.from(), frame);
+      }
+    }
+
+    @Override
+    public void fail(Failure failure) {
+      synchronized (lock) {
+        beginReply(request);
+        out.start(index);
+        if (failure.kind() == Failure.Kind.BACKEND) {
+          out.failed(failure.reason());
+        } else {
+          out.declined();
+        }
+        network.send(request.from(), frame);
+      }
+    }
+  }
+}

@@ -1,0 +1,247 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.store.Store;
+import io.tailblame.time.Scheduler;
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+
+/**
+ * A server's part in its cell's pooled memory. Each key has ranked homes, and a local miss asks the
+ * first that answers before it asks the backend. Homes decide only where values are kept, never
+ * whether they are right, so servers may disagree about who is in the cell.
+ *
+ * <p>Any thread may call any method. All of this package's state has one lock, which is taken once
+ * for all of a page's misses and once for a frame. It is taken before a fetcher's, never after, and
+ * waiters are answered outside it.
+ */
+public final class Pool {
+  /** The most servers in one cell. */
+  public static final int MAX_MEMBERS = Ranking.MAX_SERVERS;
+
+  private final Object lock = new Object();
+  private final Scheduler scheduler;
+  private final Members members;
+  private final PeerClient client;
+  private final PeerServer server;
+  private final Spares spares;
+  private final Rebalancer rebalancer;
+  private final Lifecycle lifecycle;
+  private BackendTable backends = new BackendTable(List.of());
+  private boolean stepping;
+  private boolean closed;
+
+  /** Takes a {@code run} that is random, and so differs each time that the server starts. */
+  public Pool(String self, long run, Store store, Scheduler scheduler, PeerNetwork network) {
+    Frame frame = new Frame();
+    boolean warm = store.usage().values().stream().anyMatch(usage -> usage.entries() > 0);
+    this.scheduler = scheduler;
+    members = new Members(self, run, store.capacityBytes(), network, frame);
+    client =
+        new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
+    spares = new Spares(members, network, frame);
+    server = new PeerServer(lock, network, frame, spares);
+    rebalancer = new Rebalancer(members, store, network, frame);
+    lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
+  }
+
+  /** Names the backends whose keys and values may go to peers. */
+  public void setBackends(List<PooledBackend> shared) {
+    synchronized (lock) {
+      backends = new BackendTable(shared);
+      rebalancer.setBackends(shared);
+    }
+  }
+
+  /**
+   * Names the cell's servers, with or without this one. A new one becomes home to its keys only
+   * once it has answered a ping, so naming one that is dead costs nothing.
+   */
+  public void setMembers(Collection<String> names) {
+    List<String> peers =
+        names.stream().filter(name -> !name.equals(members.self.name)).distinct().toList();
+    if (peers.size() >= MAX_MEMBERS) {
+      throw new IllegalArgumentException(
+          "a cell has at most " + MAX_MEMBERS + " servers; split the fleet into more cells");
+    }
+    synchronized (lock) {
+      members.set(peers, scheduler.nanos());
+    }
+  }
+
+  /** Returns whether this server is the one to fetch a key. It takes no lock. */
+  public boolean isHome(Key key) {
+    return members.homeOf(key) == null;
+  }
+
+  /** Sends searches to their keys' homes, as one frame for each. */
+  public void ask(List<Search> searches, Dispatch dispatch) {
+    synchronized (lock) {
+      long nowNanos = scheduler.nanos();
+      for (int i = 0; i < searches.size(); i++) {
+        client.askHome(searches.get(i), nowNanos, dispatch);
+      }
+      client.send(nowNanos);
+    }
+  }
+
+  /**
+   * Has a peer make a second fetch for a search that is already waiting for one here. It first
+   * waits a little for others, since one fetch can serve all that came before it began.
+   */
+  public void askSecond(Search search) {
+    long gapNanos = Math.max(1, search.pooled.deadlineNanos() / 8);
+    scheduler.schedule(
+        gapNanos - scheduler.nanos() % gapNanos,
+        () -> owned((nowNanos, dispatch) -> client.askSecond(search, nowNanos)));
+  }
+
+  /**
+   * Takes a frame from a peer, and keeps no part of it.
+   *
+   * @throws IllegalArgumentException if it is malformed
+   */
+  public void receive(String from, ByteBuffer frame) {
+    Dispatch dispatch = new Dispatch();
+    try {
+      synchronized (lock) {
+        long nowNanos = scheduler.nanos();
+        try {
+          handle(from, frame, nowNanos, dispatch);
+        } finally {
+          client.send(nowNanos);
+        }
+      }
+    } catch (BufferUnderflowException e) {
+      throw new IllegalArgumentException("a frame from " + from + " is cut short", e);
+    } finally {
+      dispatch.run();
+    }
+  }
+
+  private void handle(String from, ByteBuffer in, long nowNanos, Dispatch dispatch) {
+    MessageKind kind = MessageKind.of(in.get());
+    switch (kind) {
+      case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
+      case REPLY -> client.onReply(from, in, nowNanos, dispatch);
+      default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
+    }
+  }
+
+  private void handleUpkeep(
+      String from, MessageKind kind, ByteBuffer in, long nowNanos, Dispatch dispatch) {
+    Peer peer = members.get(from);
+    if (kind == MessageKind.PULL) {
+      server.onAsk(from, kind, in, backends, nowNanos, dispatch);
+      if (peer != null) {
+        rebalancer.pulled(peer, nowNanos);
+      }
+    } else if (kind == MessageKind.PING || kind == MessageKind.PONG) {
+      if (members.onStatus(from, kind, in, nowNanos)) {
+        advance(nowNanos, dispatch);
+      }
+    } else if (peer != null) {
+      if (kind == MessageKind.TRANSFER) {
+        client.form(MessageKind.PULL, peer, nowNanos);
+      }
+      Hint.follow(peer, in, backends, client, nowNanos);
+    }
+  }
+
+  /** Says that the connection to a peer broke, which is quicker than waiting to notice. */
+  public void unreachable(String name) {
+    owned(
+        (nowNanos, dispatch) -> {
+          Peer peer = members.get(name);
+          if (peer != null && peer.prompt) {
+            members.setPrompt(peer, false, nowNanos);
+            client.review(nowNanos, dispatch);
+          }
+        });
+  }
+
+  /** Completes when this server has taken over its keys, or has waited for that long enough. */
+  public CompletionStage<Void> serving() {
+    return lifecycle.serving;
+  }
+
+  /** Gives this server's entries to their next homes, and completes within about 15 s. */
+  public CompletionStage<Void> handOver() {
+    owned(
+        (nowNanos, dispatch) -> {
+          lifecycle.leave(backends.all, nowNanos, dispatch);
+          advance(nowNanos, dispatch);
+        });
+    return lifecycle.handedOver;
+  }
+
+  /** Must be called about four times a second. */
+  public void tick() {
+    owned(
+        (nowNanos, dispatch) -> {
+          members.tick(nowNanos);
+          client.tick(nowNanos);
+          spares.tick();
+          backends.all.forEach(backend -> backend.redundancy.tick());
+          advance(nowNanos, dispatch);
+        });
+  }
+
+  /** Stops moving entries. */
+  public void close() {
+    synchronized (lock) {
+      closed = true;
+    }
+    lifecycle.handedOver.complete(null);
+  }
+
+  void fetched(PooledBackend backend, Key key) {
+    synchronized (lock) {
+      spares.fetched(backend, key);
+    }
+  }
+
+  private void watch() {
+    owned(client::watch);
+  }
+
+  private void advance(long nowNanos, Dispatch dispatch) {
+    lifecycle.advance(backends.all, nowNanos, dispatch);
+    rebalancer.review(nowNanos);
+    keepStepping();
+  }
+
+  private void keepStepping() {
+    if (rebalancer.busy() && !stepping && !closed) {
+      stepping = true;
+      scheduler.schedule(Rebalancer.STEP_NANOS, () -> owned(this::step));
+    }
+  }
+
+  private void step(long nowNanos, Dispatch dispatch) {
+    stepping = false;
+    rebalancer.step(nowNanos);
+    lifecycle.advance(backends.all, nowNanos, dispatch);
+    keepStepping();
+  }
+
+  @FunctionalInterface
+  private interface Work {
+    void run(long nowNanos, Dispatch dispatch);
+  }
+
+  /** Does some work under the lock, and then what that decided. */
+  private void owned(Work work) {
+    Dispatch dispatch = new Dispatch();
+    synchronized (lock) {
+      long nowNanos = scheduler.nanos();
+      work.run(nowNanos, dispatch);
+      client.send(nowNanos);
+    }
+    dispatch.run();
+  }
+}

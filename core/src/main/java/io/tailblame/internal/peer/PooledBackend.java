@@ -1,0 +1,98 @@
+package io.tailblame.internal.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Fetcher;
+import io.tailblame.internal.fetch.KeyHomes;
+import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.store.Tier;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** One backend as the pool sees it. Any thread may call it. */
+public final class PooledBackend implements KeyHomes {
+  /** With a feed, an entry that is not renewed has changed, so there is little reason to wait. */
+  private static final long CHANGED_REFRESH_AGE_NANOS = MILLISECONDS.toNanos(250);
+
+  public final Freshness freshness;
+  public final BackendRecorder recorder;
+
+  final String name;
+
+  /** Is the same on two servers only if they mean the same by this backend. */
+  final long id;
+
+  final boolean hasFeed;
+  final RetryGate retries = new RetryGate();
+  final Redundancy redundancy;
+
+  private final Fetcher fetcher;
+  private volatile @Nullable Pool pool;
+
+  /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
+  public PooledBackend(
+      String name,
+      String dataset,
+      boolean hasFeed,
+      Freshness freshness,
+      BackendRecorder recorder,
+      Function<KeyHomes, Fetcher> fetcher) {
+    this.name = name;
+    this.id = Key.of(name + '\n' + dataset).hash();
+    this.hasFeed = hasFeed;
+    this.freshness = freshness;
+    this.recorder = recorder;
+    this.redundancy = new Redundancy(recorder);
+    this.fetcher = fetcher.apply(this);
+  }
+
+  public Fetcher fetcher() {
+    return fetcher;
+  }
+
+  /** Returns the pool through which its misses go, if any. */
+  public @Nullable Pool pool() {
+    return pool;
+  }
+
+  public void poolThrough(@Nullable Pool next) {
+    pool = next;
+  }
+
+  @Override
+  public Tier tierOf(Key key) {
+    Pool current = pool;
+    return current == null || current.isHome(key) ? Tier.HOME : Tier.COPY;
+  }
+
+  @Override
+  public void fetched(Key key) {
+    Pool current = pool;
+    if (current != null && hasFeed) {
+      current.fetched(this, key);
+    }
+  }
+
+  /** Returns whether a hit on this entry should also fetch it in the background. */
+  public boolean needsRefresh(Reading entry, long nowNanos) {
+    if (entry.renewed() || !fetcher.limits().refresh()) {
+      return false;
+    }
+    // Without a feed each refresh is an extra fetch, so the entry first serves most of its time.
+    long ageNanos = hasFeed ? CHANGED_REFRESH_AGE_NANOS : (Lease.NANOS - deadlineNanos()) * 3 / 4;
+    return nowNanos - Lease.evidenceNanos(entry.stamp()) > ageNanos;
+  }
+
+  public long deadlineNanos() {
+    return fetcher.limits().deadlineNanos();
+  }
+
+  /** Returns whether it can vouch for entries, or never will. */
+  boolean feedIsCurrent(long nowNanos) {
+    return !hasFeed || nowNanos - freshness.feed().evidenceNanos() < Lease.NANOS / 2;
+  }
+}

@@ -1,0 +1,81 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.util.List;
+
+/**
+ * Ranks a cell's servers for each key, by rendezvous hashing weighted by capacity. Every server
+ * ranks alike, and one that comes or goes does not change the order of the rest.
+ *
+ * <p>Keys fall into slots. A slot's best servers are worked out when it is first used and packed
+ * into one word, so a lookup is one array read. Any thread may call it.
+ */
+final class Ranking {
+  /** A server's number is one unsigned byte. */
+  static final int MAX_SERVERS = 256;
+
+  private static final int SLOT_BITS = 14;
+  private static final long GOLDEN = 0x9e3779b97f4a7c15L;
+  private static final VarHandle WORDS = MethodHandles.arrayElementVarHandle(long[].class);
+
+  final List<Peer> servers;
+
+  /** How many servers a word ranks. */
+  final int depth;
+
+  private final long[] seeds;
+  private final long[] weights;
+  private final long[] words = new long[1 << SLOT_BITS];
+
+  Ranking(List<Peer> servers) {
+    this.servers = servers;
+    this.depth = Math.min(Long.BYTES, servers.size());
+    this.seeds = servers.stream().mapToLong(server -> Key.of(server.name).hash()).toArray();
+    this.weights = servers.stream().mapToLong(server -> server.capacityBytes).toArray();
+  }
+
+  /** Returns whether it ranks just these servers, at their present capacities. */
+  boolean isOf(List<Peer> others) {
+    boolean same = servers.equals(others);
+    for (int i = 0; same && i < weights.length; i++) {
+      same = weights[i] == others.get(i).capacityBytes;
+    }
+    return same;
+  }
+
+  /** Returns the numbers of the key's best servers, a byte each, with the best lowest. */
+  long of(Key key) {
+    // Mixed again, so that a server's keys are spread over the whole of its store's index.
+    int slot = (int) (mix(key.hash()) >>> (Long.SIZE - SLOT_BITS));
+    long word = (long) WORDS.getOpaque(words, slot);
+    return word != 0 || depth < 2 ? word : rank(slot);
+  }
+
+  private long rank(int slot) {
+    double[] scores = new double[seeds.length];
+    for (int server = 0; server < scores.length; server++) {
+      double uniform = ((mix(seeds[server] + slot * GOLDEN) >>> 12) + 0.5) * 0x1p-52;
+      scores[server] = weights[server] / -Math.log(uniform);
+    }
+    long word = 0;
+    for (int rank = 0; rank < depth; rank++) {
+      int best = 0;
+      for (int server = 1; server < scores.length; server++) {
+        best = scores[server] > scores[best] ? server : best;
+      }
+      scores[best] = -1;
+      word |= (long) best << (rank * Byte.SIZE);
+    }
+    WORDS.setOpaque(words, slot, word);
+    return word;
+  }
+
+  /** The output function of SplitMix64. */
+  private static long mix(long bits) {
+    long mixed = (bits ^ (bits >>> 30)) * 0xbf58476d1ce4e5b9L;
+    mixed = (mixed ^ (mixed >>> 27)) * 0x94d049bb133111ebL;
+    return mixed ^ (mixed >>> 31);
+  }
+}

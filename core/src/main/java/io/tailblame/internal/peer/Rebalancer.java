@@ -1,0 +1,189 @@
+package io.tailblame.internal.peer;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.internal.store.Scan;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves entries when their homes change. Guarded by the pool's lock.
+ *
+ * <p>One rule fills a server that joins, empties one that leaves, and replaces the spares of one
+ * that was lost. A <em>pass</em> walks the store, most valuable first. For each key of which this
+ * server is the first holder, it hints to the homes that the key did not have at the last pass.
+ */
+final class Rebalancer {
+  static final long STEP_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A lost server is given this long to come back before its spares are made again elsewhere. */
+  private static final long REPAIR_DELAY_NANOS = SECONDS.toNanos(20);
+
+  /** What all its peers together may have on the way to one server. */
+  private static final int WINDOW_BYTES = 2 << 20;
+
+  private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int SCANS_A_STEP = 8;
+  private static final int ENTRIES_A_SCAN = 128;
+
+  /** Where entries should be: among which servers, in which runs, and how many times over. */
+  private record Layout(Placement homes, Map<Peer, Long> runs, Map<String, Integer> counts) {
+    boolean covers(Layout other) {
+      return runs.equals(other.runs)
+          && other.counts.entrySet().stream().allMatch(it -> it.getValue() <= count(it.getKey()));
+    }
+
+    int count(String backend) {
+      return counts.getOrDefault(backend, 1);
+    }
+  }
+
+  private record Pass(Layout goal, Placement donors, Scan scan, Map<Peer, Transfer> transfers) {}
+
+  private final Members members;
+  private final Store store;
+  private final PeerNetwork network;
+  private final Frame frame;
+  private final Map<String, PooledBackend> backends = new HashMap<>();
+  private @Nullable Layout reached;
+  private @Nullable Pass pass;
+  private long settledNanos;
+
+  Rebalancer(Members members, Store store, PeerNetwork network, Frame frame) {
+    this.members = members;
+    this.store = store;
+    this.network = network;
+    this.frame = frame;
+  }
+
+  void setBackends(List<PooledBackend> all) {
+    backends.clear();
+    all.stream().filter(backend -> backend.hasFeed).forEach(it -> backends.put(it.name, it));
+  }
+
+  boolean busy() {
+    return pass != null;
+  }
+
+  /** Starts out as a holder, which owes nothing to those that were holders before it. */
+  void settle(long nowNanos) {
+    members.holders().servers().forEach(holder -> holder.filledRun = holder.run);
+    reached = layout();
+    settledNanos = nowNanos;
+  }
+
+  /** Starts a pass if one is needed. */
+  void review(long nowNanos) {
+    if (reached == null || members.self.phase != Phase.SERVING) {
+      return;
+    }
+    Layout wanted = layout();
+    boolean newcomer = wanted.runs().keySet().stream().anyMatch(this::isLeftOut);
+    if (pass != null || reached.covers(wanted)) {
+      settledNanos = nowNanos;
+    }
+    if (newcomer || nowNanos - settledNanos > REPAIR_DELAY_NANOS) {
+      beginPass();
+    }
+  }
+
+  private boolean isLeftOut(Peer peer) {
+    return !isFilled(peer)
+        && (pass == null || !Long.valueOf(peer.run).equals(pass.goal().runs().get(peer)));
+  }
+
+  private boolean isFilled(Peer peer) {
+    return peer == members.self || peer.filledRun == peer.run;
+  }
+
+  void beginPass() {
+    Placement donors = members.holders().only(this::isFilled);
+    pass = new Pass(layout(), donors, store.scan(Tier.HOME), new LinkedHashMap<>());
+  }
+
+  private Layout layout() {
+    Map<Peer, Long> runs = new LinkedHashMap<>();
+    members.receivers().servers().forEach(server -> runs.put(server, server.run));
+    Map<String, Integer> counts = new HashMap<>();
+    backends.forEach((name, backend) -> counts.put(name, backend.redundancy.homes()));
+    return new Layout(members.receivers(), runs, counts);
+  }
+
+  void pulled(Peer by, long nowNanos) {
+    Transfer transfer = pass == null ? null : pass.transfers().get(by);
+    if (transfer != null) {
+      transfer.pulled(nowNanos);
+    }
+  }
+
+  /** Does a fraction of a millisecond's work on the pass. */
+  void step(long nowNanos) {
+    Pass current = pass;
+    Layout before = reached;
+    if (current == null || before == null) {
+      pass = null;
+      return;
+    }
+    Map<Peer, Transfer> transfers = current.transfers();
+    Scan scan = current.scan();
+    transfers.keySet().removeIf(peer -> members.isGone(peer, nowNanos));
+    for (int i = 0; i < SCANS_A_STEP && !scan.done(); i++) {
+      if (transfers.values().stream().anyMatch(Transfer::full)) {
+        break;
+      }
+      scan.next(ENTRIES_A_SCAN).forEach(entry -> offer(entry, current, before));
+    }
+    transfers.values().forEach(transfer -> transfer.send(scan.done(), network, frame, nowNanos));
+    if (scan.done() && transfers.values().stream().allMatch(Transfer::done)) {
+      finish(current.goal());
+    }
+  }
+
+  private void offer(Scan.Entry entry, Pass current, Layout before) {
+    PooledBackend backend = backends.get(entry.backend());
+    if (backend == null
+        || backend.pool() == null
+        || current.donors().first(entry.key()) != members.self) {
+      return;
+    }
+    // A server that leaves must heed those who leave after it.
+    Placement goal =
+        members.self.phase == Phase.LEAVING ? members.receivers() : current.goal().homes();
+    List<Peer> homes = goal.homes(entry.key(), current.goal().count(backend.name));
+    List<Peer> had = before.homes().homes(entry.key(), before.count(backend.name));
+    for (int rank = 0; rank < homes.size(); rank++) {
+      Peer home = homes.get(rank);
+      if (home != members.self && !(isFilled(home) && had.contains(home))) {
+        int uses = rank == 0 ? Math.max(1, entry.uses()) : entry.uses() / Spares.DISCOUNT;
+        current
+            .transfers()
+            .computeIfAbsent(home, this::newTransfer)
+            .add(new Hint(backend, entry.key(), uses), entry.sizeBytes());
+      }
+    }
+  }
+
+  private Transfer newTransfer(Peer to) {
+    int peers = Math.max(1, members.peers().size());
+    return new Transfer(to, Math.min(MAX_BATCH_BYTES, WINDOW_BYTES / peers));
+  }
+
+  private void finish(Layout goal) {
+    pass = null;
+    reached = goal;
+    goal.runs()
+        .forEach(
+            (peer, run) -> {
+              if (!isFilled(peer)) {
+                peer.filledRun = run;
+                members.tell(peer);
+              }
+            });
+  }
+}

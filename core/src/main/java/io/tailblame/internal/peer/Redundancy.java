@@ -1,0 +1,61 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+
+/**
+ * Decides how many homes a backend's keys have. Guarded by the pool's lock, but for {@link #homes}.
+ *
+ * <p>A backend is sized for the fetches that it gets. If a third of the servers are lost, a key
+ * with <i>n</i> homes is lost with a chance of 1 in 3<sup><i>n</i></sup>, and what were hits on it
+ * become fetches. So it has as many homes as keep those to a small part of its usual fetches: one
+ * if the pool seldom hits, and several if it nearly always does. Whether a spare is worth its space
+ * is then for the store to judge, by the cost that blame has put on the backend's misses.
+ */
+final class Redundancy {
+  private static final int MAX_HOMES = 5;
+  private static final double LOST_PART = 1 / 3.0;
+  private static final double BEARABLE_EXTRA_FETCHES = 0.2;
+
+  /** What is kept of the counts at each tick: they fade in about half a minute. */
+  private static final double KEPT = 1 - 1 / 128.0;
+
+  /** Keeps a handful of hits from looking like a backend that never misses. */
+  private static final double PRIOR_FETCHES = 4;
+
+  private final BackendRecorder recorder;
+  private long countedHits;
+  private long countedFetches;
+  private double hits;
+  private double fetches;
+  private volatile int homes = 1;
+
+  Redundancy(BackendRecorder recorder) {
+    this.recorder = recorder;
+  }
+
+  int homes() {
+    return homes;
+  }
+
+  void tick() {
+    long allHits = recorder.total(Counter.HOME_HITS);
+    long allFetches = recorder.total(Counter.FETCHES);
+    hits = hits * KEPT + (double) (allHits - countedHits);
+    fetches = fetches * KEPT + (double) (allFetches - countedFetches);
+    countedHits = allHits;
+    countedFetches = allFetches;
+    double hitsAFetch = hits / (fetches + PRIOR_FETCHES);
+    // It falls only when it is well above the need, so that it does not flap.
+    homes = Math.max(needed(hitsAFetch), Math.min(homes, needed(2 * hitsAFetch)));
+  }
+
+  private static int needed(double hitsAFetch) {
+    int needed = 1;
+    double extra = hitsAFetch * LOST_PART;
+    for (; extra > BEARABLE_EXTRA_FETCHES && needed < MAX_HOMES; needed++) {
+      extra *= LOST_PART;
+    }
+    return needed;
+  }
+}

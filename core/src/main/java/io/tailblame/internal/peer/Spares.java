@@ -1,0 +1,73 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/**
+ * Keeps a key's other homes supplied. Guarded by the pool's lock.
+ *
+ * <p>They are told of each value that is fetched, and of a sample of its hits. So a store sees a
+ * spare used at a fraction of the key's true rate, and keeps it only if even that is worth the
+ * space. Where memory is scarce, the spares of the long tail go first, and those of the hot keys of
+ * blamed backends last.
+ */
+final class Spares {
+  /** A spare is worth one part in this many of the entry that it stands behind. */
+  static final int DISCOUNT = 8;
+
+  private final Members members;
+  private final PeerNetwork network;
+  private final Frame frame;
+  private final SplittableRandom random;
+  private final Map<Peer, List<Hint>> waiting = new LinkedHashMap<>();
+
+  Spares(Members members, PeerNetwork network, Frame frame) {
+    this.members = members;
+    this.network = network;
+    this.frame = frame;
+    this.random = new SplittableRandom(members.self.run);
+  }
+
+  /** Notes that this server has fetched a key. */
+  void fetched(PooledBackend backend, Key key) {
+    List<Peer> homes = members.receivers().homes(key, backend.redundancy.homes());
+    for (int rank = 0; rank < homes.size(); rank++) {
+      add(homes.get(rank), new Hint(backend, key, rank == 0 ? 1 : 0));
+    }
+  }
+
+  /** Notes that this server has answered a peer from memory. */
+  void used(PooledBackend backend, Key key) {
+    int count = backend.redundancy.homes();
+    if (count > 1 && backend.hasFeed && random.nextInt(DISCOUNT) == 0) {
+      Hint hint = new Hint(backend, key, 1);
+      members.receivers().homes(key, count).forEach(home -> add(home, hint));
+    }
+  }
+
+  private void add(Peer home, Hint hint) {
+    if (home != members.self) {
+      List<Hint> hints = waiting.computeIfAbsent(home, unused -> new ArrayList<>());
+      hints.add(hint);
+      if (hints.size() == Frame.MAX_KEYS) {
+        waiting.remove(home);
+        send(home, hints);
+      }
+    }
+  }
+
+  /** Sends what has gathered since the last tick, as one frame for each peer. */
+  void tick() {
+    waiting.forEach(this::send);
+    waiting.clear();
+  }
+
+  private void send(Peer to, List<Hint> hints) {
+    Hint.write(hints, MessageKind.HINT, frame);
+    network.send(to.name, frame);
+  }
+}

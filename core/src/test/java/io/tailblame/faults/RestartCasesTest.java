@@ -1,0 +1,168 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Counter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What servers that come and go cost the backend. */
+class RestartCasesTest {
+  private static final int KEYS = 2000;
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private final List<Server> everStarted = new ArrayList<>();
+
+  @Test
+  void aNewServerTakesItsKeysFromThoseWhoHoldThem() {
+    start("a", "b", "c");
+    readAll("a");
+    Server joiner = start("d");
+    time.pass(SECOND);
+    assertThat(joiner.pool.serving().toCompletableFuture()).isDone();
+    assertThat(fetchesToReadAll("b")).isZero();
+    assertThat(cell.servers.get("b").peersAsked).contains("d");
+  }
+
+  @Test
+  void aServerIsNotAskedUntilItHasBeenFilled() {
+    start("a", "b", "c");
+    readAll("a");
+    cell.peerWire("c", "d").delay(3 * MS, 0);
+    Server joiner = cell.start("d", settings -> settings);
+    everStarted.add(joiner);
+    cell.servers.values().forEach(server -> server.pool.setMembers(cell.servers.keySet()));
+    time.pass(10 * MS);
+    assertThat(joiner.pool.serving().toCompletableFuture()).isNotDone();
+    assertThat(fetchesToReadAll("d")).isZero();
+  }
+
+  @Test
+  void aServerThatLeavesHandsItsKeysOver() {
+    start("a", "b", "c");
+    readAll("a");
+    stop("b");
+    assertThat(fetchesToReadAll("c")).isZero();
+  }
+
+  @Test
+  void aWholeCellIsReplacedWithoutAFetch() {
+    start("a", "b", "c");
+    readAll("a");
+    for (String name : List.of("a", "b", "c")) {
+      stop(name);
+      start("new-" + name);
+      time.pass(SECOND);
+    }
+    assertThat(fetchesToReadAll("new-b")).isZero();
+  }
+
+  @Test
+  void writesDuringAHandoverAreNotLost() {
+    start("a", "b", "c");
+    readAll("a");
+    cell.peerWire("b", "c").delay(5 * MS, 0);
+    CompletableFuture<Void> done = cell.servers.get("b").pool.handOver().toCompletableFuture();
+    for (int key = 0; key < KEYS; key++) {
+      origin.write("k" + key);
+      time.pass(MS / 50);
+    }
+    time.pass(2 * SECOND);
+    assertThat(done).isDone();
+    assertThat(readAll("c")).allMatch(read -> read.content.equals("v1"));
+  }
+
+  @Test
+  void theKeysOfABackendThatHitsSurviveTheLossOfTwoHomes() {
+    start("a", "b", "c", "d", "e", "f", "g");
+    List.of("a", "b", "c", "d", "e", "f").forEach(this::readAll);
+    time.pass(25 * SECOND);
+    cell.servers.get("a").host.kill();
+    cell.servers.get("b").host.pause();
+    long before = fetches();
+    assertThat(readAll("g")).allMatch(read -> read.tookNanos < 30 * MS);
+    assertThat(fetches()).isEqualTo(before);
+  }
+
+  @Test
+  void theKeysOfABackendThatSeldomHitsAreKeptOnce() {
+    start("a", "b", "c");
+    readAll("a");
+    time.pass(25 * SECOND);
+    long entries =
+        List.of("b", "c").stream()
+            .mapToLong(name -> cell.servers.get(name).engine.store().usage().get("stock").entries())
+            .sum();
+    assertThat(entries).isBetween(KEYS * 6L / 10, KEYS * 7L / 10);
+  }
+
+  @Test
+  void aBackendThatRefusesEveryoneIsNotAskedTwice() {
+    start("a", "b", "c");
+    cell.servers.values().forEach(server -> server.refused = 1);
+    assertThat(fetchesToReadAll("a")).isLessThan(KEYS * 101 / 100);
+  }
+
+  @Test
+  void freshReadsOfASlowKeyShareOutTheirFetches() {
+    start("a", "b", "c", "d");
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(300 * MS, 0));
+    List<Read> reads = new ArrayList<>();
+    for (int caller = 0; caller < 100; caller++) {
+      Read read = new Read(origin, "hot");
+      read.skipsCache = true;
+      reads.addAll(cell.servers.get("a").send(List.of(read)));
+      time.pass(cell.random.nextLong(80 * MS));
+    }
+    time.pass(SECOND);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+  }
+
+  private Server start(String... names) {
+    for (String name : names) {
+      everStarted.add(cell.start(name, settings -> settings));
+    }
+    cell.join();
+    return everStarted.get(everStarted.size() - 1);
+  }
+
+  private void stop(String name) {
+    Server leaver = cell.servers.get(name);
+    CompletableFuture<Void> done = leaver.pool.handOver().toCompletableFuture();
+    time.pass(SECOND);
+    assertThat(done).isDone();
+    leaver.host.kill();
+    cell.servers.remove(name);
+    cell.join();
+  }
+
+  private List<Read> readAll(String name) {
+    Server reader = cell.servers.get(name);
+    return IntStream.range(0, KEYS).mapToObj(key -> reader.read(origin, "k" + key)).toList();
+  }
+
+  private long fetchesToReadAll(String name) {
+    long before = fetches();
+    readAll(name);
+    return fetches() - before;
+  }
+
+  /** Leaves out the spot checks. */
+  private long fetches() {
+    long fetches = 0;
+    for (Server server : everStarted) {
+      BackendMeasurements counts = server.engine.measure().backends().get("stock");
+      fetches += server.fetches - counts.count(Counter.REFETCHES);
+    }
+    return fetches;
+  }
+}
