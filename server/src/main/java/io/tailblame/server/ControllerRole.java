@@ -10,6 +10,8 @@ import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.time.Scheduler;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Instant;
 
 /** A controller. */
@@ -46,9 +48,20 @@ final class ControllerRole implements Role {
 
   @Override
   public void route(HttpPort http) {
-    http.route("/", "text/html; charset=utf-8", dashboard::html);
-    http.route("/latest", "application/json", dashboard::latestJson);
+    dashboard.route(http);
+    controller.advertise(reachable(http.address()));
     recordRoundAfter(controller.status().nanos());
+  }
+
+  /** A port that is open on every interface goes by the machine's name. */
+  private static Address reachable(Address http) {
+    try {
+      return InetAddress.getByName(http.host()).isAnyLocalAddress()
+          ? new Address(InetAddress.getLocalHost().getHostName(), http.port())
+          : http;
+    } catch (UnknownHostException e) {
+      return http; // Only a link on the other dashboards is lost.
+    }
   }
 
   private void recordRoundAfter(long recordedNanos) {

@@ -14,6 +14,7 @@ import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.config.Wiring;
+import io.tailblame.server.status.FailureLog;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import java.util.Map;
@@ -62,6 +63,7 @@ final class FleetServer {
     node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
     backends.match(plans);
     awaitReplay();
+    node.own(new FailureLog(engine, node.scheduler()));
     member = node.own(FleetMember.join(engine, node.network(), membership));
     LOG.info("Server {} has a cache of {}", node.id(), Units.formatSize(capacityBytes));
     warnIfLeftOutOfPool(fleet);

@@ -25,6 +25,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -168,6 +170,55 @@ class OperationsTest {
     assertThat(running.own(new RawClient(again.address().port())).call("INFO"))
         .asString()
         .contains(pinned);
+  }
+
+  @Test
+  void aFailingBackendIsNamedInStatusAndInTheLogsOfTheServerAndTheController() throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
+    String backends = backend("a", "") + backend("b", "");
+    write(backends);
+    Running controller = start(new ControllerCommand(), "");
+    write(backends + "controllers: [" + controller.address().port() + "]\n");
+    Running server = start(new ServerCommand(), "--http 0");
+    RawClient client = running.own(new RawClient(server.address().port()));
+    ShelfType.shelf(directory + "b").failWith("it answered 503");
+
+    String alarm = "ALARM: b is failing: 100.0% of its fetches fail";
+    eventually(
+        () -> {
+          client.call("MGET", "a:1", "b:1");
+          return log.text().contains(alarm) && log.text().contains("Backend b is failing: 100.0%");
+        });
+    assertThat(status(controller)).contains(alarm, "of pages FAIL");
+    assertThat(log.text()).doesNotContain("a is failing");
+    assertThat(status(server)).containsPattern("fetch failures +[1-9]");
+    assertThat(get(server, "/metrics", null).body() + get(controller, "/metrics", null).body())
+        .contains(metricsInAlertRules());
+  }
+
+  private static List<String> metricsInAlertRules() throws IOException {
+    String rules = Files.readString(Path.of("../docs/alerts.yaml"));
+    return Pattern.compile("tailblame_\\w+")
+        .matcher(rules)
+        .results()
+        .map(MatchResult::group)
+        .filter(name -> !name.equals("tailblame_fleet_unheard"))
+        .toList();
+  }
+
+  @Test
+  void aStandbyLinksToTheLeadersDashboard() throws Exception {
+    write(backend("a", ""));
+    List<Running> both =
+        List.of(
+            start(new ControllerCommand(), "--http 0"), start(new ControllerCommand(), "--http 0"));
+    String ports = both.get(0).address().port() + ", " + both.get(1).address().port();
+    write(backend("a", "") + "controllers: [" + ports + "]\n");
+    start(new ServerCommand(), "");
+    eventually(() -> both.stream().anyMatch(each -> status(each).contains(" leads, at ")));
+    Running standby = both.get(status(both.get(0)).contains(" leads, at ") ? 0 : 1);
+
+    Programs.run("node", "src/test/node/dashboard.mjs", "standby", "http://" + standby.http());
   }
 
   @Test

@@ -93,6 +93,27 @@ public enum Counter {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /** Returns whether it rises in a calm fleet. The others are marked in the fleet's timeline. */
+  public boolean isRoutine() {
+    return switch (this) {
+      case HOME_LOOKUPS,
+          HOME_HITS,
+          FETCHES,
+          FETCH_FAILURES,
+          FILLED_BYTES,
+          REFRESHES,
+          EXPIRED,
+          PEER_ASKS,
+          PEER_HITS,
+          PEER_BYPASSES,
+          FAILED_LOOKUPS,
+          REFETCHES,
+          SPOT_CHECKS ->
+          true;
+      default -> !isShown();
+    };
+  }
+
   /** Returns false for one that is shown only as part of another figure, such as a hit ratio. */
   public boolean isShown() {
     return switch (this) {

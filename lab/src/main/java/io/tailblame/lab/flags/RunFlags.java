@@ -150,6 +150,15 @@ public final class RunFlags {
       summary.writeJson(json, about);
     }
     if (html != null && report != null) {
+      report.finish(
+          new Dashboard.Scores(
+              scenario.goalNanos() / 1e6,
+              summary.windowsOverGoal(),
+              summary.slowPages(),
+              summary.failedPages(),
+              summary.p99Ms(),
+              summary.longestBreachSeconds(),
+              summary.missRatio()));
       Files.writeString(html, report.html());
     }
     return summary.exitCode();

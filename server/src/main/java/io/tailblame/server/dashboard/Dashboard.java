@@ -1,17 +1,21 @@
 package io.tailblame.server.dashboard;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
 
+import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Json;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+import org.slf4j.helpers.NOPLogger;
 
 /**
  * Collects a fleet's statuses in bounded space, and draws them as one HTML page that needs nothing
@@ -19,47 +23,87 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Dashboard {
   private static final int MAX_FRAMES = 900;
+  private static final int LATEST_FRAMES = 5;
+  private static final List<String> SCRIPTS =
+      List.of("text.js", "chart.js", "charts.js", "tables.js", "page.js");
 
-  /** A window's p99 as the clients measured it. */
-  private record Measured(double seconds, double p99Ms) {}
+  /** Statuses come each second, so a longer wait than this is a gap. */
+  private static final double GAP_SECONDS = 3;
+
+  /** A whole run, as its clients measured it. Shares are from 0 to 1. */
+  public record Scores(
+      double goalMs,
+      double windowsOverGoal,
+      double slowPages,
+      double failedPages,
+      double p99Ms,
+      double longestBreachSeconds,
+      double missRatio) {}
+
+  /** A window's p99 as the clients measured it, or null if it had no pages. */
+  private record Measured(double seconds, @Nullable Double p99Ms) {}
 
   private record Data(
       String title,
       boolean live,
       int maxFrames,
       @Nullable FleetStatus status,
+      @Nullable Scores scores,
       List<Frame> frames,
       List<Measured> measured,
+      List<Timeline.Entry> timeline,
       List<MoveLog.Entry> moves) {}
 
   private final String title;
   private final boolean live;
   private final List<Frame> frames = new ArrayList<>();
   private final List<Measured> measured = new ArrayList<>();
+  private final Timeline timeline;
   private final MoveLog moves;
   private @Nullable FleetStatus latest;
+  private @Nullable Scores scores;
+  private double latestSeconds;
   private double secondsPerFrame;
 
-  private Dashboard(String title, boolean live, Comparator<MoveLog.Entry> leastWorthKeeping) {
+  private Dashboard(String title, boolean live, Timeline timeline, MoveLog moves) {
     this.title = title;
     this.live = live;
-    this.moves = new MoveLog(leastWorthKeeping);
+    this.timeline = timeline;
+    this.moves = moves;
   }
 
-  /** Returns one that keeps the latest statuses. Its times are seconds since 1970. */
-  public static Dashboard live(String title) {
-    return new Dashboard(title, true, Comparator.comparingDouble(MoveLog.Entry::endSeconds));
+  /**
+   * Returns one that keeps a controller's latest statuses, and logs its timeline. Its times are
+   * seconds since 1970.
+   */
+  public static Dashboard live(String controller) {
+    return new Dashboard(
+        controller,
+        true,
+        new Timeline(
+            LoggerFactory.getLogger(Timeline.class), comparingDouble(Timeline.Entry::endSeconds)),
+        new MoveLog(comparingDouble(MoveLog.Entry::endSeconds)));
   }
 
   /** Returns one that covers a whole run, more coarsely as it grows. Its times start at 0. */
   public static Dashboard report(String title) {
-    return new Dashboard(title, false, Comparator.comparingDouble(MoveLog.Entry::size));
+    return new Dashboard(
+        title,
+        false,
+        new Timeline(
+            NOPLogger.NOP_LOGGER, comparingDouble(each -> each.endSeconds() - each.startSeconds())),
+        new MoveLog(comparingDouble(MoveLog.Entry::size)));
   }
 
   public synchronized void add(double seconds, FleetStatus status) {
+    if (latest == null && live) {
+      timeline.addEvent(seconds, "controller " + status.id() + " started");
+    }
+    addFrame(Frame.of(seconds, latest == null || seconds - latestSeconds > GAP_SECONDS, status));
     latest = status;
+    latestSeconds = seconds;
+    timeline.add(seconds, status);
     status.moves().forEach(move -> moves.add(seconds, move));
-    addFrame(Frame.of(seconds, status));
     if (frames.size() > MAX_FRAMES && live) {
       frames.remove(0);
     } else if (frames.size() > MAX_FRAMES) {
@@ -70,13 +114,12 @@ public final class Dashboard {
     }
   }
 
-  /** Of the frames in one period, the one with the worst p99 stays, so that no breach is hidden. */
   private void addFrame(Frame frame) {
     int last = frames.size() - 1;
     if (last < 0 || secondsPerFrame == 0 || period(frame) != period(frames.get(last))) {
       frames.add(frame);
-    } else if (frame.p99Ms() > frames.get(last).p99Ms()) {
-      frames.set(last, frame);
+    } else {
+      frames.set(last, frames.get(last).worseOf(frame));
     }
   }
 
@@ -86,7 +129,12 @@ public final class Dashboard {
 
   /** Adds the p99 that clients measured in the window that starts at {@code seconds}. */
   public synchronized void addMeasured(double seconds, double p99Ms) {
-    measured.add(new Measured(seconds, p99Ms));
+    measured.add(new Measured(seconds, p99Ms > 0 ? p99Ms : null));
+  }
+
+  /** Gives a report the scores that head it. */
+  public synchronized void finish(Scores run) {
+    scores = run;
   }
 
   /** Returns the whole page. */
@@ -95,13 +143,17 @@ public final class Dashboard {
     String data = json(MAX_FRAMES).replace("<", "\\u003c");
     return resource("page.html")
         .replace("/* style */", resource("page.css"))
-        .replace("/* script */", resource("charts.js") + resource("page.js"))
+        .replace("/* script */", SCRIPTS.stream().map(Dashboard::resource).collect(joining()))
         .replace("/* data */", data);
   }
 
-  /** Returns what a live page asks for each second. */
-  public String latestJson() {
-    return json(5);
+  /**
+   * Serves the page, and what it asks for: the latest each second, and all after it missed some.
+   */
+  public void route(HttpPort http) {
+    http.route("/", "text/html; charset=utf-8", this::html);
+    http.route("/latest", "application/json", () -> json(LATEST_FRAMES));
+    http.route("/history", "application/json", () -> json(MAX_FRAMES));
   }
 
   private String json(int frameCount) {
@@ -114,8 +166,10 @@ public final class Dashboard {
               live,
               MAX_FRAMES,
               latest,
+              scores,
               List.copyOf(last),
               List.copyOf(measured),
+              timeline.entries(),
               moves.entries());
     }
     return Json.write(data);

@@ -1,35 +1,84 @@
 package io.tailblame.server.dashboard;
 
+import io.tailblame.server.status.BackendStatus;
 import io.tailblame.server.status.FleetStatus;
+import io.tailblame.server.status.Verdict;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
- * What the charts keep of one status.
+ * What the charts keep of one status. Parts of a whole are in thousandths, and -1 is no data.
  *
- * @param backends for each: its share, blame and hit ratio in thousandths, then its feed's age in
+ * @param afterGap whether the time before it is not covered
+ * @param p99Ms null with no pages, or if the p99 is a failed page
+ * @param heard the part of the known servers
+ * @param backends for each: its share, blame, hit ratio and failure ratio, then its feed's age in
  *     milliseconds
  */
-record Frame(double seconds, double p99Ms, int coverage, Map<String, long[]> backends) {
-  static Frame of(double seconds, FleetStatus status) {
+record Frame(
+    double seconds,
+    boolean afterGap,
+    Verdict verdict,
+    @Nullable Double p99Ms,
+    long pagesPerSecond,
+    long heard,
+    long blameOnPeers,
+    long blameOutside,
+    Map<String, long[]> backends) {
+  private static final long NO_DATA = -1;
+
+  static Frame of(double seconds, boolean afterGap, FleetStatus status) {
+    Verdict verdict = status.verdict();
+    Double p99Seconds = verdict == Verdict.FAILING ? null : status.p99Seconds();
+    boolean hasPages = status.pagesPerSecond() > 0;
     Map<String, long[]> backends = new TreeMap<>();
-    status
-        .backends()
-        .forEach(
-            (name, backend) ->
-                backends.put(
-                    name,
-                    new long[] {
-                      thousandths(backend.share()),
-                      thousandths(backend.blame()),
-                      thousandths(backend.hitRatio()),
-                      thousandths(backend.feedAgeSeconds())
-                    }));
+    status.backends().forEach((name, backend) -> backends.put(name, figures(backend, hasPages)));
     return new Frame(
-        seconds, status.p99Seconds() * 1000, (int) thousandths(status.coverage()), backends);
+        seconds,
+        afterGap,
+        verdict,
+        p99Seconds == null ? null : Math.round(p99Seconds * 10_000) / 10.0,
+        verdict == Verdict.NO_SERVERS ? NO_DATA : Math.round(status.pagesPerSecond()),
+        thousandths((double) status.serversHeard() / Math.max(1, status.serversKnown()), true),
+        thousandths(status.blameOnPeers(), hasPages),
+        thousandths(status.blameOutside(), hasPages),
+        backends);
   }
 
-  private static long thousandths(double value) {
-    return Math.round(value * 1000);
+  private static long[] figures(BackendStatus backend, boolean hasPages) {
+    return new long[] {
+      thousandths(backend.share(), true),
+      thousandths(backend.blame(), hasPages),
+      thousandths(backend.hitRatio(), backend.lookupsPerSecond() > 0),
+      thousandths(backend.failureRatio(), backend.fetchesPerSecond() > 0),
+      thousandths(backend.feedAgeSeconds(), backend.feedAgeSeconds() >= 0)
+    };
+  }
+
+  private static long thousandths(double value, boolean known) {
+    return known ? Math.round(value * 1000) : NO_DATA;
+  }
+
+  /** Returns the worse of this frame and a later one, so that no breach or gap is hidden. */
+  Frame worseOf(Frame later) {
+    Frame worse = later.badness() > badness() ? later : this;
+    return new Frame(
+        worse.seconds,
+        afterGap || later.afterGap,
+        worse.verdict,
+        worse.p99Ms,
+        worse.pagesPerSecond,
+        worse.heard,
+        worse.blameOnPeers,
+        worse.blameOutside,
+        worse.backends);
+  }
+
+  private double badness() {
+    if (p99Ms != null) {
+      return p99Ms;
+    }
+    return verdict.isAlarm() ? Double.MAX_VALUE : 0;
   }
 }

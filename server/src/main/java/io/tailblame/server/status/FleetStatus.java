@@ -1,34 +1,45 @@
 package io.tailblame.server.status;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.micrometer.core.instrument.MeterRegistry;
-import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Observation;
-import io.tailblame.allocator.plan.BackendRule;
+import io.tailblame.allocator.plan.Decision;
 import io.tailblame.cluster.control.ControllerSettings;
 import io.tailblame.cluster.control.Role;
-import io.tailblame.internal.stats.Counter;
+import io.tailblame.cluster.control.Status.Change;
+import io.tailblame.cluster.control.Status.Server;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.policy.PolicyVersion;
-import io.tailblame.policy.Share;
-import io.tailblame.server.config.Units;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The fleet as one controller saw it in its last round. Shares and blame are parts of 1.
+ * The fleet as one controller saw it in its last round. Rates, blame and the p99 cover the last
+ * five seconds, on the servers that it hears. Shares and blame are parts of 1.
  *
+ * @param leaderHttp where the leader serves its dashboard, if that is another controller
  * @param allocator the name of the rule that makes policies
- * @param coverage the heard servers' part of the fleet's pages
- * @param policyLagSeconds the time in which its latest policies reached 99% of the heard servers
  * @param serversBehind the heard servers that have yet to apply {@code policy}
  * @param serversUnpooled the heard servers that have no port for peers, though the fleet pools
+ * @param policyLagSeconds the time in which its latest policies reached 99% of the heard servers
+ * @param serverChanges the servers that came or went in this round
+ * @param coverage the heard servers' part of the fleet's pages
+ * @param p99Seconds null with no pages. A failed page counts as over 15 s.
+ * @param blameOnPeers the part of the pages near p99 that waited longest for a peer
+ * @param blameOutside the part that no lookup held up, or that their server shed
  */
 public record FleetStatus(
     String id,
     Role role,
     @Nullable String leader,
+    @Nullable String leaderHttp,
     String allocator,
     PolicyVersion policy,
     int serversKnown,
@@ -37,117 +48,132 @@ public record FleetStatus(
     long serversUnpooled,
     double policyLagSeconds,
     List<String> unheard,
+    Map<String, Change> serverChanges,
     double coverage,
     double goalSeconds,
-    double p99Seconds,
+    @Nullable Double p99Seconds,
     double pagesPerSecond,
     double failedPagesPerSecond,
+    double blameOnPeers,
+    double blameOutside,
     Map<String, BackendStatus> backends,
     List<Move> moves)
     implements Status {
   /** A report can cross the next policies on the wire. */
   private static final int USUAL_LAG = 2;
 
-  private static final int MAX_NAMES_SHOWN = 10;
-
-  /**
-   * One backend.
-   *
-   * @param idealShare where its share is heading: the advice, when only observing
-   * @param heldBytes on the mean server
-   * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
-   * @param fetchBudget the mean fetches that one server may have in flight, or 0 for no limit
-   */
-  public record BackendStatus(
-      double share,
-      double idealShare,
-      boolean pinned,
-      long heldBytes,
-      double blame,
-      double lookupsPerSecond,
-      double hitRatio,
-      double expiredRatio,
-      double fetchesPerSecond,
-      double fetchP99Seconds,
-      double feedAgeSeconds,
-      double fetchBudget) {}
-
   /** A change of share that the allocator chose. It took effect only if the controller led. */
   public record Move(String backend, double from, double to, String reason) {}
 
+  public FleetStatus {
+    // A controller of an earlier release sends none.
+    serverChanges = requireNonNullElse(serverChanges, Map.of());
+  }
+
   public static FleetStatus of(
       String id, ControllerSettings settings, io.tailblame.cluster.control.Status view) {
-    Observation seen = view.observation();
+    Observation seen = view.recent();
     Map<String, BackendStatus> backends = new TreeMap<>();
     seen.backends()
         .forEach(
             (name, backend) ->
-                backends.put(name, backend(name, backend, settings.allocator().rule(name), view)));
+                backends.put(
+                    name, BackendStatus.of(name, backend, settings.allocator().rule(name), view)));
     PolicyVersion policy = view.policy().version();
+    List<Server> heard = view.servers().stream().filter(Server::heard).toList();
+    boolean pooling = settings.allocator().pooling();
     return new FleetStatus(
         id,
         view.role(),
         view.leader(),
+        Objects.toString(view.leaderHttp(), null),
         settings.policy(),
         policy,
-        seen.serversKnown(),
-        seen.serversHeard(),
-        view.servers().stream()
-            .filter(s -> s.heard() && policy.counter() - s.applied().counter() > USUAL_LAG)
-            .count(),
-        view.servers().stream()
-            .filter(
-                s -> settings.allocator().pooling() && s.heard() && s.id().peerAddress() == null)
-            .count(),
+        view.servers().size(),
+        heard.size(),
+        heard.stream().filter(s -> policy.counter() - s.applied().counter() > USUAL_LAG).count(),
+        heard.stream().filter(s -> pooling && s.id().peerAddress() == null).count(),
         view.policyLagNanos() / 1e9,
         view.servers().stream().filter(s -> !s.heard()).map(s -> s.id().name()).toList(),
+        view.changes(),
         seen.coverage(),
         settings.allocator().goalNanos() / 1e9,
-        seen.p99Nanos() / 1e9,
+        seen.pages().perSecond() > 0 ? seen.p99Nanos() / 1e9 : null,
         seen.pages().perSecond(),
         seen.failedPagesPerSecond(),
+        seen.blame(seen.blockedByPeers()),
+        seen.blame(seen.blockedOutside()),
         backends,
-        view.decision().moves().stream()
-            .map(
-                m ->
-                    new Move(
-                        m.backend(), part(m.fromMillionths()), part(m.toMillionths()), m.reason()))
-            .toList());
+        view.decision().moves().stream().map(m -> move(m, backends.get(m.backend()))).toList());
   }
 
-  private static BackendStatus backend(
-      String name,
-      BackendObservation backend,
-      BackendRule rule,
-      io.tailblame.cluster.control.Status view) {
-    Share share = view.policy().allocation().shares().get(name);
-    int millionths = share == null ? 0 : share.millionths();
-    double lookups = backend.perSecond(Counter.LOOKUPS);
-    return new BackendStatus(
-        part(millionths),
-        part(view.decision().idealMillionths().getOrDefault(name, millionths)),
-        rule.floor() == rule.ceiling(),
-        (long) backend.heldBytes(),
-        view.observation().blame(backend.blocked()),
-        lookups,
-        backend.hitRatio(),
-        lookups > 0 ? backend.perSecond(Counter.EXPIRED) / lookups : 0,
-        backend.perSecond(Counter.FETCHES),
-        backend.fetchLatency().quantileNanos(0.99) / 1e9,
-        backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
-        view.policy().allocation().fetchBudgets().getOrDefault(name, 0f));
-  }
-
-  private static double part(int millionths) {
-    return (double) millionths / Share.WHOLE;
+  /** The allocator explains a move by the backend's speed, which says nothing if it is down. */
+  private static Move move(Decision.Move move, @Nullable BackendStatus backend) {
+    return new Move(
+        move.backend(),
+        BackendStatus.part(move.fromMillionths()),
+        BackendStatus.part(move.toMillionths()),
+        backend != null && backend.down()
+            ? "is failing, and more space will not help"
+            : move.reason());
   }
 
   public boolean leads() {
     return role == Role.LEADING;
   }
 
+  @JsonProperty
+  public Verdict verdict() {
+    if (serversHeard == 0) {
+      return Verdict.NO_SERVERS;
+    }
+    if (p99Seconds == null || pagesPerSecond == 0) {
+      return Verdict.NO_PAGES;
+    }
+    if (failedPagesPerSecond > BackendStatus.FAILING_RATIO * pagesPerSecond) {
+      return Verdict.FAILING;
+    }
+    return p99Seconds > goalSeconds ? Verdict.OVER_GOAL : Verdict.WITHIN_GOAL;
+  }
+
+  /** Returns the verdict as a sentence. */
+  @JsonProperty
+  public String headline() {
+    String p99 = "p99 " + Text.duration(requireNonNullElse(p99Seconds, 0.0));
+    String goal = " the goal of " + Text.duration(goalSeconds);
+    return switch (verdict()) {
+      case WITHIN_GOAL -> p99 + ", within" + goal;
+      case OVER_GOAL -> p99 + ", OVER" + goal;
+      case FAILING ->
+          Text.percent(failedPagesPerSecond / pagesPerSecond)
+              + " of pages FAIL, so the p99 is OVER"
+              + goal;
+      case NO_PAGES -> "no pages, so no p99";
+      case NO_SERVERS -> "NO SERVER IS HEARD, so the p99 is unknown";
+    };
+  }
+
+  /** Returns the part of all lookups that were kept off the backends, or null if there are none. */
+  @JsonProperty
+  public @Nullable Double hitRatio() {
+    double lookups = sum(BackendStatus::lookupsPerSecond);
+    return lookups > 0 ? sum(each -> each.hitRatio() * each.lookupsPerSecond()) / lookups : null;
+  }
+
+  private double sum(ToDoubleFunction<BackendStatus> figure) {
+    return backends.values().stream().mapToDouble(figure).sum();
+  }
+
+  /** Returns what the operator should know beside the verdict, the most urgent first. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public List<Notice> notices() {
+    return Notices.of(this);
+  }
+
+  /** A figure that is not known is NaN, and never 0. */
   @Override
   public void register(MeterRegistry registry) {
+    double ifHeard = serversHeard > 0 ? 1 : Double.NaN;
     Meters meters =
         new Meters(registry)
             .gauge("tailblame.fleet.leading", leads() ? 1 : 0)
@@ -155,97 +181,42 @@ public record FleetStatus(
             .gauge("tailblame.fleet.servers.known", serversKnown)
             .gauge("tailblame.fleet.servers.heard", serversHeard)
             .gauge("tailblame.fleet.servers.behind", serversBehind)
-            .gauge("tailblame.fleet.policy.lag.seconds", policyLagSeconds)
+            .gauge("tailblame.fleet.policy.lag.seconds", ifHeard * policyLagSeconds)
             .gauge("tailblame.fleet.goal.seconds", goalSeconds)
-            .gauge("tailblame.fleet.p99.seconds", p99Seconds);
-    backends.forEach(
-        (name, each) ->
-            meters
-                .backend(name)
-                .gauge("tailblame.fleet.share", each.share())
-                .gauge("tailblame.fleet.fetch.budget", each.fetchBudget())
-                .gauge("tailblame.fleet.blame", each.blame())
-                .gauge("tailblame.fleet.hit.ratio", each.hitRatio()));
+            .gauge("tailblame.fleet.p99.seconds", requireNonNullElse(p99Seconds, Double.NaN))
+            .gauge("tailblame.fleet.pages.per.second", ifHeard * pagesPerSecond)
+            .gauge("tailblame.fleet.failed.pages.per.second", ifHeard * failedPagesPerSecond);
+    for (Verdict each : Verdict.values()) {
+      meters
+          .with("verdict", each.name().toLowerCase(Locale.ROOT))
+          .gauge("tailblame.fleet.verdict", each == verdict() ? 1 : 0);
+    }
+    unheard.forEach(name -> meters.with("server", name).gauge("tailblame.fleet.unheard", 1));
+    backends.forEach((name, each) -> register(meters.backend(name), each));
+  }
+
+  private void register(Meters meters, BackendStatus backend) {
+    Double cut = backend.down() ? Double.valueOf(0) : backend.cutAtTwiceTheSpace();
+    meters
+        .gauge("tailblame.fleet.share", backend.share())
+        .gauge("tailblame.fleet.fetch.budget", backend.fetchBudget())
+        .gauge("tailblame.fleet.blame", pagesPerSecond > 0 ? backend.blame() : Double.NaN)
+        .gauge(
+            "tailblame.fleet.hit.ratio",
+            backend.lookupsPerSecond() > 0 ? backend.hitRatio() : Double.NaN)
+        .gauge("tailblame.fleet.failure.ratio", backend.failureRatio())
+        .gauge("tailblame.fleet.failed.page.ratio", backend.failedPageRatio())
+        .gauge("tailblame.fleet.cut.at.twice.the.space", requireNonNullElse(cut, Double.NaN));
+    for (Condition condition : Condition.values()) {
+      var reported = backend.conditions().get(condition.label());
+      meters
+          .with("condition", condition.label())
+          .gauge("tailblame.fleet.condition.servers", reported == null ? 0 : reported.servers());
+    }
   }
 
   @Override
   public String describe() {
-    Text text = new Text();
-    describeFleet(text);
-    text.line("")
-        .row(
-            "backend",
-            "share",
-            "heading to",
-            "held",
-            "blame",
-            "lookups/s",
-            "hits",
-            "fetches/s",
-            "fetch p99",
-            "feed age");
-    backends.forEach(
-        (name, each) ->
-            text.row(
-                name,
-                Text.percent(each.share()),
-                each.pinned() ? "pinned" : Text.percent(each.idealShare()),
-                Units.formatSize(each.heldBytes()),
-                Text.percent(each.blame()),
-                Text.count(each.lookupsPerSecond()),
-                Text.percent(each.hitRatio()),
-                Text.count(each.fetchesPerSecond()),
-                Text.duration(each.fetchP99Seconds()),
-                Text.feed(each.feedAgeSeconds())));
-    text.line("");
-    backends.forEach(
-        (name, b) -> text.noteFeed(name, b.feedAgeSeconds(), b.hitRatio(), b.expiredRatio()));
-    text.line(moves.isEmpty() ? "No share is moving." : leads() ? "Moves:" : "It would move:");
-    for (Move move : moves) {
-      text.line(
-          "  %s %s -> %s: %s"
-              .formatted(
-                  move.backend(),
-                  Text.percent(move.from()),
-                  Text.percent(move.to()),
-                  move.reason()));
-    }
-    return text.toString();
-  }
-
-  private void describeFleet(Text text) {
-    text.line(
-        "controller %s: %s%s, %s, policy %d"
-            .formatted(
-                id,
-                role.name().toLowerCase(Locale.ROOT),
-                leads() || leader == null ? "" : " (" + leader + " leads)",
-                allocator,
-                policy.counter()));
-    text.line(
-        "p99 %s, %s the goal of %s; %s pages/s, %s failing"
-            .formatted(
-                Text.duration(p99Seconds),
-                p99Seconds > goalSeconds ? "OVER" : "within",
-                Text.duration(goalSeconds),
-                Text.count(pagesPerSecond),
-                Text.count(failedPagesPerSecond)));
-    text.line(
-        "%d of %d servers heard, with %s of the pages; policies reach 99%% in %s, %d behind"
-            .formatted(
-                serversHeard,
-                serversKnown,
-                Text.percent(coverage),
-                Text.duration(policyLagSeconds),
-                serversBehind));
-    if (serversUnpooled > 0 && serversHeard > 1) {
-      text.line(
-          "%d of them %s not pool, for want of --peer-listen"
-              .formatted(serversUnpooled, serversUnpooled == 1 ? "does" : "do"));
-    }
-    if (!unheard.isEmpty()) {
-      List<String> shown = unheard.subList(0, Math.min(unheard.size(), MAX_NAMES_SHOWN));
-      text.line("unheard: " + String.join(", ", shown) + (shown.equals(unheard) ? "" : ", ..."));
-    }
+    return FleetText.of(this);
   }
 }

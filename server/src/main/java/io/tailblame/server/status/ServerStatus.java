@@ -1,8 +1,11 @@
 package io.tailblame.server.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.PolicyVersion;
@@ -20,7 +23,7 @@ public record ServerStatus(
     long failedPages,
     long peerBytesSent,
     ClientStatus clients,
-    Map<String, BackendStatus> backends)
+    Map<String, BackendTotals> backends)
     implements Status {
   /** The figures of {@link Clients}. */
   public record ClientStatus(
@@ -32,8 +35,14 @@ public record ServerStatus(
       long shedPages,
       double pipelineWaitSeconds) {}
 
-  /** One backend. Its feed's age is negative if it has none. */
-  public record BackendStatus(
+  /**
+   * One backend.
+   *
+   * @param feedAgeSeconds negative if it has no feed
+   * @param counts each {@link Counter} that is not zero, by its label
+   * @param conditions the reason for each that holds, by its label
+   */
+  public record BackendTotals(
       long targetBytes,
       long heldBytes,
       long entries,
@@ -47,9 +56,27 @@ public record ServerStatus(
       long peerAsks,
       long peerHits,
       double feedAgeSeconds,
-      long feedResets) {
-    static BackendStatus of(BackendMeasurements backend) {
-      return new BackendStatus(
+      long feedResets,
+      Map<String, Long> counts,
+      Map<String, String> conditions) {
+    public BackendTotals {
+      // A server of an earlier release sends neither.
+      counts = requireNonNullElse(counts, Map.of());
+      conditions = requireNonNullElse(conditions, Map.of());
+    }
+
+    static BackendTotals of(BackendMeasurements backend) {
+      Map<String, Long> counts = new TreeMap<>();
+      for (Counter counter : Counter.values()) {
+        if (counter.isShown() && backend.count(counter) > 0) {
+          counts.put(counter.label(), backend.count(counter));
+        }
+      }
+      Map<String, String> conditions = new TreeMap<>();
+      backend
+          .conditions()
+          .forEach((condition, reason) -> conditions.put(condition.label(), reason));
+      return new BackendTotals(
           backend.usage().targetBytes(),
           backend.usage().heldBytes(),
           backend.usage().entries(),
@@ -63,7 +90,9 @@ public record ServerStatus(
           backend.count(Counter.PEER_ASKS),
           backend.count(Counter.PEER_HITS),
           backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
-          backend.count(Counter.FEED_RESETS));
+          backend.count(Counter.FEED_RESETS),
+          counts,
+          conditions);
     }
 
     private double perLookup(long count) {
@@ -73,8 +102,8 @@ public record ServerStatus(
 
   public static ServerStatus of(String id, Engine engine, Clients clients, long peerBytesSent) {
     Measurements now = engine.measure();
-    Map<String, BackendStatus> backends = new TreeMap<>();
-    now.backends().forEach((name, backend) -> backends.put(name, BackendStatus.of(backend)));
+    Map<String, BackendTotals> backends = new TreeMap<>();
+    now.backends().forEach((name, backend) -> backends.put(name, BackendTotals.of(backend)));
     return new ServerStatus(
         id,
         engine.policy().version(),
@@ -146,7 +175,7 @@ public record ServerStatus(
                 Text.count(failedPages),
                 Text.count(clients.shedPages()),
                 Text.duration(clients.pipelineWaitSeconds())));
-    text.line("").row("backend", "target", "held", "lookups", "hits", "failed", "feed age");
+    text.line("").row("backend", "target", "held", "lookups", "local hits", "failed", "feed age");
     backends.forEach(
         (name, each) ->
             text.row(
@@ -154,16 +183,35 @@ public record ServerStatus(
                 Units.formatSize(each.targetBytes()),
                 Units.formatSize(each.heldBytes()),
                 Text.count(each.lookups()),
-                Text.percent(each.perLookup(each.hits())),
+                each.lookups() > 0 ? Text.percent(each.perLookup(each.hits())) : Text.NO_DATA,
                 Text.count(each.failedLookups()),
                 Text.feed(each.feedAgeSeconds())));
-    backends.forEach(
-        (name, each) ->
-            text.noteFeed(
-                name,
-                each.feedAgeSeconds(),
-                each.perLookup(each.hits()),
-                each.perLookup(each.expired())));
+    text.line("");
+    backends.forEach((name, each) -> addNotes(text, name, each));
+    for (Counter counter : Counter.values()) {
+      long total =
+          backends.values().stream()
+              .mapToLong(each -> each.counts().getOrDefault(counter.label(), 0L))
+              .sum();
+      if (total > 0) {
+        text.row(Text.words(counter.label()), Text.count(total));
+      }
+    }
     return text.toString();
+  }
+
+  private static void addNotes(Text text, String name, BackendTotals backend) {
+    if (backend.feedAgeSeconds() < 0) {
+      text.noteNoFeed(
+          name, backend.perLookup(backend.hits()), backend.perLookup(backend.expired()));
+    } else if (Text.isSilent(backend.feedAgeSeconds())) {
+      text.line("WARNING: " + Text.silentFeed(name));
+    }
+    for (Condition condition : Condition.values()) {
+      String reason = backend.conditions().get(condition.label());
+      if (reason != null) {
+        text.line("WARNING: " + name + " " + condition.phrase() + ": " + reason);
+      }
+    }
   }
 }

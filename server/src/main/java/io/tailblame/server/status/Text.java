@@ -7,6 +7,8 @@ import java.util.Locale;
 
 /** Builds a status for people to read. */
 final class Text {
+  static final String NO_DATA = "-";
+
   private static final double EXPIRED_FEED_SECONDS = 2;
 
   private final StringBuilder out = new StringBuilder();
@@ -46,23 +48,33 @@ final class Text {
     if (ageSeconds < 0) {
       return "none";
     }
-    return ageSeconds < EXPIRED_FEED_SECONDS ? duration(ageSeconds) : "SILENT";
+    return isSilent(ageSeconds) ? "SILENT" : duration(ageSeconds);
   }
 
-  /** Says what a backend loses for want of a working feed. */
-  void noteFeed(String backend, double ageSeconds, double hitRatio, double expiredRatio) {
-    if (ageSeconds < 0 && percent(hitRatio + expiredRatio).equals(percent(hitRatio))) {
+  static boolean isSilent(double feedAgeSeconds) {
+    return feedAgeSeconds >= EXPIRED_FEED_SECONDS;
+  }
+
+  static String silentFeed(String backend) {
+    return backend + "'s feed is silent, so its lookups go to the backend until the feed is back";
+  }
+
+  static String words(String label) {
+    return label.replace('_', ' ');
+  }
+
+  /** Says what a backend loses for want of a feed. */
+  void noteNoFeed(String backend, double hitRatio, double expiredRatio) {
+    if (percent(hitRatio + expiredRatio).equals(percent(hitRatio))) {
       line(backend + " has no feed, so nothing of it stays cached for 2 s.");
-    } else if (ageSeconds < 0) {
+    } else {
       line(
-          "%s has no feed: %s of its lookups found an entry too old to serve. With one it would hit up to %s, not %s."
+          "%s has no feed: %s of its lookups found an entry too old to serve. With one its local hits would be up to %s, not %s."
               .formatted(
                   backend,
                   percent(expiredRatio),
                   percent(hitRatio + expiredRatio),
                   percent(hitRatio)));
-    } else if (ageSeconds >= EXPIRED_FEED_SECONDS) {
-      line(backend + "'s feed is silent, so its lookups go to the backend until the feed is back.");
     }
   }
 

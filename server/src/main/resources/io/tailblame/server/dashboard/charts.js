@@ -1,101 +1,139 @@
-/** One chart over time. A series is {name, colour, points}, and a point is [seconds, value]. */
-export class Chart {
-  static LEFT = 52;
-  static TOP = 8;
-  static BOTTOM = 18;
+// The places of a backend's figures in a frame.
+const [SHARE, BLAME, HITS, FAILURES, FEED_AGE] = [0, 1, 2, 3, 4];
+const MAX_POINTS = 12000;
+const NAMED_IN_A_READOUT = 3;
+const mean = (values) => values.reduce((sum, value) => sum + value) / values.length;
+const highest = (values) => Math.max(...values);
 
-  /** `axes` has from, to (seconds), top (the highest value), and formatTime and formatValue. */
-  constructor(svg, axes) {
-    this.svg = svg;
-    this.axes = axes;
-    this.width = svg.clientWidth - Chart.LEFT - 4;
-    this.height = svg.clientHeight - Chart.TOP - Chart.BOTTOM;
-    svg.replaceChildren();
-    for (const part of [0, 0.5, 1]) {
-      const value = part * axes.top;
-      this.rule(value, "grid");
-      this.text(Chart.LEFT - 6, this.y(value) + 4, "end", axes.formatValue(value));
-    }
-    for (const [part, anchor] of [
-      [0, "start"],
-      [0.25, "middle"],
-      [0.5, "middle"],
-      [0.75, "middle"],
-      [1, "end"],
-    ]) {
-      const seconds = axes.from + part * (axes.to - axes.from);
-      this.text(this.x(seconds), svg.clientHeight - 4, anchor, axes.formatTime(seconds));
-    }
+/** Gives neighbours in the stack hues that are far apart. */
+export function coloursOf(frames) {
+  const names = [...new Set(frames.flatMap((frame) => Object.keys(frame.backends)))].sort();
+  return new Map(
+    names.map((name, i) => [name, `hsl(${(210 + i * 137.5) % 360} 55% ${[46, 56, 38][i % 3]}%)`]),
+  );
+}
+
+/** Splits frames into periods long enough that a chart of all backends has a bounded size. */
+function periodsOf(frames, backends) {
+  if (frames.length * backends <= MAX_POINTS) return frames.map((frame) => [frame]);
+  const seconds = frames.at(-1).seconds - frames[0].seconds;
+  // A power of two, so that the periods stay put as frames are added.
+  const length = 2 ** Math.ceil(Math.log2((seconds * backends) / MAX_POINTS));
+  const periodOf = (frame) => Math.floor(frame.seconds / length);
+  const periods = [];
+  for (const [i, frame] of frames.entries()) {
+    if (i === 0 || frame.after_gap || periodOf(frame) !== periodOf(frames[i - 1])) periods.push([]);
+    periods.at(-1).push(frame);
   }
+  return periods;
+}
 
-  x(seconds) {
-    const { from, to } = this.axes;
-    return Chart.LEFT + (this.width * (seconds - from)) / Math.max(1, to - from);
+/** Returns the [from, to] of each stretch of frames that pass a test, from the frame before it. */
+function spansOf(frames, test) {
+  const spans = [];
+  for (const [i, frame] of frames.entries()) {
+    if (i === 0 || !test(frame)) continue;
+    if (spans.at(-1)?.[1] === frames[i - 1].seconds) spans.at(-1)[1] = frame.seconds;
+    else spans.push([frames[i - 1].seconds, frame.seconds]);
   }
+  return spans;
+}
 
-  y(value) {
-    return Chart.TOP + this.height * (1 - Math.min(1, value / this.axes.top));
-  }
+/** Returns powers of ten that take in every value, with room above and below the goal. */
+function decadesAround(goalMs, values) {
+  const top = Math.max(2 * goalMs, ...values);
+  const ticks = [
+    10 ** Math.floor(Math.log10(Math.max(goalMs / 100, Math.min(goalMs / 5, ...values)))),
+  ];
+  while (ticks.at(-1) < top) ticks.push(10 * ticks.at(-1));
+  return ticks;
+}
 
-  add(tag, attributes, parent = this.svg) {
-    const element = document.createElementNS(this.svg.namespaceURI, tag);
-    for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-    parent.append(element);
-    return element;
-  }
+/** Draws every chart, and returns them. */
+export function drawCharts(data, colours) {
+  const { frames, measured } = data;
+  const times = [frames[0], frames.at(-1), measured[0], measured.at(-1)]
+    .filter(Boolean)
+    .map((point) => point.seconds);
+  const span = { from: Math.min(...times), to: Math.max(...times) };
+  const gaps = spansOf(frames, (frame) => frame.after_gap || frame.verdict === "NO_SERVERS");
+  const chart = (id, points, axes) =>
+    new Chart(byId(id), points, {
+      ...span,
+      formatTime: (at) => formatTime(data, at),
+      ...axes,
+    }).shade(points === measured ? [] : gaps, "gap", "no data");
+  const parts = { ticks: [0, 500, 1000], format: (value) => `${+(value / 10).toFixed(1)}%` };
+  const known = (value) => ((value ?? -1) < 0 ? null : value);
+  const fleet = (points, field) => [
+    { name: "", colour: "var(--ink)", values: points.map((point) => known(point[field])) },
+  ];
 
-  text(x, y, anchor, words, style = "") {
-    this.add("text", { x, y, "text-anchor": anchor, class: style }).textContent = words;
-  }
-
-  rule(value, style) {
-    const y = this.y(value);
-    this.add("line", { x1: Chart.LEFT, x2: Chart.LEFT + this.width, y1: y, y2: y, class: style });
-    return this;
-  }
-
-  shape(tag, series, points, attributes) {
-    const path = points.map(
-      ([seconds, value]) => `${this.x(seconds).toFixed(1)},${this.y(value).toFixed(1)}`,
+  const periods = periodsOf(frames, colours.size);
+  const points = periods.map((period) => ({
+    seconds: period[0].seconds,
+    after_gap: period[0].after_gap,
+  }));
+  const series = (name, colour, read, merge = mean) => ({
+    name,
+    colour,
+    values: periods.map((period) => {
+      const values = period.map(read).filter((value) => known(value) !== null);
+      return values.length ? merge(values) : null;
+    }),
+  });
+  const backends = (field, merge) =>
+    [...colours].map(([name, colour]) =>
+      series(name, colour, (frame) => frame.backends[name]?.[field], merge),
     );
-    const shape = this.add(tag, { points: path.join(" "), ...attributes });
-    if (series.isBackend) shape.dataset.backend = series.name;
-    this.add("title", {}, shape).textContent = series.name;
-  }
 
-  lines(allSeries) {
-    for (const series of allSeries) {
-      this.shape("polyline", series, series.points, { class: "line", stroke: series.colour });
-    }
-    return this;
+  const goalMs = data.scores?.goal_ms ?? data.status.goal_seconds * 1000;
+  const windows = measured.length ? measured : frames;
+  const p99 = fleet(windows, "p99_ms");
+  const p99Ticks = decadesAround(goalMs, p99[0].values.filter(Boolean));
+  const p99Chart = chart("p99", windows, { ticks: p99Ticks, logarithmic: true, format: millis })
+    .shade(
+      spansOf(frames, (frame) => frame.verdict === "FAILING" && !frame.after_gap),
+      "failing",
+      "pages fail",
+    )
+    .limit(goalMs, `goal ${millis(goalMs)}`)
+    .lines(p99);
+  for (const { start_seconds, notice } of data.timeline) {
+    if (notice.level === "EVENT" && start_seconds >= span.from)
+      p99Chart.upright(start_seconds, "event");
   }
+  const pages = fleet(frames, "pages_per_second");
+  const mostPages = Math.max(2, ...pages[0].values);
+  return [
+    p99Chart,
+    chart("blame", points, parts).stack([
+      ...backends(BLAME),
+      series("(peers)", "#7d8799", (frame) => frame.blame_on_peers),
+      series("(outside)", "#a9b1bf", (frame) => frame.blame_outside),
+    ]),
+    chart("share", points, parts).stack(backends(SHARE)),
+    chart("hits", points, { ...parts, lowIsBad: true }).lines(backends(HITS)),
+    chart("failures", points, parts).lines(backends(FAILURES, highest)),
+    chart("feed", points, { ticks: [0, 1000, 2000], format: millis }).lines(
+      backends(FEED_AGE, highest),
+    ),
+    chart("pages", frames, { ticks: [0, mostPages], format: count }).lines(pages),
+    chart("heard", frames, parts).lines(fleet(frames, "heard")),
+  ];
+}
 
-  /** Stacks series that have the same times, and names each where it is thick enough. */
-  stack(allSeries) {
-    let floor = (allSeries[0]?.points ?? []).map(([seconds]) => [seconds, 0]);
-    const labels = [];
-    for (const series of allSeries) {
-      const roof = floor.map(([seconds, below], i) => [seconds, below + series.points[i][1]]);
-      this.shape("polygon", series, [...roof, ...[...floor].reverse()], { fill: series.colour });
-      labels.push(this.roomForLabel(series.name, floor, roof));
-      floor = roof;
-    }
-    for (const label of labels.filter(Boolean))
-      this.text(label.x, label.y, "middle", label.name, "label");
-    return this;
-  }
-
-  /** Finds the place where a band is thickest over the whole width of its name. */
-  roomForLabel(name, floor, roof) {
-    const reach = Math.max(1, Math.ceil((name.length * 3.5 * floor.length) / this.width));
-    let best = null;
-    for (let i = reach; i < floor.length - reach; i += Math.ceil(reach / 2)) {
-      const near = (points) => points.slice(i - reach, i + reach + 1).map(([, value]) => value);
-      const top = this.y(Math.min(...near(roof)));
-      const room = this.y(Math.max(...near(floor))) - top;
-      if (room > (best?.room ?? 12))
-        best = { name, room, x: this.x(floor[i][0]), y: top + room / 2 + 4 };
-    }
-    return best;
-  }
+/** Returns a chart's values at a time, or its latest: the picked backend's, or the worst few. */
+export function readout(chart, seconds, picked) {
+  const i = chart.indexAt(seconds ?? chart.axes.to);
+  const time = chart.axes.formatTime(chart.points[i]?.seconds ?? seconds ?? chart.axes.to);
+  const values = chart.series
+    .filter(
+      ({ name, values }) => (values[i] ?? null) !== null && (!picked || !name || name === picked),
+    )
+    .sort((a, b) => (chart.axes.lowIsBad ? -1 : 1) * (b.values[i] - a.values[i]))
+    .slice(0, NAMED_IN_A_READOUT)
+    .map(({ name, values }) => `${name} ${chart.axes.format(values[i])}`.trim());
+  const without = chart.points[i]?.verdict === "FAILING" ? "pages fail" : "no data";
+  return `${time} · ${values.join(" · ") || without}`;
 }

@@ -1,204 +1,191 @@
-// Runs in one module with charts.js.
+/** The figures are old once no new frame has come for this long. */
+const STALE_MILLIS = 3500;
+const MAX_LOG_ENTRIES = 300;
 
-const SHARE = 0,
-  BLAME = 1,
-  HITS = 2,
-  FEED_AGE = 3;
-const MAX_POINTS = 12000;
-const mean = (values) => values.reduce((sum, value) => sum + value) / values.length;
-const highest = (values) => Math.max(...values);
-const byId = (id) => document.getElementById(id);
-const percent = (part) => `${(100 * part).toFixed(1)}%`;
-const count = (value) => Math.round(value).toLocaleString("en");
-const millis = (ms) =>
-  ms >= 1000 ? `${(ms / 1000).toFixed(1)} s` : `${ms.toFixed(ms > 0 && ms < 10 ? 1 : 0)} ms`;
+const data = JSON.parse(byId("data").textContent);
+const view = {
+  picked: "",
+  seconds: null,
+  charts: [],
+  colours: new Map(),
+  freshAt: performance.now(),
+};
 
-function size(bytes) {
-  const step = Math.min(3, Math.floor(Math.log2(Math.max(1, bytes)) / 10));
-  return `${(bytes / 1024 ** step).toFixed(step ? 1 : 0)} ${["B", "KB", "MB", "GB"][step]}`;
-}
-
-function formatTime(data, seconds) {
-  if (data.live) return new Date(seconds * 1000).toLocaleTimeString("en-GB");
-  return `${Math.floor(seconds / 60)}:${String(Math.floor(seconds % 60)).padStart(2, "0")}`;
-}
-
-/** Gives neighbours in the stack hues that are far apart. */
-function coloursOf(frames) {
-  const names = [...new Set(frames.flatMap((frame) => Object.keys(frame.backends)))].sort();
-  return new Map(
-    names.map((name, i) => [name, `hsl(${(210 + i * 137.5) % 360} 55% ${[46, 56, 38][i % 3]}%)`]),
+function summariseRun(scores) {
+  const share = (part) => `${+(100 * part).toPrecision(3)}%`;
+  setText(
+    byId("verdict"),
+    `${share(scores.windows_over_goal)} of windows were over the goal of ${millis(scores.goal_ms)}`,
   );
-}
-
-/** Splits frames into periods long enough that a chart of all backends has a bounded size. */
-function periodsOf(frames, backends) {
-  if (frames.length * backends <= MAX_POINTS) return frames.map((frame) => [frame]);
-  const seconds = frames.at(-1).seconds - frames[0].seconds;
-  // A power of two, so that the periods stay put as frames are added.
-  const length = 2 ** Math.ceil(Math.log2((seconds * backends) / MAX_POINTS));
-  const periods = new Map();
-  for (const frame of frames) {
-    const start = Math.floor(frame.seconds / length);
-    periods.set(start, [...(periods.get(start) ?? []), frame]);
-  }
-  return [...periods.values()];
-}
-
-function drawCharts(data, colours) {
-  const { frames, measured } = data;
-  const times = [...frames, ...measured].map((point) => point.seconds);
-  const span = {
-    from: Math.min(...times),
-    to: Math.max(...times),
-    formatTime: (seconds) => formatTime(data, seconds),
-  };
-  const chart = (id, top, formatValue) => new Chart(byId(id), { ...span, top, formatValue });
-  const thousandths = (value) => `${value / 10}%`;
-  const fleet = (name, points, read) => [
-    { name, colour: "var(--ink)", points: points.map((p) => [p.seconds, read(p)]) },
+  byId("verdict").className = scores.windows_over_goal > 0 ? "ALARM" : "";
+  return [
+    `${share(scores.slow_pages)} of pages slow, ${share(scores.failed_pages)} failed`,
+    `p99 ${millis(scores.p99_ms)}`,
+    `longest breach ${count(scores.longest_breach_seconds)} s`,
+    `${percent(Math.max(0, 1 - scores.miss_ratio))} of lookups kept off the backends`,
   ];
-  const periods = periodsOf(frames, colours.size);
-  const backends = (field, merge = mean) =>
-    [...colours].map(([name, colour]) => ({
-      name,
-      colour,
-      isBackend: true,
-      points: periods.map((period) => [
-        period.at(-1).seconds,
-        merge(period.map((frame) => frame.backends[name]?.[field] ?? 0)),
-      ]),
-    }));
-
-  const goalMs = data.status.goal_seconds * 1000;
-  const p99 = measured.length ? measured : frames;
-  const worstMs = Math.max(...p99.map((point) => point.p99_ms));
-  chart("p99", goalMs * Math.max(2, Math.ceil(worstMs / goalMs)), millis)
-    .rule(goalMs, "limit")
-    .lines(fleet("p99", p99, (point) => point.p99_ms));
-  chart("blame", 1000, thousandths).stack(backends(BLAME));
-  chart("share", 1000, thousandths).stack(backends(SHARE));
-  chart("hits", 1000, thousandths).lines(backends(HITS));
-  const withFeeds = backends(FEED_AGE, highest).filter((series) => series.points.at(-1)[1] >= 0);
-  chart("feed", 2000, millis).lines(withFeeds);
-  chart("heard", 1000, thousandths).lines(fleet("heard", frames, (frame) => frame.coverage));
 }
 
-function fillTable(id, colours, rows) {
-  const body = byId(id).tBodies[0];
-  body.replaceChildren();
-  for (const [name, ...cells] of rows) {
-    const row = body.insertRow();
-    const swatch = Object.assign(document.createElement("span"), { className: "swatch" });
-    swatch.style.background = colours.get(name);
-    row.insertCell().append(swatch, name);
-    for (const cell of cells) row.insertCell().textContent = cell;
-    row.onpointerenter = () => pick(name);
-  }
-  body.onpointerleave = () => pick(null);
-}
-
-let picked = null;
-
-function pick(name) {
-  picked = name;
-  document.body.classList.toggle("picking", name !== null);
-  for (const shape of document.querySelectorAll("[data-backend]")) {
-    shape.classList.toggle("picked", shape.dataset.backend === name);
-  }
-}
-
-/** A move too small to show is left out, but not a reason for making none. */
-const isWorthARow = (move) => move.from === move.to || percent(move.from) !== percent(move.to);
-
-function drawTables(data, colours) {
-  const backends = Object.entries(data.status.backends).sort(
-    ([, a], [, b]) => b.blame - a.blame || b.share - a.share,
-  );
-  fillTable(
-    "backends",
-    colours,
-    backends.map(([name, b]) => [
-      name,
-      percent(b.share),
-      b.pinned ? "pinned" : percent(b.ideal_share),
-      size(b.held_bytes),
-      percent(b.blame),
-      count(b.lookups_per_second),
-      percent(b.hit_ratio),
-      count(b.fetches_per_second),
-      millis(b.fetch_p99_seconds * 1000),
-      b.feed_age_seconds < 0 ? "no feed" : millis(b.feed_age_seconds * 1000),
-      [...data.status.moves, ...data.moves].find((move) => move.backend === name)?.reason ?? "",
-    ]),
-  );
-  fillTable(
-    "moves",
-    colours,
-    data.moves
-      .filter(isWorthARow)
-      .map((move) => [
-        move.backend,
-        formatTime(data, move.start_seconds),
-        `${Math.round(move.end_seconds - move.start_seconds) + 1} s`,
-        percent(move.from),
-        percent(move.to),
-        move.reason,
-      ]),
-  );
-}
-
-function summarise({ status, live }) {
-  const over = status.p99_seconds > status.goal_seconds;
-  const verdict = Object.assign(document.createElement("strong"), {
-    className: over ? "over" : "",
-    textContent: `p99 ${millis(status.p99_seconds * 1000)}, ${over ? "over" : "within"} the goal of ${millis(status.goal_seconds * 1000)}`,
+function summariseFleet(status) {
+  setText(byId("verdict"), status.headline);
+  byId("verdict").classList.toggle("ALARM", !["WITHIN_GOAL", "NO_PAGES"].includes(status.verdict));
+  const notices = new Map(status.notices.map((notice) => [notice.topic, notice]));
+  setChildren(byId("notices"), "notice", notices, (item, notice) => {
+    item.classList.add(notice.level);
+    setText(item, notice.text);
   });
-  const facts = [
+  byId("standby").hidden = status.role === "LEADING";
+  setText(
+    byId("role"),
+    `This controller is ${status.role.toLowerCase()}, so its moves are advice only.`,
+  );
+  setText(byId("leader"), status.leader ? `${status.leader} leads` : "");
+  if (status.leader_http) byId("leader").href = `${location.protocol}//${status.leader_http}/`;
+  else byId("leader").removeAttribute("href");
+  const traffic = () => [
     `${count(status.pages_per_second)} pages/s, ${count(status.failed_pages_per_second)} failing`,
+    `${percent(status.hit_ratio)} of lookups kept off the backends`,
+  ];
+  return [
+    ...(status.hit_ratio === null ? [] : traffic()),
     `${status.servers_heard} of ${status.servers_known} servers heard`,
     `${status.allocator}, policy ${status.policy.counter}`,
-    status.role === "LEADING"
-      ? "leading"
-      : `${status.role.toLowerCase()}: its moves are advice only`,
   ];
-  byId("summary").replaceChildren(live ? "" : "At the end: ", verdict, ` · ${facts.join(" · ")}`);
 }
 
-function draw(data) {
-  byId("title").textContent = data.title;
-  if (!data.status) {
-    byId("summary").textContent = "No controller has finished a round.";
+function draw() {
+  setText(byId("title"), data.title);
+  if (!data.scores && !data.status) {
+    setText(byId("verdict"), "No controller has finished a round.");
     return;
   }
-  const colours = coloursOf(data.frames);
-  summarise(data);
-  drawCharts(data, colours);
-  drawTables(data, colours);
-  pick(picked);
+  const facts = data.scores ? summariseRun(data.scores) : summariseFleet(data.status);
+  setText(byId("facts"), facts.join(" · "));
+  setText(byId("backends-when"), data.live ? "in the last 5 s" : "at the end of the run");
+  view.colours = coloursOf(data.frames);
+  view.charts = drawCharts(data, view.colours);
+  pick(view.picked);
 }
 
-/** Adds the controller's newest frames to `data`, or says that the picture has gone stale. */
-async function update(data) {
-  try {
-    const url = new URL("latest", location.origin + location.pathname);
-    const latest = await (await fetch(url, { signal: AbortSignal.timeout(5000) })).json();
-    const seen = data.frames.at(-1)?.seconds ?? 0;
-    const frames = [...data.frames, ...latest.frames.filter((frame) => frame.seconds > seen)];
-    Object.assign(data, latest, { frames: frames.slice(-latest.max_frames) });
-    byId("warning").hidden = true;
-  } catch {
-    byId("warning").textContent = "The controller is not answering, so these figures are old.";
-    byId("warning").hidden = false;
+/** Singles out a backend everywhere, or none for "". */
+function pick(name) {
+  view.picked = name;
+  for (const shape of document.querySelectorAll("[data-series]:not([data-series=''])")) {
+    shape.classList.toggle("dimmed", name !== "" && shape.dataset.series !== name);
   }
-  draw(data);
-  setTimeout(update, 1000, data);
+  drawBackends(data, view.colours, name);
+  drawDetails(data, name);
+  drawLogs(data, name);
+  point(view.seconds);
 }
 
-function start(data) {
-  draw(data);
-  addEventListener("resize", () => draw(data));
-  if (data.live) setTimeout(update, 1000, data);
+/** Shows each chart's values at a time, or its latest for null. */
+function point(seconds) {
+  view.seconds = seconds;
+  for (const chart of view.charts) {
+    chart.point(seconds);
+    setText(chart.svg.parentNode.querySelector(".readout"), readout(chart, seconds, view.picked));
+  }
 }
 
-start(JSON.parse(byId("data").textContent));
+function listenToChart(svg) {
+  const chart = () => view.charts.find((each) => each.svg === svg);
+  svg.onpointermove = (event) => point(chart()?.secondsAt(event.offsetX) ?? null);
+  svg.onpointerleave = (event) => event.pointerType === "mouse" && point(null);
+  svg.onclick = (event) => {
+    svg.onpointermove(event);
+    const band = chart()?.bandAt(event.offsetX, event.offsetY);
+    if (view.colours.has(band)) pick(band);
+  };
+  svg.onkeydown = (event) => {
+    const step = { ArrowLeft: -1, ArrowRight: 1 }[event.key];
+    if (!step || !chart()) return;
+    const { points, axes } = chart();
+    const at = view.seconds ?? axes.to;
+    const next =
+      step < 0 ? points.findLast((p) => p.seconds < at) : points.find((p) => p.seconds > at);
+    point(next?.seconds ?? at);
+  };
+}
+
+function listen() {
+  for (const svg of document.querySelectorAll("svg")) listenToChart(svg);
+  byId("pick").onchange = (event) => pick(event.target.value);
+  byId("backends").onclick = (event) => {
+    const row = event.target.closest("tr");
+    if (row && !isSelected(row)) pick(row.dataset.key === view.picked ? "" : row.dataset.key);
+  };
+  byId("backends").onkeydown = (event) => {
+    const row = event.target.closest("tr");
+    const next = { ArrowUp: row.previousElementSibling, ArrowDown: row.nextElementSibling }[
+      event.key
+    ];
+    if (!next) return;
+    event.preventDefault();
+    next.querySelector("button").focus();
+    pick(next.dataset.key);
+  };
+  addEventListener("keydown", (event) => {
+    if (event.key !== "Escape") return;
+    view.seconds = null;
+    pick("");
+  });
+  addEventListener("resize", draw);
+}
+
+async function ask(path) {
+  const url = new URL(path, location.origin + location.pathname);
+  return (await fetch(url, { signal: AbortSignal.timeout(5000) })).json();
+}
+
+/** Keeps what only this page still knows, as after the controller has restarted. */
+function joined(known, latest) {
+  const entries = new Map([...known, ...latest].map((entry) => [keyOf(entry), entry]));
+  return [...entries.values()]
+    .sort((a, b) => a.end_seconds - b.end_seconds)
+    .slice(-MAX_LOG_ENTRIES);
+}
+
+/** Adds the controller's new frames, asking for its whole history if some were missed. */
+async function update() {
+  const seen = data.frames.at(-1)?.seconds;
+  let latest = await ask("latest");
+  const overlap = () => latest.frames.findIndex((frame) => frame.seconds === seen);
+  if (overlap() < 0) latest = await ask("history");
+  const added = latest.frames.slice(overlap() + 1);
+  if (added.length === 0) return;
+  added[0].after_gap ||= overlap() < 0;
+  const oldest = added.at(-1).seconds - latest.max_frames;
+  const kept = data.frames.filter(
+    (frame) => frame.seconds > oldest && frame.seconds < added[0].seconds,
+  );
+  Object.assign(data, latest, {
+    frames: [...kept, ...added],
+    timeline: joined(data.timeline, latest.timeline),
+    moves: joined(data.moves, latest.moves),
+  });
+  view.freshAt = performance.now();
+  warnIfStale();
+  draw();
+}
+
+function warnIfStale() {
+  const age = performance.now() - view.freshAt;
+  byId("stale").hidden = age < STALE_MILLIS;
+  document.body.classList.toggle("stale", age >= STALE_MILLIS);
+  byId("age").textContent = count(age / 1000);
+}
+
+function keepUpdating() {
+  // A failure shows as old figures.
+  update()
+    .catch(console.warn)
+    .finally(() => setTimeout(keepUpdating, 1000));
+}
+
+draw();
+listen();
+if (data.live) {
+  keepUpdating();
+  setInterval(warnIfStale, 500);
+}

@@ -1,137 +1,125 @@
 package io.tailblame.server.dashboard;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.cluster.control.Role;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
-import io.tailblame.policy.PolicyVersion;
+import io.tailblame.server.Programs;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
-import io.tailblame.server.status.FleetStatus.BackendStatus;
-import io.tailblame.server.status.FleetStatus.Move;
-import java.io.IOException;
+import io.tailblame.server.status.VirtualFleet;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-@Timeout(120)
+/** Sets the stage for the checks in {@code dashboard.mjs}, which run in Chromium. */
+@Timeout(300)
 class DashboardTest {
-  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
-  Path folder;
+  private static final String PLANTED = "</script><b id=planted>";
+  private static final String[] TWENTY =
+      ("ads basket brands catalog content delivery flags media offers payments price profile"
+              + " questions ratings recommendations reviews search stock stores taxes")
+          .split(" ");
 
-  private static FleetStatus status(double p99Seconds, Move... moves) {
-    var reviews =
-        new BackendStatus(0.625, 0.7, false, 3L << 30, 0.9, 1e4, 0.8, 0, 2e3, 0.04, 0.2, 0);
-    var ads = new BackendStatus(0.375, 0.3, false, 1L << 20, 0.1, 1e4, 0.1, 0, 9e3, 0.01, -1, 0);
-    return new FleetStatus(
-        "c1",
-        Role.LEADING,
-        "c1",
-        "tail-blame",
-        new PolicyVersion(7, "c1", 1),
-        40,
-        39,
-        0,
-        0,
-        0,
-        List.of("s3"),
-        0.975,
-        0.15,
-        p99Seconds,
-        5000,
-        0,
-        Map.of("reviews", reviews, "ads", ads),
-        List.of(moves));
+  @TempDir Path folder;
+  private VirtualFleet fleet;
+  private Dashboard dashboard;
+
+  private void record(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      FleetStatus status = fleet.run(1);
+      dashboard.add(fleet.nanos() / 1e9, status);
+    }
+  }
+
+  private static void check(String suite, String url) throws Exception {
+    Programs.run("node", "src/test/node/dashboard.mjs", suite, url);
   }
 
   @Test
-  void aReportDrawsItsChartsAndShowsUsersTextAsText() throws Exception {
-    Dashboard report = Dashboard.report("</script><b id=planted>");
-    report.add(1, status(0.1, new Move("reviews", 0.5, 0.6, "<i id=planted> is slow")));
-    report.add(2, status(0.2, new Move("reviews", 0.6, 0.625, "a smaller step")));
-    Path file = Files.writeString(folder.resolve("report.html"), report.html());
-
-    assertThat(render(file.toUri().toString()))
-        .contains("p99 200 ms, over the goal of 150 ms", "39 of 40 servers heard", "3.0 GB")
-        .contains("<td>no feed</td>")
-        .containsPattern("<polygon [^>]*data-backend=\"reviews\"")
-        .contains("<td>50.0%</td><td>62.5%</td><td>&lt;i id=planted&gt; is slow</td>")
-        .doesNotContain("id=\"planted\"");
-  }
-
-  @Test
-  void chartsWithNoRoomDoNotHangThePage() throws IOException {
-    Dashboard report = Dashboard.report("hidden");
-    report.add(0, status(0.1));
-    String html = report.html() + "<style>svg { display: none !important }</style>";
-    Path file = Files.writeString(folder.resolve("hidden.html"), html);
-
-    assertThat(render(file.toUri().toString())).contains("<td>no feed</td>");
-  }
-
-  @Test
-  void aLivePageFollowsTheController() throws Exception {
-    Dashboard live = Dashboard.live("c1");
-    live.add(1, status(0.1));
-    String loaded = live.html();
-    live.add(2, status(0.123));
+  void aLivePage() throws Exception {
+    fleet = new VirtualFleet(TWENTY);
+    Stream.of(TWENTY)
+        .forEach(name -> fleet.backend(name).keys = name.matches("r.*|stock") ? 20_000 : 50);
+    dashboard = Dashboard.live("c1");
+    record(100);
+    fleet.backend("reviews").millis = 300;
+    record(10);
+    fleet.backend("reviews").millis = 20;
+    record(130);
     try (Network network = new Network(Security.NONE, 1);
         HttpPort http = new HttpPort(network, Address.loopback(0), () -> true)) {
-      http.route("/", "text/html; charset=utf-8", () -> loaded);
-      http.route("/latest", "application/json", live::latestJson);
-
-      assertThat(render("http://" + http.address() + "/")).contains("p99 123 ms, within the goal");
+      dashboard.route(http);
+      addLevers(http);
+      check("live", "http://" + http.address() + "/");
     }
+  }
+
+  /** The browser's script pulls these. Each changes the fleet, and then lets time pass. */
+  private void addLevers(HttpPort http) {
+    lever(http, "tick", 1, () -> {});
+    lever(http, "wait-24s", 24, () -> {});
+    lever(http, "break-stock", 8, () -> fleet.backend("stock").failing = true);
+    lever(http, "mend-stock", 20, () -> fleet.backend("stock").failing = false);
+    lever(http, "restart-s1", 2, () -> fleet.start("s1"));
+    lever(http, "reset-ads", 3, () -> fleet.backend("ads").resetFeed());
+    lever(http, "pause-s2", 6, () -> fleet.silence("s2"));
+    lever(http, "pause-all", 12, () -> List.of("s1", "s2", "s3").forEach(fleet::silence));
+    lever(
+        http,
+        "restart-controller",
+        10,
+        () -> {
+          fleet.run(24);
+          fleet.restartController();
+          dashboard = Dashboard.live("c1");
+          dashboard.route(http);
+        });
+  }
+
+  private void lever(HttpPort http, String name, int seconds, Runnable change) {
+    http.route(
+        "/" + name,
+        "text/plain",
+        () -> {
+          change.run();
+          record(seconds);
+          return "";
+        });
   }
 
   @Test
-  void aLongReportStaysSmallAndKeepsItsWorstSecond() {
-    Dashboard report = Dashboard.report("long");
-    for (int second = 0; second < 50_000; second++) {
-      double from = second % 2;
-      report.add(
-          second, status(second == 777 ? 0.4321 : 0.1, new Move("ads", from, 1 - from, "jitter")));
+  void aReport() throws Exception {
+    fleet = new VirtualFleet("reviews", PLANTED);
+    dashboard = Dashboard.report(PLANTED);
+    record(20);
+    for (int window = 0; window < 10; window++) {
+      dashboard.addMeasured(2 * window, window == 3 ? 9000 : window < 7 ? 200 : 20);
     }
+    dashboard.finish(new Dashboard.Scores(150, 0.7, 0.05, 0, 210, 35, 0.02));
 
-    assertThat(report.html()).contains("\"p99_ms\":432.").hasSizeLessThan(200_000);
+    check(
+        "report",
+        Files.writeString(folder.resolve("report.html"), dashboard.html()).toUri().toString());
   }
 
-  /** Returns what the page holds, scripts aside, after three seconds in headless Chromium. */
-  private String render(String url) throws IOException {
-    List<String> command = new ArrayList<>();
-    command.addAll(
-        List.of(
-            "chromium",
-            "--headless",
-            "--disable-gpu",
-            "--disable-quic",
-            "--no-first-run",
-            "--disable-background-networking",
-            "--disable-component-update",
-            "--disable-sync",
-            "--user-data-dir=" + folder.resolve("profile"),
-            "--virtual-time-budget=3000",
-            "--dump-dom",
-            url));
-    if (System.getProperty("user.name").equals("root")) {
-      command.add(1, "--no-sandbox");
+  @Test
+  void aLongReportStaysSmallAndKeepsItsWorstSecondAndItsGaps() {
+    fleet = new VirtualFleet("reviews", "stock");
+    FleetStatus calm = fleet.run(10);
+    fleet.backend("stock").failing = true;
+    FleetStatus failing = fleet.run(10);
+    dashboard = Dashboard.report("long");
+    for (int second = 0; second < 50_000; second += second == 9000 ? 10 : 1) {
+      dashboard.add(second, second == 777 ? failing : calm);
     }
-    Process chromium =
-        new ProcessBuilder(command).redirectError(folder.resolve("chromium.err").toFile()).start();
-    try {
-      String dom = new String(chromium.getInputStream().readAllBytes(), UTF_8);
-      return dom.replaceAll("(?s)<script .*?</script>", "");
-    } finally {
-      chromium.destroy();
-    }
+
+    assertThat(dashboard.html()).contains("\"verdict\":\"FAILING\"").hasSizeLessThan(300_000);
+    assertThat(dashboard.html().split("\"after_gap\":true")).hasSize(3);
   }
 }

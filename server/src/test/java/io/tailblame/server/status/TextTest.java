@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class TextTest {
   private static String withNoFeed(double hitRatio, double expiredRatio) {
     Text text = new Text();
-    text.noteFeed("reviews", -1, hitRatio, expiredRatio);
+    text.noteNoFeed("reviews", hitRatio, expiredRatio);
     return text.toString();
   }
 

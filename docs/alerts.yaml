@@ -1,0 +1,70 @@
+# Prometheus alert rules. Scrape every controller and server, and list this file under rule_files.
+groups:
+  - name: tailblame
+    rules:
+      - alert: TailblamePagesFail
+        expr: max(tailblame_fleet_verdict{verdict="failing"}) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Over 1% of pages fail. `tailblame status` names the cause.
+      - alert: TailblameBackendFails
+        expr: >-
+          max by (cache) (tailblame_fleet_failure_ratio) >= 0.01
+          or max by (cache) (tailblame_fleet_failed_page_ratio) >= 0.01
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.cache }} has a failure rate of {{ $value | humanizePercentage }}. Mend that backend."
+      - alert: TailblameNoServerHeard
+        expr: max(tailblame_fleet_servers_heard) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: No controller hears a server, so the p99 is unknown.
+      - alert: TailblameFeedNotBelieved
+        expr: max by (cache) (tailblame_fleet_condition_servers{condition="feed_not_believed"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The feed of {{ $labels.cache }} omits changes, so the backend takes its lookups. Mend the feed."
+      - alert: TailblameOverGoal
+        expr: max(avg_over_time(tailblame_fleet_verdict{verdict="over_goal"}[2m])) > 0.5
+        labels: {severity: warning}
+        annotations:
+          summary: The p99 is over the goal. If more space would not help the backend with the blame, mend it.
+      - alert: TailblameServerUnheard
+        expr: max by (server) (tailblame_fleet_unheard)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.server }} is unheard, and the verdict leaves it out."
+      - alert: TailblameNoLeader
+        expr: (sum(tailblame_fleet_leading) or vector(0)) == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Shares are frozen, and pages are still served. Start a controller, or end observe_only.
+      - alert: TailblameFeedSilent
+        expr: max by (cache) (tailblame_feed_age_seconds) > 2
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "The feed of {{ $labels.cache }} is silent, so the backend takes its lookups. Check the feed and the relays."
+      - alert: TailblameFileNotInForce
+        expr: tailblame_file_in_force == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused an edit of the fleet file, and its next start will fail. Read its log."
+      - alert: TailblameShedsPages
+        expr: rate(tailblame_shed_pages_total[1m]) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is short of processor time. Give it more cores or --threads, or fewer pages."
+      - alert: TailblameSharedConnection
+        expr: rate(tailblame_pipeline_wait_seconds_total[5m]) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Pages wait behind each other on one connection to {{ $labels.instance }}. Give the app a pool."

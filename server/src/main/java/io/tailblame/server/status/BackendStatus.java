@@ -1,0 +1,154 @@
+package io.tailblame.server.status;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.BackendObservation.Reported;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.plan.BackendRule;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.policy.Share;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One backend in a {@link FleetStatus}. Shares, blame and ratios are parts of 1.
+ *
+ * @param idealShare where its share is heading: the advice, when only observing
+ * @param heldBytes on the mean server
+ * @param blame its part of the pages near p99, failed ones included
+ * @param hitRatio the lookups that were answered without a fetch of their own
+ * @param localHitRatio those that the page's own server answered
+ * @param failureRatio the fetches that failed
+ * @param failedPageRatio the fleet's pages that it failed
+ * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
+ * @param fetchBudget the mean fetches that one server may have in flight, or 0 for no limit
+ * @param cutAtTwiceTheSpace the fetches that twice its space would save, if the allocator can tell
+ * @param perSecond each {@link Counter} that is rising, by its label
+ * @param conditions each that some server reports, by its label
+ */
+public record BackendStatus(
+    double share,
+    double idealShare,
+    boolean pinned,
+    long heldBytes,
+    double blame,
+    double lookupsPerSecond,
+    double hitRatio,
+    double localHitRatio,
+    double expiredRatio,
+    double fetchesPerSecond,
+    double fetchP99Seconds,
+    double failureRatio,
+    double failedPageRatio,
+    double feedAgeSeconds,
+    double fetchBudget,
+    @Nullable Double cutAtTwiceTheSpace,
+    Map<String, Double> perSecond,
+    Map<String, Reported> conditions) {
+  /** Failures count from the part that would reach the p99. */
+  static final double FAILING_RATIO = 0.01;
+
+  /** A cut is told in steps of this many percent, so that it does not flicker. */
+  private static final int CUT_STEP = 5;
+
+  /** More space must turn this part of all lookups into hits to count as help. */
+  private static final double LEAST_GAIN = 0.001;
+
+  public BackendStatus {
+    // A controller of an earlier release sends neither.
+    perSecond = requireNonNullElse(perSecond, Map.of());
+    conditions = requireNonNullElse(conditions, Map.of());
+  }
+
+  static BackendStatus of(
+      String name,
+      BackendObservation backend,
+      BackendRule rule,
+      io.tailblame.cluster.control.Status view) {
+    Observation fleet = view.recent();
+    Share share = view.policy().allocation().shares().get(name);
+    int millionths = share == null ? 0 : share.millionths();
+    double lookups = backend.perSecond(Counter.LOOKUPS);
+    double hitRatio = keptOffRatio(backend);
+    double failedPages =
+        backend.blocked().failedPerSecond() + backend.alsoBlocked().failedPerSecond();
+    Map<String, Double> perSecond = new TreeMap<>();
+    for (Counter counter : Counter.values()) {
+      if (counter.isShown() && backend.perSecond(counter) > 0) {
+        perSecond.put(counter.label(), backend.perSecond(counter));
+      }
+    }
+    Map<String, Reported> conditions = new TreeMap<>();
+    backend.conditions().forEach((condition, by) -> conditions.put(condition.label(), by));
+    return new BackendStatus(
+        part(millionths),
+        part(view.decision().idealMillionths().getOrDefault(name, millionths)),
+        rule.floor() == rule.ceiling(),
+        (long) backend.heldBytes(),
+        fleet.blame(backend.blocked()),
+        lookups,
+        hitRatio,
+        backend.hitRatio(),
+        ratio(backend.perSecond(Counter.EXPIRED), lookups),
+        backend.perSecond(Counter.FETCHES),
+        backend.fetchLatency().quantileNanos(0.99) / 1e9,
+        ratio(backend.perSecond(Counter.FETCH_FAILURES), backend.perSecond(Counter.FETCHES_ENDED)),
+        ratio(failedPages, fleet.pages().perSecond()),
+        backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
+        view.policy().allocation().fetchBudgets().getOrDefault(name, 0f),
+        ifItMatters(view.decision().cutAtTwiceTheSpace().get(name), hitRatio),
+        perSecond,
+        conditions);
+  }
+
+  /** A large part of next to no fetches is no gain, and its estimate is mostly noise. */
+  private static @Nullable Double ifItMatters(@Nullable Double cut, double hitRatio) {
+    return cut != null && cut * (1 - hitRatio) < LEAST_GAIN ? Double.valueOf(0) : cut;
+  }
+
+  /** Fetches that no lookup prompted are left out. A lookup that failed is no hit. */
+  private static double keptOffRatio(BackendObservation backend) {
+    double lookups = backend.perSecond(Counter.LOOKUPS);
+    double answered =
+        backend.perSecond(Counter.FETCHES)
+            - backend.perSecond(Counter.REFETCHES)
+            - backend.perSecond(Counter.FETCH_FAILURES);
+    double missed = Math.max(0, answered) + backend.perSecond(Counter.FAILED_LOOKUPS);
+    return Math.max(backend.hitRatio(), ratio(lookups - missed, lookups));
+  }
+
+  static double ratio(double part, double whole) {
+    return whole > 0 ? Math.min(1, part / whole) : 0;
+  }
+
+  static double part(int millionths) {
+    return (double) millionths / Share.WHOLE;
+  }
+
+  /** Returns whether it fails fetches, or fails pages by not answering in time. */
+  @JsonProperty
+  public boolean failing() {
+    return Math.max(failureRatio, failedPageRatio) >= FAILING_RATIO;
+  }
+
+  /** Returns whether it fails most fetches. Nothing then arrives that more space could hold. */
+  boolean down() {
+    return failureRatio > 0.5 || (failing() && fetchP99Seconds == 0);
+  }
+
+  /** Says whether twice the space would help. */
+  @JsonProperty
+  public String moreSpace() {
+    if (down()) {
+      return "no, failing";
+    }
+    if (cutAtTwiceTheSpace == null || lookupsPerSecond == 0) {
+      return "unknown";
+    }
+    long percent = (long) (100 * cutAtTwiceTheSpace) / CUT_STEP * CUT_STEP;
+    return percent == 0 ? "no" : "yes, -" + percent + "% fetches";
+  }
+}

@@ -1,0 +1,117 @@
+package io.tailblame.server.status;
+
+import io.tailblame.server.config.Units;
+import io.tailblame.server.status.FleetStatus.Move;
+import java.util.Locale;
+
+/** A fleet's status as {@code tailblame status} prints it. */
+final class FleetText {
+  private FleetText() {}
+
+  static String of(FleetStatus fleet) {
+    Text text = new Text();
+    addSummary(text, fleet);
+    if (!fleet.backends().isEmpty()) {
+      addBackends(text, fleet);
+      addMoves(text, fleet);
+    }
+    return text.toString();
+  }
+
+  private static void addSummary(Text text, FleetStatus fleet) {
+    String leaderAt = fleet.leaderHttp() == null ? "" : ", at " + fleet.leaderHttp();
+    text.line(
+        "controller %s: %s%s, %s, policy %d"
+            .formatted(
+                fleet.id(),
+                fleet.role().name().toLowerCase(Locale.ROOT),
+                fleet.leads() || fleet.leader() == null
+                    ? ""
+                    : " (" + fleet.leader() + " leads" + leaderAt + ")",
+                fleet.allocator(),
+                fleet.policy().counter()));
+    text.line((fleet.verdict().isAlarm() ? "ALARM: " : "") + fleet.headline());
+    Double hitRatio = fleet.hitRatio();
+    if (hitRatio != null) {
+      text.line(
+          "%s pages/s, %s failing; %s of lookups are kept off the backends"
+              .formatted(
+                  Text.count(fleet.pagesPerSecond()),
+                  Text.count(fleet.failedPagesPerSecond()),
+                  Text.percent(hitRatio)));
+    }
+    String heard = "%d of %d servers heard".formatted(fleet.serversHeard(), fleet.serversKnown());
+    text.line(
+        fleet.serversHeard() == 0
+            ? heard
+            : "%s; policies reach 99%% in %s, %d behind"
+                .formatted(heard, Text.duration(fleet.policyLagSeconds()), fleet.serversBehind()));
+    fleet.notices().forEach(notice -> text.line(notice.level() + ": " + notice.text()));
+  }
+
+  private static void addBackends(Text text, FleetStatus fleet) {
+    text.line("")
+        .row(
+            "backend",
+            "share",
+            "heading to",
+            "held",
+            "blame",
+            "failing",
+            "lookups/s",
+            "hits",
+            "fetches/s",
+            "fetch p99",
+            "more space helps",
+            "feed age");
+    fleet
+        .backends()
+        .forEach(
+            (name, each) ->
+                text.row(
+                    name,
+                    Text.percent(each.share()),
+                    each.pinned() ? "pinned" : Text.percent(each.idealShare()),
+                    Units.formatSize(each.heldBytes()),
+                    fleet.pagesPerSecond() > 0 ? Text.percent(each.blame()) : Text.NO_DATA,
+                    each.fetchesPerSecond() > 0 ? Text.percent(each.failureRatio()) : Text.NO_DATA,
+                    Text.count(each.lookupsPerSecond()),
+                    each.lookupsPerSecond() > 0 ? Text.percent(each.hitRatio()) : Text.NO_DATA,
+                    Text.count(each.fetchesPerSecond()),
+                    each.fetchP99Seconds() > 0
+                        ? Text.duration(each.fetchP99Seconds())
+                        : Text.NO_DATA,
+                    each.moreSpace(),
+                    Text.feed(each.feedAgeSeconds())));
+    text.line("");
+    if (fleet.blameOnPeers() + fleet.blameOutside() > 0) {
+      text.line(
+          "Peers have %s of the blame, and time outside the cache or shed pages %s."
+              .formatted(Text.percent(fleet.blameOnPeers()), Text.percent(fleet.blameOutside())));
+    }
+    fleet
+        .backends()
+        .forEach(
+            (name, each) -> {
+              if (each.feedAgeSeconds() < 0) {
+                text.noteNoFeed(name, each.localHitRatio(), each.expiredRatio());
+              }
+            });
+  }
+
+  private static void addMoves(Text text, FleetStatus fleet) {
+    text.line(
+        fleet.moves().isEmpty()
+            ? "No share is moving."
+            : fleet.leads() ? "Moves:" : "It would move:");
+    for (Move move : fleet.moves()) {
+      text.line(
+          "  %s %s -> %s: %s"
+              .formatted(
+                  move.backend(),
+                  Text.percent(move.from()),
+                  Text.percent(move.to()),
+                  move.reason()));
+    }
+  }
+}

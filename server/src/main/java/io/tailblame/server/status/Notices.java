@@ -1,0 +1,136 @@
+package io.tailblame.server.status;
+
+import static java.util.Comparator.comparing;
+
+import io.tailblame.allocator.observe.BackendObservation.Reported;
+import io.tailblame.cluster.control.Status.Change;
+import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.server.status.Notice.Level;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Works out the {@link Notice notices} of a fleet's status. */
+final class Notices {
+  private static final int MAX_NAMES_SHOWN = 10;
+
+  private final FleetStatus fleet;
+  private final List<Notice> notices = new ArrayList<>();
+
+  private Notices(FleetStatus fleet) {
+    this.fleet = fleet;
+  }
+
+  static List<Notice> of(FleetStatus fleet) {
+    var all = new Notices(fleet);
+    all.addServers();
+    fleet.backends().forEach(all::addBackend);
+    List.of(Change.values()).forEach(all::addChange);
+    List.of(Counter.values()).forEach(all::addIfUnusual);
+    return all.notices.stream().sorted(comparing(Notice::level)).toList();
+  }
+
+  private void addServers() {
+    List<String> unheard = fleet.unheard();
+    if (!unheard.isEmpty()) {
+      String text = "the verdict and all rates leave out " + servers(unheard) + ", unheard";
+      add("unheard", Level.WARNING, null, unheard.size(), text);
+    }
+    long unpooled = fleet.serversUnpooled();
+    if (unpooled > 0 && fleet.serversHeard() > 1) {
+      String text =
+          "%d servers are heard, and %d of them %s not pool, for want of --peer-listen"
+              .formatted(fleet.serversHeard(), unpooled, unpooled == 1 ? "does" : "do");
+      add("unpooled", Level.WARNING, null, (double) unpooled, text);
+    }
+  }
+
+  private void addBackend(String name, BackendStatus backend) {
+    if (backend.failing()) {
+      String pages = Text.percent(backend.failedPageRatio()) + " of pages";
+      String how =
+          backend.failureRatio() >= BackendStatus.FAILING_RATIO
+              ? Text.percent(backend.failureRatio()) + " of its fetches fail, and it fails " + pages
+              : "it fails " + pages + " by not answering in time";
+      double size = backend.failureRatio() + backend.failedPageRatio();
+      add("failing", Level.ALARM, name, size, name + " is failing: " + how);
+    }
+    if (Text.isSilent(backend.feedAgeSeconds())) {
+      add("silent", Level.WARNING, name, 0, Text.silentFeed(name));
+    }
+    if (backend.fetchBudget() > 0) {
+      add(
+          "overloaded",
+          Level.WARNING,
+          name,
+          0,
+          name + " is overloaded, so servers hold its fetches back");
+    }
+    for (Condition condition : Condition.values()) {
+      Reported by = backend.conditions().get(condition.label());
+      if (by != null) {
+        String text =
+            "%s %s on %d of %d servers: %s"
+                .formatted(
+                    name, condition.phrase(), by.servers(), fleet.serversHeard(), by.reason());
+        add(condition.label(), Level.WARNING, name, by.servers(), text);
+      }
+    }
+  }
+
+  private void addChange(Change change) {
+    List<String> names =
+        fleet.serverChanges().entrySet().stream()
+            .filter(each -> each.getValue() == change)
+            .map(Map.Entry::getKey)
+            .toList();
+    if (!names.isEmpty()) {
+      String text = servers(names) + " " + change.name().toLowerCase(Locale.ROOT);
+      add(text, Level.EVENT, null, 0, text);
+    }
+  }
+
+  private void addIfUnusual(Counter counter) {
+    if (counter.isRoutine()) {
+      return;
+    }
+    List<String> names = new ArrayList<>();
+    double perSecond = 0;
+    for (Map.Entry<String, BackendStatus> each : fleet.backends().entrySet()) {
+      Double rate = each.getValue().perSecond().get(counter.label());
+      if (rate != null) {
+        names.add(each.getKey());
+        perSecond += rate;
+      }
+    }
+    if (!names.isEmpty()) {
+      String text =
+          String.format(
+              Locale.ROOT,
+              "%s: %,.1f a second, for %s",
+              Text.words(counter.label()),
+              perSecond,
+              list(names));
+      add(counter.label(), Level.EVENT, null, perSecond, text);
+    }
+  }
+
+  private void add(String kind, Level level, @Nullable String backend, double size, String text) {
+    notices.add(
+        new Notice(backend == null ? kind : kind + " " + backend, level, backend, size, text));
+  }
+
+  private static String servers(List<String> names) {
+    return (names.size() == 1 ? "server " : "servers ") + list(names);
+  }
+
+  private static String list(List<String> names) {
+    int more = names.size() - MAX_NAMES_SHOWN;
+    return more <= 0
+        ? String.join(", ", names)
+        : String.join(", ", names.subList(0, MAX_NAMES_SHOWN)) + " and " + more + " more";
+  }
+}

@@ -1,0 +1,92 @@
+const ifAny = (amount, text) => (amount > 0 ? text : NO_DATA);
+
+function fillCells(cells, texts) {
+  for (const [i, text] of texts.entries()) setText(cells[i], text);
+}
+
+/** Rows stay in order of name, so that none moves from under the pointer. */
+export function drawBackends(data, colours, picked) {
+  const status = data.status ?? { backends: {} };
+  const backends = new Map(Object.entries(status.backends));
+  setChildren(byId("backends"), "backend", backends, (row, backend, name) => {
+    row.classList.toggle("picked", name === picked);
+    row.classList.toggle("ALARM", backend.failing);
+    row.querySelector("button").ariaPressed = name === picked;
+    row.querySelector(".swatch").style.background = colours.get(name);
+    setText(row.querySelector(".name"), name);
+    fillCells(row.querySelectorAll("td"), figuresOf(backend, status));
+  });
+  const names = [...new Set([...colours.keys(), picked || undefined])].filter(Boolean);
+  const choices = new Map([["", "All backends"], ...names.map((name) => [name, name])]);
+  setChildren(byId("pick"), "choice", choices, (option, label, name) => {
+    option.value = name;
+    setText(option, label);
+  });
+  if (byId("pick").value !== picked) byId("pick").value = picked;
+}
+
+function figuresOf(backend, status) {
+  return [
+    ifAny(status.pages_per_second, percent(backend.blame)),
+    ifAny(backend.fetches_per_second, percent(backend.failure_ratio)),
+    ifAny(backend.lookups_per_second, percent(backend.hit_ratio)),
+    backend.more_space,
+    percent(backend.share),
+    backend.pinned ? "pinned" : percent(backend.ideal_share),
+    size(backend.held_bytes),
+    count(backend.lookups_per_second),
+    count(backend.fetches_per_second),
+    ifAny(backend.fetch_p99_seconds, millis(backend.fetch_p99_seconds * 1000)),
+    backend.feed_age_seconds < 0 ? "no feed" : millis(backend.feed_age_seconds * 1000),
+  ];
+}
+
+/** Shows all that is known of the picked backend, with the columns that a phone has no room for. */
+export function drawDetails(data, picked) {
+  const backend =
+    picked && Object.hasOwn(data.status?.backends ?? {}, picked) && data.status.backends[picked];
+  byId("details").hidden = !backend;
+  if (!backend) return;
+  const headings = [...document.querySelectorAll(".headings th")].slice(1);
+  const figures = new Map([
+    ...figuresOf(backend, data.status).map((text, i) => [headings[i].textContent, text]),
+    ["local hits", ifAny(backend.lookups_per_second, percent(backend.local_hit_ratio))],
+    ...Object.entries(backend.per_second).map(([label, rate]) => [
+      `${label.replaceAll("_", " ")}/s`,
+      rate < 10 ? rate.toFixed(1) : count(rate),
+    ]),
+  ]);
+  setText(byId("details-name"), picked);
+  setChildren(byId("figures"), "figure", figures, (item, text, label) =>
+    fillCells(item.children, [label, text]),
+  );
+}
+
+/** A move too small to show is left out, but not a reason for making none. */
+const isWorthARow = (move) => move.from === move.to || percent(move.from) !== percent(move.to);
+
+export const keyOf = (entry) => `${entry.start_seconds} ${entry.notice?.topic ?? entry.backend}`;
+
+function drawLog(id, data, entries, describe) {
+  const latestFirst = entries.toSorted((a, b) => b.start_seconds - a.start_seconds);
+  const items = new Map(latestFirst.map((entry) => [keyOf(entry), entry]));
+  setChildren(byId(id), "entry", items, (item, entry) => {
+    const lasted = Math.round(entry.end_seconds - entry.start_seconds);
+    const when = formatTime(data, entry.start_seconds) + (lasted ? ` for ${lasted} s` : "");
+    item.className = entry.notice?.level ?? "";
+    fillCells(item.children, [when, describe(entry)]);
+  });
+}
+
+export function drawLogs(data, picked) {
+  const concerns = (backend) => !picked || !backend || backend === picked;
+  const timeline = data.timeline.filter((entry) => concerns(entry.notice.backend));
+  drawLog("timeline", data, timeline, (entry) => entry.notice.text);
+  const moves = data.moves.filter((move) => concerns(move.backend) && isWorthARow(move));
+  drawLog(
+    "moves",
+    data,
+    moves,
+    (move) => `${move.backend} ${percent(move.from)} → ${percent(move.to)}: ${move.reason}`,
+  );
+}

@@ -1,0 +1,79 @@
+package io.tailblame.server.status;
+
+import static io.tailblame.server.status.VirtualFleet.metrics;
+
+import io.tailblame.server.Programs;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Has Prometheus's own tool run the published rules on what a controller exports. */
+class AlertRulesTest {
+  private static final Path RULES = Path.of("../docs/alerts.yaml").toAbsolutePath();
+
+  @TempDir Path folder;
+  private final VirtualFleet fleet = new VirtualFleet("reviews", "stock");
+
+  @Test
+  void aHealthyFleetRaisesNone() throws Exception {
+    assertFiring();
+  }
+
+  @Test
+  void aFailingBackendIsNamed() throws Exception {
+    fleet.backend("stock").failing = true;
+    assertFiring(
+        "alertname='TailblamePagesFail'", "alertname='TailblameBackendFails', cache='stock'");
+  }
+
+  @Test
+  void aSlowBackendBreaksTheGoal() throws Exception {
+    fleet.backend("stock").millis = 200;
+    assertFiring("alertname='TailblameOverGoal'");
+  }
+
+  @Test
+  void silentServersAreNamed() throws Exception {
+    fleet.run(5);
+    Stream.of("s1", "s2", "s3").forEach(fleet::silence);
+    assertFiring(
+        "alertname='TailblameNoServerHeard'",
+        "alertname='TailblameNoLeader'",
+        "alertname='TailblameServerUnheard', server='s1'",
+        "alertname='TailblameServerUnheard', server='s2'",
+        "alertname='TailblameServerUnheard', server='s3'");
+  }
+
+  /** Checks that just these alerts fire, if the fleet stays as it is for five minutes. */
+  private void assertFiring(String... alerts) throws Exception {
+    List<Map<String, String>> series =
+        metrics(fleet.run(15))
+            .lines()
+            .filter(line -> !line.startsWith("#"))
+            .map(line -> line.split(" "))
+            .map(parts -> Map.of("series", parts[0], "values", (parts[1] + " ").repeat(20).strip()))
+            .toList();
+    var check =
+        Map.of(
+            "expr", "count by (alertname, cache, server) (ALERTS{alertstate='firing'})",
+            "eval_time", "280s",
+            "exp_samples",
+                Stream.of(alerts)
+                    .map(labels -> Map.of("labels", "{" + labels + "}", "value", 1))
+                    .toList());
+    var test =
+        Map.of("interval", "15s", "input_series", series, "promql_expr_test", List.of(check));
+    String json =
+        Json.write(Map.of("rule_files", List.of(RULES.toString()), "tests", List.of(test)));
+
+    Programs.run(
+        "promtool",
+        "test",
+        "rules",
+        Files.writeString(folder.resolve("test.yaml"), json).toString());
+  }
+}

@@ -1,0 +1,182 @@
+package io.tailblame.server.status;
+
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.cluster.control.Controller;
+import io.tailblame.cluster.control.ControllerId;
+import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.Directive;
+import io.tailblame.cluster.control.Reporter;
+import io.tailblame.cluster.control.ServerId;
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Page;
+import io.tailblame.engine.Round;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Position;
+import io.tailblame.source.Source;
+import io.tailblame.time.Scheduler;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+
+/** Real engines and a real controller in virtual time. Each page reads a key of every backend. */
+public final class VirtualFleet implements Scheduler {
+  private static final long MS = 1_000_000;
+  private static final ControllerSettings SETTINGS =
+      new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(150 * MS), false);
+
+  private record Task(long nanos, long order, Runnable work) {}
+
+  /** A backend that a test can slow down, hang or break. */
+  public final class Origin implements Source {
+    public long millis = 5;
+    public boolean failing;
+    public int keys = 20_000;
+    private final ChangeLog log = ChangeLog.origin(1, 1 << 16);
+
+    /** Starts its feed afresh, as a restart of the backend does. */
+    public void resetFeed() {
+      log.restartAt(new Position(++order, 0), "the database restarted");
+    }
+
+    @Override
+    public void fetch(Batch batch) {
+      if (failing) {
+        schedule(MS, () -> batch.failAll("it answered 503"));
+        return;
+      }
+      for (int i = 0; i < batch.keys().size(); i++) {
+        int index = i;
+        long nanos = (long) (millis * MS * (0.8 + 0.4 * random.nextDouble()));
+        schedule(nanos, () -> batch.answer(index, Value.wrap(new byte[1000])));
+      }
+    }
+  }
+
+  private record Server(Engine engine, Reporter reporter) {}
+
+  private final TreeSet<Task> tasks =
+      new TreeSet<>(Comparator.comparingLong(Task::nanos).thenComparingLong(Task::order));
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final Map<String, Origin> origins = new LinkedHashMap<>();
+  private final Map<String, Server> servers = new LinkedHashMap<>();
+  private Controller controller;
+  private long nanos;
+  private long order;
+  private int turn;
+  public boolean idle;
+
+  /** Starts servers s1 to s3, which share 300 pages a second. */
+  public VirtualFleet(String... backends) {
+    List.of(backends).forEach(name -> origins.put(name, new Origin()));
+    List.of("s1", "s2", "s3").forEach(this::start);
+    restartController();
+    every(Controller.TICK_NANOS, () -> controller.tick(nanos));
+    every(Reporter.REPORT_EVERY_NANOS, () -> List.copyOf(servers.values()).forEach(this::report));
+    every(1000 * MS / 300, this::page);
+  }
+
+  public Origin backend(String name) {
+    return origins.get(name);
+  }
+
+  /** Starts a server, in place of any that has the name. */
+  public void start(String name) {
+    var engine = new Engine(new ArenaStore(4 << 20), this, random.nextLong());
+    origins.forEach(
+        (backend, origin) ->
+            engine.addBackend(BackendSettings.of(backend, origin).withFeed(origin.log)));
+    servers.put(
+        name, new Server(engine, new Reporter(new ServerId(name, random.nextLong(), "", null))));
+  }
+
+  /** Takes a server away with no last report, as a kill or a pause does. */
+  public void silence(String name) {
+    servers.remove(name);
+  }
+
+  public void restartController() {
+    controller = new Controller(new ControllerId("c1", ++order), SETTINGS, this::direct, nanos);
+  }
+
+  /** Lets time pass, and returns the status then. */
+  public FleetStatus run(int seconds) {
+    long end = nanos + 1000 * MS * seconds;
+    while (tasks.first().nanos() <= end) {
+      Task task = tasks.pollFirst();
+      nanos = task.nanos();
+      task.work().run();
+    }
+    nanos = end;
+    return FleetStatus.of("c1", SETTINGS, controller.status());
+  }
+
+  /** Returns what Prometheus would scrape. */
+  public static String metrics(Status status) {
+    var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    status.register(registry);
+    return registry.scrape();
+  }
+
+  private void page() {
+    if (idle || servers.isEmpty()) {
+      return;
+    }
+    Engine engine = List.copyOf(servers.values()).get(turn++ % servers.size()).engine();
+    Page page = engine.openPage();
+    Round round = page.round();
+    origins.forEach(
+        (name, origin) -> {
+          Key key = Key.of("k" + (int) Math.pow(origin.keys, random.nextDouble()));
+          round.lookup(engine.backend(name), key, new HeapSink());
+        });
+    round.send(page::close);
+  }
+
+  private void report(Server server) {
+    Engine engine = server.engine();
+    controller.receive(server.reporter().report(engine.policy(), engine.measure(), nanos), nanos);
+  }
+
+  private void direct(String name, Directive directive) {
+    Server server = servers.get(name);
+    if (server != null) {
+      server.reporter().receive(directive, nanos);
+      if (directive.policy() != null) {
+        server.engine().apply(directive.policy());
+      }
+    }
+  }
+
+  private void every(long periodNanos, Runnable work) {
+    schedule(
+        periodNanos,
+        () -> {
+          work.run();
+          every(periodNanos, work);
+        });
+  }
+
+  @Override
+  public long nanos() {
+    return nanos;
+  }
+
+  @Override
+  public Timer schedule(long delayNanos, Runnable work) {
+    Task task = new Task(nanos + delayNanos, order++, work);
+    tasks.add(task);
+    return () -> tasks.remove(task);
+  }
+}

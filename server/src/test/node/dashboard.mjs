@@ -1,0 +1,227 @@
+// Uses the dashboard in Chromium, as the person on call would: node dashboard.mjs SUITE URL
+// DashboardTest and OperationsTest set up what each suite needs.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { after, test } from "node:test";
+import { chromium } from "playwright-core";
+
+const [suite, url] = process.argv.slice(2);
+const DESKTOP = { viewport: { width: 1400, height: 800 } };
+const PHONE = { viewport: { width: 390, height: 800 }, hasTouch: true, isMobile: true };
+
+const browser = await chromium.launch({
+  executablePath: execFileSync("sh", ["-c", "command -v chromium"]).toString().trim(),
+  args: ["--disable-gpu", "--disable-quic"],
+});
+after(() => browser.close());
+
+/** Runs one check on a new page, which must throw no error. */
+function check(name, device, steps) {
+  test(name, async () => {
+    const page = await (await browser.newContext(device)).newPage();
+    const errors = [];
+    page.on("pageerror", (error) => errors.push(error));
+    page.setDefaultTimeout(60_000);
+    await page.goto(url);
+    await steps(page);
+    await page.context().close();
+    assert.deepEqual(errors, []);
+  });
+}
+
+const pull = (lever) => fetch(url + lever);
+const shows = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+const row = (page, name) => page.locator(`#backends [data-key="${name}"]`);
+const readout = (page, chart) => page.locator(`figure:has(#${chart}) .readout`);
+const pieces = async (page, chart) =>
+  (await page.getAttribute(`#${chart} .line`, "d")).split("M").length - 1;
+
+async function nextFrame(page) {
+  const before = await page.innerHTML("#pages");
+  await pull("tick");
+  await page.waitForFunction((old) => document.querySelector("#pages").innerHTML !== old, before);
+}
+
+async function assertInView(page, selector) {
+  const { y, height } = await page.locator(selector).boundingBox();
+  assert(y >= 0 && y + height <= page.viewportSize().height, `${selector} is at ${y}`);
+}
+
+async function assertPicked(page, name) {
+  const bright = page.locator("#share [data-series]:not(.dimmed)");
+  assert.deepEqual(await bright.evaluateAll((all) => all.map((each) => each.dataset.series)), [
+    name,
+  ]);
+  assert.equal(await page.inputValue("#pick"), name);
+  await assertInView(page, "#pick");
+}
+
+function live() {
+  check("every backend says whether more space would help", DESKTOP, async (page) => {
+    const answers = await page.locator("#backends tr > :nth-child(5)").allTextContents();
+    assert.equal(answers.length, 20);
+    for (const answer of answers) assert.match(answer, /^(no|yes, -\d+% fetches)$/);
+    assert.match(await row(page, "reviews").textContent(), /yes/);
+    assert.doesNotMatch(await row(page, "ads").textContent(), /yes/);
+  });
+
+  check(
+    "a click or a key picks a backend, through scrolling and updates",
+    DESKTOP,
+    async (page) => {
+      await row(page, "reviews").click();
+      await page.mouse.wheel(0, -5000);
+      await nextFrame(page);
+      await assertPicked(page, "reviews");
+      await row(page, "reviews").getByRole("button").press("ArrowDown");
+      await nextFrame(page);
+      await page.keyboard.press("ArrowDown");
+      await assertPicked(page, "stock");
+      await page.keyboard.press("Escape");
+      assert.equal(await page.locator(".dimmed").count(), 0);
+      await page.locator("#blame").click({ position: { x: 320, y: 80 } });
+      await assertPicked(page, "reviews");
+    },
+  );
+
+  check("it fits a phone, where a tap picks a backend and reads a chart", PHONE, async (page) => {
+    await row(page, "recommendations").tap();
+    await assertPicked(page, "recommendations");
+    await shows(page, "#figures", "fetch p99");
+    const latest = await readout(page, "p99").textContent();
+    await page.locator("#p99").tap({ position: { x: 100, y: 80 } });
+    assert.notEqual(await readout(page, "p99").textContent(), latest);
+    const { scrollWidth, scrollHeight } = await page.evaluate(() => {
+      const { scrollWidth, scrollHeight } = document.documentElement;
+      return { scrollWidth, scrollHeight };
+    });
+    assert.equal(scrollWidth, 390);
+    assert(scrollHeight < 4000, `it is ${scrollHeight} px tall`);
+  });
+
+  check("charts give their values at a time", DESKTOP, async (page) => {
+    const { width } = await page.locator("#p99").boundingBox();
+    await page.locator("#p99").hover({ position: { x: 50 + ((width - 54) * 107) / 241, y: 80 } });
+    assert.match(await readout(page, "p99").textContent(), /:01:4\d · 3\d\d ms$/);
+    assert.match(await readout(page, "blame").textContent(), /:01:4\d · reviews 100%/);
+    const before = await readout(page, "pages").textContent();
+    await page.locator("#p99").press("ArrowLeft");
+    await page.locator("#p99").press("ArrowLeft");
+    assert.notEqual(await readout(page, "pages").textContent(), before);
+  });
+
+  check("selected text stays selected, and is said to be held", DESKTOP, async (page) => {
+    for (const selector of ['#backends [data-key="reviews"]', "#moves li", "#facts"]) {
+      await page.locator(selector).first().selectText();
+      const selected = () => page.evaluate(() => getSelection().toString());
+      const text = await selected();
+      await nextFrame(page);
+      assert(text.length > 10);
+      assert.equal(await selected(), text);
+    }
+    await pull("wait-24s");
+    await page.locator("#selected").waitFor();
+  });
+
+  check("a refill is shown with its reason", DESKTOP, async (page) => {
+    await pull("reset-ads");
+    await shows(page, "#notices", /ads is refilling on 3 of 3 servers.*the database restarted/);
+    await shows(page, "#timeline", "ads is refilling");
+  });
+
+  check("a failing backend raises an alarm, and has the blame", DESKTOP, async (page) => {
+    await pull("break-stock");
+    await shows(page, "#verdict.ALARM", "of pages FAIL");
+    await shows(page, "#notices .ALARM", "stock is failing: 100.0% of its fetches fail");
+    assert.match(await row(page, "stock").textContent(), /^stock100.0%100.0%.*no, failing/);
+    assert.match(await row(page, "reviews").textContent(), /^reviews0.0%0.0%/);
+    assert.match(await readout(page, "p99").textContent(), /pages fail/);
+    await pull("mend-stock");
+    await shows(page, "#verdict:not(.ALARM)", "within the goal");
+    await shows(page, "#timeline", "stock is failing");
+  });
+
+  check("offline it warns in view, and afterwards fills in what it missed", PHONE, async (page) => {
+    const before = await pieces(page, "pages");
+    await page.context().setOffline(true);
+    await page.locator("#moves").scrollIntoViewIfNeeded();
+    await page.locator("#stale").waitFor();
+    await assertInView(page, "#stale");
+    const points = async () => (await page.getAttribute("#pages .line", "d")).split(" ").length;
+    const known = await points();
+    await pull("wait-24s");
+    await page.context().setOffline(false);
+    await page.locator("#stale").waitFor({ state: "hidden" });
+    assert.equal(await points(), known + 24);
+    assert.equal(await pieces(page, "pages"), before);
+  });
+
+  check("a controller's restart leaves a marked gap, and the past stays", DESKTOP, async (page) => {
+    const before = await pieces(page, "p99");
+    await pull("restart-controller");
+    await page.locator("#p99 rect.gap").waitFor();
+    assert.equal(await pieces(page, "p99"), before + 1);
+    await shows(page, "#timeline", "stock is failing");
+    assert.equal(
+      await page.locator("#timeline li", { hasText: "controller c1 started" }).count(),
+      2,
+    );
+  });
+
+  check(
+    "restarted and silent servers are named, and no data is not zero",
+    DESKTOP,
+    async (page) => {
+      await pull("restart-s1");
+      await shows(page, "#timeline", "server s1 restarted");
+      await pull("pause-s2");
+      await shows(page, "#notices", "the verdict and all rates leave out server s2");
+      await pull("pause-all");
+      await shows(page, "#verdict.ALARM", "NO SERVER IS HEARD");
+      assert.match(await readout(page, "p99").textContent(), /no data$/);
+      assert.doesNotMatch(await page.textContent("#facts"), /pages\/s/);
+    },
+  );
+}
+
+function report() {
+  check("it is headed by the run's scores", DESKTOP, async (page) => {
+    await shows(page, "#verdict.ALARM", "70% of windows were over the goal of 150 ms");
+    await shows(page, "#facts", "5% of pages slow");
+    assert.doesNotMatch(await page.innerText("body"), /within the goal/);
+  });
+
+  check(
+    "the goal is labelled, and stands clear of the axis beside a spike",
+    DESKTOP,
+    async (page) => {
+      await shows(page, "#p99 text.limit", "goal 150 ms");
+      const y = Number(await page.getAttribute("#p99 line.limit", "y1"));
+      assert(y > 40 && y < 130, `the goal is drawn at ${y} of 180 px`);
+    },
+  );
+
+  check("users' text stays text", DESKTOP, async (page) => {
+    await shows(page, "#title", "</script><b id=planted>");
+    await shows(page, "#backends", "</script><b id=planted>");
+    assert.equal(await page.locator("#planted").count(), 0);
+  });
+
+  check("charts with no room do not hang the page", DESKTOP, async (page) => {
+    await page.addStyleTag({ content: "svg { display: none }" });
+    await page.evaluate(() => dispatchEvent(new Event("resize")));
+    await shows(page, "#backends", "reviews");
+  });
+}
+
+function standby() {
+  check("a standby links to the leader", DESKTOP, async (page) => {
+    await shows(page, "#standby", "standby");
+    await page.getByRole("link", { name: "leads" }).click();
+    await page.waitForURL((at) => at.origin !== url);
+    await page.locator("#standby").waitFor({ state: "hidden" });
+    await shows(page, "#facts", "1 of 1 servers heard");
+  });
+}
+
+({ live, report, standby })[suite]();
