@@ -22,6 +22,9 @@ public final class PostgresType implements SourceType {
     watched.forEach((table, column) -> backend.watch(table, column.text().strip()));
     source.get("publication").ifPresent(name -> name.parse(backend::publication));
     source.get("user").ifPresent(user -> backend.user(user.text()));
+    source.get("role").ifPresent(role -> backend.role(role.text()));
+    source.get("time_zone").ifPresent(zone -> backend.timeZone(zone.text()));
+    source.get("feed_url").ifPresent(url -> url.parseSecret(backend::feedUrl));
     source.get("password").ifPresent(password -> backend.password(password.text()));
     source.get("connections").ifPresent(count -> backend.connections(Adapter.connections(count)));
     FeedRoute route = watched.isEmpty() ? FeedRoute.NONE : FeedRoute.RELAY;

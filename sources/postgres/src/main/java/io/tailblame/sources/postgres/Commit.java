@@ -4,37 +4,44 @@ import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one transaction changed.
  *
- * @param endLsn where its commit record ends, which is the same for every reader
- * @param everything whether any key may have changed
- * @param marker whether it is the marker that this reader sent
+ * @param reset why any key may have changed, or null if only {@code keys} have
+ * @param marker the text of our marker in it, or an empty string
  */
-record Commit(int xid, long endLsn, List<Key> keys, boolean everything, boolean marker) {
-  private static final int KEYS_PER_OFFSET = 4096;
+record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
+  /** A commit record is at least 32 bytes long, so this many offsets are its own. */
+  private static final int PIECES = 32 * Slot.OFFSETS_PER_LSN;
 
-  /** A commit record is over 24 bytes long, so it has an offset to spare for each of 16 pieces. */
-  static final int MAX_KEYS = 16 * KEYS_PER_OFFSET;
+  static final int MAX_KEYS = PIECES * 4096;
+
+  /** Tells a commit from any other, even in another history of the same database. */
+  record Id(int xid, long endLsn, long timeMicros) {}
 
   /**
-   * A feed's answer can end only between offsets, so a large transaction takes several.
-   *
-   * @param origin the position of LSN 0
+   * A feed's answer can end only between offsets, so a transaction is spread over several. A key's
+   * offset depends on the key alone, since two relays may differ in what else they name.
    */
-  void publish(ChangeLog log, Position origin) {
-    long endOffset = origin.offset() + endLsn;
-    if (everything) {
-      log.restartAt(new Position(origin.epoch(), endOffset));
+  void publish(ChangeLog log, Slot slot) {
+    Position end = slot.position(id.endLsn());
+    if (reset != null) {
+      log.restartAt(end, reset);
       return;
     }
-    int pieces = Math.max(1, (keys.size() + KEYS_PER_OFFSET - 1) / KEYS_PER_OFFSET);
-    for (int piece = 0; piece < pieces; piece++) {
-      int from = piece * KEYS_PER_OFFSET;
-      log.append(
-          endOffset - (pieces - 1 - piece),
-          keys.subList(from, Math.min(keys.size(), from + KEYS_PER_OFFSET)));
-    }
+    Map<Long, List<Key>> pieces =
+        keys.stream()
+            .collect(
+                Collectors.groupingBy(
+                    key -> end.offset() - Math.floorMod(key.hash(), PIECES),
+                    TreeMap::new,
+                    Collectors.toList()));
+    pieces.putIfAbsent(end.offset(), List.of());
+    pieces.forEach(log::append);
   }
 }

@@ -1,13 +1,14 @@
 package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.sources.support.Refusal;
-import io.tailblame.sources.support.ServerRun;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,8 +17,10 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLException;
+import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
 
 /** Opens connections to one database, and words its errors. Safe to share among threads. */
@@ -28,6 +31,11 @@ final class Database {
   /** The classes of error that are about the set-up. Other messages can quote a row. */
   private static final Set<String> QUOTABLE =
       Set.of("08", "0A", "25", "28", "3D", "3F", "42", "53", "55", "57");
+
+  private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]*");
+
+  static final String STANDBY = "this PostgreSQL is a standby, which may lag; use the primary";
+  static final String SUBSCRIBED = "is filled by a subscription, which may lag; use its publisher";
 
   private final String url;
   private final @Nullable String user;
@@ -47,11 +55,19 @@ final class Database {
     }
   }
 
+  /** Returns a connection that prepares no statement, so it may be a pooler's. */
   Connection connect() throws SQLException {
-    Properties options = new Properties();
-    // A prepared statement moves values in binary, where bytea would otherwise go as hex.
-    PGProperty.PREPARE_THRESHOLD.set(options, 1);
-    return connect(options);
+    Connection connection = connect(new Properties());
+    connection.unwrap(PGConnection.class).setPrepareThreshold(0);
+    return connection;
+  }
+
+  /** A pooler makes up the process ID that it gives a client. */
+  static void requireDirect(Connection connection) throws SQLException, Refusal {
+    int given = connection.unwrap(PGConnection.class).getBackendPID();
+    if (!ask(connection, "SELECT pg_backend_pid()").equals(Integer.toString(given))) {
+      throw new Refusal("a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
+    }
   }
 
   Connection connectForReplication() throws SQLException {
@@ -69,21 +85,9 @@ final class Database {
     PGProperty.TARGET_SERVER_TYPE.set(options, "preferPrimary");
     PGProperty.CONNECT_TIMEOUT.set(options, 2);
     PGProperty.SOCKET_TIMEOUT.set(options, 15);
+    PGProperty.BINARY_TRANSFER.set(options, false); // So that a column always reads as it prints.
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
     return requireNonNull(new Driver().connect(url, options));
-  }
-
-  /** Once is enough, since a primary becomes a standby only by a restart. */
-  static void requirePrimary(Connection connection) throws SQLException, Refusal {
-    if (rows(connection, "SELECT pg_is_in_recovery()::text").get(0).get(0).equals("true")) {
-      throw new Refusal("this PostgreSQL is a standby, which may lag; use the primary");
-    }
-  }
-
-  static ServerRun run(Connection connection) throws SQLException {
-    String sql =
-        "SELECT extract(epoch FROM pg_postmaster_start_time())::text || current_database()";
-    return new ServerRun('p', rows(connection, sql).get(0).get(0));
   }
 
   static void execute(Connection connection, String sql) throws SQLException {
@@ -92,8 +96,13 @@ final class Database {
     }
   }
 
+  /** Returns the first column of the one row. */
+  static String ask(Connection connection, String sql, Object... parameters) throws SQLException {
+    return rows(connection, sql, parameters).get(0).get(0);
+  }
+
   /** Returns each row's columns as text, with an empty string for null. */
-  static List<List<String>> rows(Connection connection, String sql, Object... parameters)
+  static List<List<String>> rows(Connection connection, String sql, @Nullable Object... parameters)
       throws SQLException {
     try (PreparedStatement statement = connection.prepareStatement(sql)) {
       for (int i = 0; i < parameters.length; i++) {
@@ -112,6 +121,17 @@ final class Database {
       }
       return rows;
     }
+  }
+
+  /** Reads an OID, a column's number or an array of either, but for zeros. */
+  static List<Long> numbers(String text) {
+    return NUMBER.matcher(text).results().map(match -> Long.valueOf(match.group())).toList();
+  }
+
+  /** Returns the detail of a message from the server, or an empty string. */
+  static String detail(SQLWarning note) {
+    ServerErrorMessage said = note instanceof PSQLWarning w ? w.getServerErrorMessage() : null;
+    return said == null ? "" : requireNonNullElse(said.getDetail(), "");
   }
 
   /**

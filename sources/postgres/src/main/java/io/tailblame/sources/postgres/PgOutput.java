@@ -12,21 +12,44 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the changed keys in version 1 of PostgreSQL's logical replication messages, which come in
- * whole transactions, in commit order. For one thread.
+ * Finds the changed keys in version 2 of PostgreSQL's logical replication messages. For one thread.
+ *
+ * <p>Transactions come whole and in commit order, but for large ones, which come in parts while
+ * they run. So the server need not set them aside on disk, and then hold up the stream to replay
+ * them.
  *
  * <p>Where a message does not say which key it touched, every key counts as changed.
  */
 final class PgOutput {
   private static final int NO_COLUMN = -1;
+  private static final int KEY_OVERHEAD_BYTES = 96;
+  private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final class Transaction {
+    final int xid;
+    final Set<Key> keys = new LinkedHashSet<>();
+
+    /** As its own messages give them. Other transactions see them only once it commits. */
+    final Map<Long, Integer> keyIndexes = new HashMap<>();
+
+    long keyBytes;
+    @Nullable String reset;
+    String marker = "";
+
+    Transaction(int xid) {
+      this.xid = xid;
+    }
+  }
 
   private final Map<Long, String> keyColumns;
   private final String markerPrefix;
   private final Map<Long, Integer> keyIndexes = new HashMap<>();
-  private Set<Key> keys = new LinkedHashSet<>();
-  private int xid;
-  private boolean everything;
-  private boolean marker;
+  private final Map<Long, String> tableNames = new HashMap<>();
+  private final Map<Integer, Transaction> running = new HashMap<>();
+  private Transaction current = new Transaction(0);
+  private boolean inWhole;
+  private boolean inPart;
+  private long heldBytes;
 
   PgOutput(Map<Long, String> keyColumns, String markerPrefix) {
     this.keyColumns = keyColumns;
@@ -35,62 +58,111 @@ final class PgOutput {
 
   /** Returns the transaction that this message ends, if it ends one. */
   @Nullable Commit read(ByteBuffer message) {
-    switch (message.get()) {
+    byte type = message.get();
+    if (inPart && "RIUDTM".indexOf(type) >= 0) {
+      skip(message, Integer.BYTES); // Its subtransaction, whose keys do no harm if it aborts.
+    }
+    switch (type) {
       case 'B' -> {
         skip(message, 2 * Long.BYTES); // The final LSN and the time.
-        xid = message.getInt();
-        keys = new LinkedHashSet<>();
-        everything = false;
-        marker = false;
+        current = new Transaction(message.getInt());
+        inWhole = true;
       }
       case 'C' -> {
-        skip(message, 1 + Long.BYTES); // Flags, and where the commit record starts.
-        List<Key> changed = everything ? List.of() : List.copyOf(keys);
-        return new Commit(xid, message.getLong(), changed, everything, marker);
+        inWhole = false;
+        return commit(current, message);
+      }
+      case 'S' -> {
+        if (inWhole) {
+          throw new IllegalArgumentException("the replication stream mixes two transactions");
+        }
+        current = running.computeIfAbsent(message.getInt(), Transaction::new);
+        inPart = true;
+      }
+      case 'E' -> inPart = false;
+      case 'c' -> {
+        Transaction ended = running.remove(message.getInt());
+        if (ended == null) {
+          throw new IllegalArgumentException("the replication stream ends an unknown transaction");
+        }
+        return commit(ended, message);
+      }
+      case 'A' -> {
+        int xid = message.getInt();
+        Transaction aborted = xid == message.getInt() ? running.remove(xid) : null;
+        if (aborted != null) {
+          forgetKeys(aborted);
+        }
       }
       case 'R' -> readRelation(message);
       case 'I', 'U', 'D' -> readChange(message);
-      case 'T' -> {
-        int tables = message.getInt();
-        skip(message, 1);
-        for (int i = 0; i < tables; i++) {
-          everything |= keyColumns.containsKey(readOid(message));
-        }
-      }
+      case 'T' -> readTruncate(message);
       case 'M' -> {
         boolean transactional = message.get() == 1;
         skip(message, Long.BYTES);
-        marker |= transactional && readString(message).equals(markerPrefix);
+        String prefix = readString(message);
+        if (transactional && prefix.startsWith(markerPrefix)) {
+          current.marker = prefix;
+        }
       }
       default -> {} // Origins and types name no rows.
     }
     return null;
   }
 
+  private Commit commit(Transaction ended, ByteBuffer message) {
+    skip(message, 1 + Long.BYTES); // Flags, and where the commit record starts.
+    Commit.Id id = new Commit.Id(ended.xid, message.getLong(), message.getLong());
+    Commit commit = new Commit(id, List.copyOf(ended.keys), ended.reset, ended.marker);
+    keyIndexes.putAll(ended.keyIndexes);
+    forgetKeys(ended);
+    return commit;
+  }
+
   private void readRelation(ByteBuffer message) {
     long table = readOid(message);
     readString(message); // The schema.
-    readString(message); // The table's name.
+    String name = readString(message);
+    if (!keyColumns.containsKey(table)) {
+      return;
+    }
+    tableNames.put(table, name);
     skip(message, 1);
-    keyIndexes.remove(table);
+    int keyIndex = NO_COLUMN;
     int columns = message.getShort();
     for (int column = 0; column < columns; column++) {
       boolean identifiesRow = (message.get() & 1) == 1;
-      boolean isKey = readString(message).equals(keyColumns.get(table)) && identifiesRow;
-      if (isKey && keyIndexes.put(table, column) != null) {
-        throw new IllegalArgumentException("the replication stream names a key column twice");
+      if (readString(message).equals(keyColumns.get(table)) && identifiesRow) {
+        if (keyIndex != NO_COLUMN) {
+          throw new IllegalArgumentException("the replication stream names a key column twice");
+        }
+        keyIndex = column;
       }
       skip(message, 2 * Integer.BYTES); // The type and its modifier.
+    }
+    boolean everyKey = PostgresBackend.EVERY_KEY.equals(keyColumns.get(table));
+    current.keyIndexes.put(table, everyKey ? NO_COLUMN : keyIndex);
+  }
+
+  private void readTruncate(ByteBuffer message) {
+    int tables = message.getInt();
+    skip(message, 1);
+    for (int i = 0; i < tables; i++) {
+      long table = readOid(message);
+      if (keyColumns.containsKey(table)) {
+        reset(tableNames.get(table) + " was truncated");
+      }
     }
   }
 
   /** Reads the old row, the new row or both. An update has the old one if the key changed. */
   private void readChange(ByteBuffer message) {
     long table = readOid(message);
-    if (everything || !keyColumns.containsKey(table)) {
+    if (current.reset != null || !keyColumns.containsKey(table)) {
       return;
     }
-    int keyIndex = keyIndexes.getOrDefault(table, NO_COLUMN);
+    int keyIndex =
+        current.keyIndexes.getOrDefault(table, keyIndexes.getOrDefault(table, NO_COLUMN));
     boolean keyKnown = false;
     while (message.hasRemaining()) {
       skip(message, 1); // Which row this is.
@@ -102,13 +174,35 @@ final class PgOutput {
         if (column == keyIndex && kind == 't' && length <= Key.MAX_BYTES) {
           byte[] key = new byte[length];
           message.get(key);
-          keys.add(Key.wrap(key));
+          hold(Key.wrap(key));
         } else {
           skip(message, length);
         }
       }
     }
-    everything = !keyKnown || keys.size() > Commit.MAX_KEYS;
+    if (!keyKnown) {
+      reset("a row of " + tableNames.get(table) + " changed, which may affect any key");
+    } else if (current.keys.size() > Commit.MAX_KEYS || heldBytes > MAX_HELD_BYTES) {
+      reset("one transaction changed over " + (current.keys.size() - 1) + " keys");
+    }
+  }
+
+  private void hold(Key key) {
+    if (current.keys.add(key)) {
+      current.keyBytes += key.length() + KEY_OVERHEAD_BYTES;
+      heldBytes += key.length() + KEY_OVERHEAD_BYTES;
+    }
+  }
+
+  private void reset(String reason) {
+    current.reset = reason;
+    forgetKeys(current);
+  }
+
+  private void forgetKeys(Transaction transaction) {
+    heldBytes -= transaction.keyBytes;
+    transaction.keyBytes = 0;
+    transaction.keys.clear();
   }
 
   /** A column is text, null or unchanged. To guess at anything else could miss a key. */

@@ -1,5 +1,8 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
@@ -10,6 +13,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
+import org.postgresql.PGProperty;
 
 /**
  * A query on a PostgreSQL primary, version 14 or later. For one thread at a time.
@@ -33,7 +38,10 @@ public final class PostgresBackend {
 
   private final String url;
   private final Map<String, String> keyColumns = new LinkedHashMap<>();
+  private @Nullable String feedUrl;
   private @Nullable String user;
+  private @Nullable String role;
+  private String timeZone = "UTC";
   private @Nullable String password;
   private @Nullable String query;
   private String publication = "tailblame";
@@ -49,6 +57,13 @@ public final class PostgresBackend {
     return new PostgresBackend(url);
   }
 
+  /** Sets a URL for the feed alone, which it needs if the other is a pooler's. */
+  public PostgresBackend feedUrl(String directUrl) {
+    Database.checkUrl(directUrl);
+    feedUrl = directUrl;
+    return this;
+  }
+
   public PostgresBackend user(String user) {
     this.user = user;
     return this;
@@ -60,20 +75,35 @@ public final class PostgresBackend {
   }
 
   /**
-   * Sets the query. Its one parameter is an array of keys, and it returns a key and a value in each
-   * row. A key with no row, or with a null value, is "not found".
+   * Has the query run as this role, and not as the user. Processes that log in as different users
+   * share values and a feed only if they set the same role.
    */
-  public PostgresBackend query(String sql) {
-    if (!sql.contains("?")) {
-      throw new IllegalArgumentException(QueryShape.ADVICE);
-    }
-    query = sql.replaceFirst("[;\\s]+\\z", "");
+  public PostgresBackend role(String role) {
+    this.role = role;
+    return this;
+  }
+
+  /** Sets the zone that the query runs in, as PostgreSQL names it. The default is UTC. */
+  public PostgresBackend timeZone(String name) {
+    timeZone = name;
     return this;
   }
 
   /**
-   * Says that a change to a row of this table changes only the key held in this column. A feed
-   * needs this for every table that the query reads.
+   * Sets the query. Its one parameter is an array of keys, and it returns a key and a value in each
+   * row. A key with no row, or with a null value, is "not found". Each key gets what the query
+   * returns for an array of that key alone.
+   */
+  public PostgresBackend query(String sql) {
+    String statement = sql.replaceFirst("[;\\s]+\\z", "");
+    QueryShape.replaceParameter(statement, "NULL");
+    query = statement;
+    return this;
+  }
+
+  /**
+   * Names the column that holds the key in a table's rows. A feed needs this for every table that
+   * the query reads, and checks that a row can affect no other key.
    */
   public PostgresBackend watch(String table, String keyColumn) {
     keyColumns.put(table, keyColumn);
@@ -98,21 +128,26 @@ public final class PostgresBackend {
   /** Returns a source, which at once tries its first connection in the background. */
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
-    String sql = requiredQuery();
-    Allowance allowance = new Allowance();
-    var source =
-        new FetchThreads(
-            "tailblame-postgres",
-            dataset(),
-            connections,
-            () -> QueryLink.open(database, sql, allowance));
+    var links = new QueryLink.Opener(database, session(), requiredQuery(), new Allowance());
+    var source = new FetchThreads("tailblame-postgres", dataset(), connections, links);
     source.warmUp();
     return source;
   }
 
-  /** Returns every setting that decides the values or their feed, which no credential does. */
+  /**
+   * Returns every setting that decides the values or their feed. Under row security a user does.
+   */
   public String dataset() {
-    return Arrays.asList("postgres", url, query, publication, new TreeMap<>(keyColumns)).toString();
+    String login = requireNonNullElse(user, System.getProperty("user.name"));
+    return Arrays.asList(
+            "postgres",
+            url,
+            requireNonNullElse(role, login),
+            timeZone,
+            query,
+            publication,
+            new TreeMap<>(keyColumns))
+        .toString();
   }
 
   /** Returns a feed that connects in the background, and again whenever it must. */
@@ -120,9 +155,17 @@ public final class PostgresBackend {
     if (keyColumns.isEmpty()) {
       throw new IllegalStateException("a feed needs tables to watch");
     }
-    Database database = new Database(url, user, password);
-    Watch watch = new Watch(requiredQuery(), Map.copyOf(keyColumns), publication);
-    return Follower.start(database.toString(), log -> new Replication(database, watch, log));
+    Database database = new Database(requireNonNullElse(feedUrl, url), user, password);
+    Watch watch = new Watch(requiredQuery(), keyColumns, publication, session());
+    Progress progress = new Progress();
+    return Follower.start(
+        database.toString(), log -> new Replication(database, watch, log, progress));
+  }
+
+  private Session session() {
+    String searchPath =
+        PGProperty.CURRENT_SCHEMA.getOrNull(requireNonNull(Driver.parseURL(url, null)));
+    return new Session(timeZone, role, searchPath);
   }
 
   private String requiredQuery() {

@@ -2,15 +2,13 @@ package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Value;
 import io.tailblame.source.Position;
+import io.tailblame.sources.postgres.FetchStatement.Row;
 import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
-import io.tailblame.sources.support.ServerRun;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,21 +17,25 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A connection that fetches. For one thread at a time.
  *
- * <p>A fetch is one statement. The driver holds a whole result, so room for it is taken from the
- * allowance beforehand, and the user's query is wrapped so that the server withholds any value over
- * an equal part of that room. Those come back as sizes, and go in further statements with room
- * enough. The server's statement timeout is kept within the fetch's lifetime, and is set again only
- * when it no longer fits.
+ * <p>The driver holds a whole result, so room for it is taken from the allowance beforehand, and
+ * the server withholds any value over an equal part of that room. Those come back as sizes, and go
+ * in further statements with room enough.
+ *
+ * <p>The feed may renew a value only if the server that it was read from had a reader of that feed
+ * at the time, whose proof was made in the same session state.
  */
 final class QueryLink implements FetchThreads.Link {
-  /** Lets the server's own timeout arrive first, which keeps the connection. */
-  private static final int GRACE_MILLIS = 1000;
+  private static final Logger LOG = LoggerFactory.getLogger(QueryLink.class);
 
   // The room for a statement whose values are of unknown size.
   private static final long GUESS_BYTES_A_KEY = 256 << 10;
@@ -45,53 +47,53 @@ final class QueryLink implements FetchThreads.Link {
   /** A key, and its value's size if an earlier statement has told that, or else -1. */
   private record Wanted(String key, Item item, int sizeBytes) {}
 
-  /** Has no value if that was withheld. */
-  private record Row(String key, @Nullable Value value, int sizeBytes) {}
+  /** Opens one backend's links. Any thread may call it. */
+  static final class Opener implements Callable<FetchThreads.Link> {
+    private final Database database;
+    private final Session session;
+    private final String query;
+    private final Allowance allowance;
+    private volatile boolean warned;
 
-  private final Allowance allowance;
-  private final Connection connection;
-  private final ServerRun run;
-  private final QueryShape shape;
-  private final PreparedStatement statement;
-  private int statementTimeoutMillis;
-
-  private QueryLink(Connection connection, String query, Allowance allowance)
-      throws SQLException, Refusal {
-    this.connection = connection;
-    this.allowance = allowance;
-    Database.requirePrimary(connection);
-    run = Database.run(connection);
-    Database.execute(connection, "SET default_transaction_read_only = on");
-    shape = QueryShape.of(connection, query);
-    // PostgreSQL would plan each small batch afresh, which costs about as much as running it. That
-    // pays only where the keys can rule out partitions.
-    if (shape.relations().stream().noneMatch(QueryShape.Relation::hasChildren)) {
-      Database.execute(connection, "SET plan_cache_mode = force_generic_plan");
+    Opener(Database database, Session session, String query, Allowance allowance) {
+      this.database = database;
+      this.session = session;
+      this.query = query;
+      this.allowance = allowance;
     }
-    String cast = shape.binaryValues() ? "" : "::text";
-    String sql =
-        """
-        SELECT k, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw
-        FROM (SELECT k::text, v%s, pg_typeof(v) = 'bytea'::regtype FROM (%s
-        ) q(k, v) OFFSET 0) r(k, v, raw)
-        """
-            .formatted(cast, query);
-    statement = connection.prepareStatement(sql);
+
+    @Override
+    public QueryLink call() throws SQLException, Refusal {
+      Connection connection = null;
+      try {
+        connection = database.connect();
+        QueryLink link = new QueryLink(this, connection);
+        connection = null;
+        return link;
+      } catch (SQLException e) {
+        throw Database.refusal(e);
+      } finally {
+        Database.closeQuietly(connection);
+      }
+    }
   }
 
-  static QueryLink open(Database database, String query, Allowance allowance)
-      throws SQLException, Refusal {
-    Connection connection = null;
-    try {
-      connection = database.connect();
-      QueryLink link = new QueryLink(connection, query, allowance);
-      connection = null;
-      return link;
-    } catch (SQLException e) {
-      throw Database.refusal(e);
-    } finally {
-      Database.closeQuietly(connection);
-    }
+  private final Opener opener;
+  private final Allowance allowance;
+  private final Connection connection;
+  private final FetchStatement statement;
+
+  private boolean used;
+  private @Nullable Position firstPosition;
+
+  /** Where the feed was when it stopped vouching for this link, or null if it does. */
+  private @Nullable Position unvouchedAt;
+
+  private QueryLink(Opener opener, Connection connection) throws SQLException, Refusal {
+    this.opener = opener;
+    this.allowance = opener.allowance;
+    this.connection = connection;
+    statement = new FetchStatement(connection, opener.session, opener.query);
   }
 
   @Override
@@ -99,7 +101,7 @@ final class QueryLink implements FetchThreads.Link {
     List<Wanted> wanted = new ArrayList<>();
     for (Item item : job.items()) {
       try {
-        wanted.add(new Wanted(shape.keyType().text(item.key()), item, -1));
+        wanted.add(new Wanted(statement.keyType().text(item.key()), item, -1));
       } catch (Refusal e) {
         item.fail(Refusal.reasonFor(e));
       }
@@ -126,7 +128,8 @@ final class QueryLink implements FetchThreads.Link {
     }
     long largestBytes = wanted.stream().mapToLong(Wanted::sizeBytes).max().orElseThrow();
     // The extra eighth lets a value that keeps growing fit.
-    long roomBytes = wanted.size() * Math.min(Value.MAX_BYTES, largestBytes + largestBytes / 8);
+    long valueBytes = Math.min(Value.MAX_BYTES, largestBytes + largestBytes / 8);
+    long roomBytes = wanted.size() * valueBytes * statement.wireBytesPerByte();
     return roomBytes <= MAX_ROOM_BYTES && allowance.tryTake(roomBytes) ? roomBytes : 0;
   }
 
@@ -135,9 +138,11 @@ final class QueryLink implements FetchThreads.Link {
       throws SQLException, Refusal {
     Set<String> keys = new HashSet<>();
     wanted.forEach(each -> keys.add(each.key()));
-    List<Row> rows;
+    FetchStatement.Result result;
     try {
-      rows = query(keys, roomBytes, job.remainingMillis());
+      long valueBytes = roomBytes / keys.size() / statement.wireBytesPerByte();
+      result =
+          statement.run(keys, (int) Math.min(Value.MAX_BYTES, valueBytes), job.remainingMillis());
     } catch (SQLException e) {
       String reason = Refusal.reasonFor(Database.refusal(e));
       String state = String.valueOf(e.getSQLState());
@@ -151,24 +156,24 @@ final class QueryLink implements FetchThreads.Link {
       throw new Refusal(reason);
     }
     Map<String, Row> byKey = new HashMap<>();
-    for (Row row : rows) {
-      if (!keys.contains(row.key())) {
+    for (Row row : result.rows()) {
+      if (!row.matchesKey()) {
         return isolate(wanted, "the query returned another key, or another spelling of this one");
       }
       if (byKey.put(row.key(), row) != null) {
         return isolate(wanted, "the query returned several rows for this key");
       }
     }
-    List<Wanted> withheld = answer(wanted, byKey);
+    List<Wanted> withheld = answer(wanted, byKey, result.server());
     return withheld.isEmpty() ? List.of() : List.of(withheld);
   }
 
   /** Returns the keys whose values did not fit. */
-  private List<Wanted> answer(List<Wanted> wanted, Map<String, Row> rows) {
+  private List<Wanted> answer(List<Wanted> wanted, Map<String, Row> rows, Session.Server server) {
     List<Wanted> withheld = new ArrayList<>();
     for (Wanted each : wanted) {
       Row row = rows.get(each.key());
-      boolean renewable = !straysFrom(each.item().batch().notBefore());
+      boolean renewable = renewable(each.item().batch().notBefore(), server);
       if (row == null) {
         each.item().answer(Value.NOT_FOUND, renewable);
       } else if (row.value() != null) {
@@ -192,46 +197,32 @@ final class QueryLink implements FetchThreads.Link {
     return List.of(wanted.subList(0, half), wanted.subList(half, wanted.size()));
   }
 
-  private List<Row> query(Set<String> keys, long roomBytes, int timeoutMillis)
-      throws SQLException, Refusal {
-    connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
-    if (statementTimeoutMillis > timeoutMillis || statementTimeoutMillis <= timeoutMillis / 2) {
-      statementTimeoutMillis = timeoutMillis - timeoutMillis / 10;
-      // No statement times out while it waits to send, as to a process that is paused or cut off.
-      Database.execute(
-          connection,
-          "SET statement_timeout = %s; SET tcp_user_timeout = %s"
-              .formatted(statementTimeoutMillis, Math.max(GRACE_MILLIS, statementTimeoutMillis)));
+  private boolean renewable(@Nullable Position feed, Session.Server server) {
+    firstPosition = used ? firstPosition : feed;
+    used = true;
+    if (feed == null || !Slot.issued(feed) || server.isFollowedAt(feed)) {
+      unvouchedAt = null;
+      opener.warned = false;
+      return true;
     }
-    statement.setInt(1, (int) Math.min(Value.MAX_BYTES, roomBytes / keys.size()));
-    statement.setArray(2, connection.createArrayOf(shape.keyType().sqlName(), keys.toArray()));
-    // One row too many shows that the query is wrong, and a whole table could fill the heap.
-    statement.setMaxRows(keys.size() + 1);
-    List<Row> rows = new ArrayList<>();
-    try (ResultSet result = statement.executeQuery()) {
-      while (result.next()) {
-        if (result.getBoolean(4) != shape.binaryValues()) {
-          throw new Refusal("the value's type has just changed");
-        }
-        rows.add(read(result));
-      }
+    if (unvouchedAt == null) {
+      unvouchedAt = feed;
+    } else if (!unvouchedAt.equals(feed) && !opener.warned) {
+      opener.warned = true;
+      LOG.warn(
+          "Values from {} last under 2 s, since its feed follows another server, or has other"
+              + " settings than these: {}",
+          opener.database,
+          server.state());
     }
-    return rows;
+    return false;
   }
 
-  private static Row read(ResultSet result) throws SQLException {
-    String key = result.getString(1);
-    byte[] bytes = result.getBytes(2);
-    int sizeBytes = result.getInt(3);
-    if (result.wasNull()) {
-      return new Row(key, Value.NOT_FOUND, 0);
-    }
-    return new Row(key, bytes == null ? null : Value.wrap(bytes), sizeBytes);
-  }
-
+  /** A feed that stands still is down, and then a new connection would do no better. */
   @Override
   public boolean straysFrom(@Nullable Position feed) {
-    return run.isForeign(feed);
+    return statement.hasOldDefaults()
+        || (unvouchedAt != null && !Objects.equals(feed, firstPosition));
   }
 
   @Override

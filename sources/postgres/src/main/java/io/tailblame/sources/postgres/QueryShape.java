@@ -2,74 +2,84 @@ package io.tailblame.sources.postgres;
 
 import io.tailblame.sources.support.Refusal;
 import java.sql.Connection;
-import java.sql.ParameterMetaData;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.sql.Types;
 import java.util.List;
-import org.postgresql.PGResultSetMetaData;
+import java.util.UUID;
+import org.postgresql.core.NativeQuery;
+import org.postgresql.core.Parser;
 
-/**
- * What the server says of a query, without running it.
- *
- * @param keyTable the table that the first column comes straight from, or empty if it is computed
- * @param relations those that the server locks to parse it, which sees through views and row
- *     security
- */
-record QueryShape(
-    KeyType keyType,
-    boolean binaryValues,
-    String keySchema,
-    String keyTable,
-    String keyColumn,
-    List<Relation> relations) {
+/** What the server says of a query's keys and values, without running it. */
+record QueryShape(KeyType keyType, boolean binaryValues) {
   static final String ADVICE =
       "the query must take one array of keys and return a key and a value,"
           + " as in SELECT id, details FROM products WHERE id = ANY(?)";
 
-  /** A table or view that the query reads. The kind is as in {@code pg_class.relkind}. */
-  record Relation(String oid, String name, String kind, boolean hasChildren) {}
+  private static final int TIMEOUT_MILLIS = 10_000;
 
-  /**
-   * The query is parsed, but never planned or run. This is one statement, so that its locks cannot
-   * outlast it: DDL would wait for a process that was paused, and every other reader for the DDL.
-   */
-  private static final String LOCKED =
+  /** The driver could ask this, but not inside our transaction without keeping it open. */
+  private static final String KEY_TYPE =
       """
-      WITH unused AS (SELECT FROM (%s
-      ) q)
-      SELECT c.oid::text, c.oid::regclass::text, c.relkind::text, c.relhassubclass::text
-      FROM pg_locks l JOIN pg_class c ON c.oid = l.relation
-      WHERE l.pid = pg_backend_pid() AND c.relkind IN ('r', 'p', 'v', 'm', 'f', 'S')
-        AND c.relnamespace <> 'pg_catalog'::regnamespace
-      ORDER BY c.oid
+      PREPARE %1$s AS SELECT FROM (%2$s
+      ) q;
+      SELECT typname FROM pg_prepared_statements, pg_type
+      WHERE name = '%1$s' AND typarray = parameter_types[1];
+      DEALLOCATE %1$s
       """;
 
-  static QueryShape of(Connection connection, String sql) throws SQLException, Refusal {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      ParameterMetaData parameters = statement.getParameterMetaData();
-      ResultSetMetaData columns = statement.getMetaData();
-      if (parameters.getParameterCount() != 1
-          || !parameters.getParameterTypeName(1).startsWith("_")
-          || columns == null
-          || columns.getColumnCount() != 2) {
+  static QueryShape of(Connection connection, Session session, String query)
+      throws SQLException, Refusal {
+    KeyType keyType = keyType(connection, session, query);
+    String noKeys = "(NULL::" + keyType.sqlName() + "[])";
+    String sql = "SELECT * FROM (" + replaceParameter(query, noKeys) + "\n) q LIMIT 0";
+    try (PreparedStatement statement = Session.transaction(connection, sql)) {
+      session.run(statement, TIMEOUT_MILLIS);
+      ResultSetMetaData columns = Session.nextResult(statement).getMetaData();
+      if (columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
       }
-      KeyType keyType =
-          KeyType.named(parameters.getParameterTypeName(1).substring(1), "the query's key");
-      Object noKeys = connection.createArrayOf(keyType.sqlName(), new String[0]);
-      PGResultSetMetaData origins = columns.unwrap(PGResultSetMetaData.class);
-      return new QueryShape(
-          keyType,
-          columns.getColumnTypeName(2).equals("bytea"),
-          origins.getBaseSchemaName(1),
-          origins.getBaseTableName(1),
-          origins.getBaseColumnName(1),
-          Database.rows(connection, LOCKED.formatted(sql), noKeys).stream()
-              .map(
-                  row ->
-                      new Relation(row.get(0), row.get(1), row.get(2), row.get(3).equals("true")))
-              .toList());
+      return new QueryShape(keyType, columns.getColumnType(2) == Types.BINARY);
+    }
+  }
+
+  private static KeyType keyType(Connection connection, Session session, String query)
+      throws SQLException, Refusal {
+    String name = "tailblame_" + UUID.randomUUID().toString().replace("-", "");
+    String sql = KEY_TYPE.formatted(name, replaceParameter(query, " $1 "));
+    try (PreparedStatement statement = Session.transaction(connection, sql)) {
+      session.run(statement, TIMEOUT_MILLIS);
+      ResultSet element = Session.nextResult(statement);
+      if (!element.next()) {
+        throw new Refusal(ADVICE);
+      }
+      return KeyType.named(element.getString(1), "the query's key");
+    }
+  }
+
+  /** Returns the query with an expression in place of its one parameter. */
+  static String replaceParameter(String sql, String expression) {
+    if (parameterCount(sql) == 1) {
+      // A question mark in a string or a comment, or a doubled one, is no parameter.
+      for (int at = sql.indexOf('?'); at >= 0; at = sql.indexOf('?', at + 1)) {
+        String replaced = sql.substring(0, at) + expression + sql.substring(at + 1);
+        if (parameterCount(replaced) == 0) {
+          return replaced;
+        }
+      }
+    }
+    throw new IllegalArgumentException(ADVICE);
+  }
+
+  /** Counts as the driver will. Returns -1 unless this is one statement. */
+  private static int parameterCount(String sql) {
+    try {
+      List<NativeQuery> statements = Parser.parseJdbcSql(sql, true, true, true, false, false);
+      return statements.size() == 1 ? statements.get(0).bindPositions.length : -1;
+    } catch (SQLException e) {
+      return -1;
     }
   }
 }

@@ -1,37 +1,32 @@
 package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
-import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
-import java.nio.ByteBuffer;
+import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.UUID;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /**
- * One replication slot's reading of the database's log.
+ * One connection's reading of the database's log: it proves the query, takes a slot, and then
+ * checks in each round that the proof still holds.
  *
- * <p>Each round commits a marker and reads up to it. Commits are streamed in log order, so every
- * write acknowledged before the round is then in hand, even one whose commit did not wait for the
- * disk. A commit can be streamed before queries see it, so it is published only once they do.
- *
- * <p>The slot is temporary, and the server ends a connection that stalls in any state, so no dead
- * or paused reader keeps the log from being recycled. Offsets count as LSNs do, and the epoch names
- * the server's run and the schema, so the positions of two readers can be compared.
+ * <p>A slot outlives its reader only if {@code max_slot_wal_keep_size} keeps it from filling the
+ * disk. Then the feed goes on from where it was after a restart of the relay, or a clean one of
+ * PostgreSQL. Otherwise the slot is temporary, and the server ends a connection that stalls in any
+ * state.
  */
 final class Replication implements Follower.Session {
   private static final String STALL_LIMITS =
@@ -43,150 +38,218 @@ final class Replication implements Follower.Session {
           + " SET default_transaction_isolation = 'read committed';"
           + " SET plan_cache_mode = force_generic_plan";
 
-  private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
-  private static final int MAX_HELD_KEYS = 2 * Commit.MAX_KEYS;
+  private static final String RUN = "SELECT extract(epoch FROM pg_postmaster_start_time())";
+
+  /**
+   * A crash can undo commits that fetches have seen and the stream has not, so it must start a new
+   * epoch. It resets the statistics, which a clean restart keeps.
+   */
+  private static final String LAST_CRASH =
+      "SELECT (version(), extract(epoch FROM stats_reset)) FROM pg_stat_archiver";
+
+  private static final long RELEASE_NANOS = SECONDS.toNanos(12);
+  private static final long SWEEP_EVERY_NANOS = MINUTES.toNanos(10);
+  private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Database database;
   private final Watch watch;
   private final ChangeLog log;
-  private final String slot = "tailblame_" + UUID.randomUUID().toString().replace("-", "");
+  private final Progress progress;
   private @Nullable Connection control;
   private @Nullable Connection replication;
   private @Nullable Reading reading;
+  private List<Slots.State> idleAtLastSweep = List.of();
+  private long nextSweepNanos = Clock.SYSTEM.nanos();
 
-  private record Reading(
-      Schema schema, Position origin, PgOutput decoder, PGReplicationStream stream) {}
+  private record Reading(Proof proof, Slots slots, SlotReader reader, String run) {}
 
-  Replication(Database database, Watch watch, ChangeLog log) {
+  Replication(Database database, Watch watch, ChangeLog log, Progress progress) {
     this.database = database;
     this.watch = watch;
     this.log = log;
+    this.progress = progress;
   }
 
   @Override
   public void start() throws SQLException, Refusal, InterruptedException {
     try {
       control = database.connect();
+      Database.requireDirect(control);
       Database.execute(control, CONTROL_SETTINGS);
-      Schema schema = Schema.inspect(control, watch);
-      long history = Key.of(schema.fingerprint() + new TreeMap<>(schema.keyColumns())).hash();
-      Position origin = Database.run(control).position(history, 0);
+      watch.session().pin(control);
+      Slots slots = new Slots(database, control);
+      Proof proof = prove(control, slots);
+      control.unwrap(PGConnection.class).setPrepareThreshold(1);
 
+      String run = Database.ask(control, RUN);
       replication = database.connectForReplication();
       Database.execute(replication, STALL_LIMITS);
-      if (Database.run(replication).isForeign(origin)) {
+      if (!Database.ask(replication, RUN).equals(run)) {
         throw new Refusal("two connections to this URL reached different servers");
       }
-      LogSequenceNumber start = createSlot(replication);
-      PGReplicationStream stream =
-          replication
-              .unwrap(PGConnection.class)
-              .getReplicationAPI()
-              .replicationStream()
-              .logical()
-              .withSlotName(slot)
-              .withStartPosition(start)
-              .withSlotOption("proto_version", 1)
-              .withSlotOption("publication_names", '"' + watch.publication() + '"')
-              .withSlotOption("messages", true)
-              .withStatusInterval(1, SECONDS)
-              .start();
-      reading = new Reading(schema, origin, new PgOutput(schema.keyColumns(), slot), stream);
-
-      // A commit from just before the slot's start is not streamed, and may not be visible yet.
-      long newer = Long.parseLong(ask("SELECT pg_current_xact_id()::text"));
-      awaitSnapshot(snapshot -> snapshot.xmin() > newer, stream);
-      log.restartAt(new Position(origin.epoch(), origin.offset() + start.asLong()));
+      Slot wanted =
+          Slot.of(
+              watch.toString(),
+              Database.ask(control, "SELECT " + Session.STATE),
+              run,
+              Database.ask(control, LAST_CRASH)
+                  + proof.fingerprint().sums()
+                  + new TreeMap<>(proof.keyColumns()),
+              RANDOM.nextInt());
+      Optional<Slot> left = slotToResume(slots, wanted);
+      SlotReader reader =
+          left.isPresent() ? resume(left.get(), proof, slots, run) : begin(wanted, proof, slots);
+      progress.loss = null;
+      slots.announce(requireNonNull(progress.slot));
+      reading = new Reading(proof, slots, reader, run);
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
   }
 
-  private LogSequenceNumber createSlot(Connection connection) throws SQLException, Refusal {
-    String command =
-        "CREATE_REPLICATION_SLOT " + slot + " TEMPORARY LOGICAL pgoutput NOEXPORT_SNAPSHOT";
-    try {
-      return LogSequenceNumber.valueOf(Database.rows(connection, command).get(0).get(1));
-    } catch (SQLException e) {
-      if ("55P03".equals(e.getSQLState())) {
-        throw new Refusal("the feed cannot start until a long write transaction ends");
-      }
-      throw e;
+  private Proof prove(Connection connection, Slots slots)
+      throws SQLException, Refusal, InterruptedException {
+    if (Database.ask(connection, "SELECT pg_is_in_recovery()").equals("t")) {
+      throw new Refusal(Database.STANDBY);
     }
+    if (!Database.ask(connection, "SHOW wal_level").equals("logical")
+        || connection.getMetaData().getDatabaseMajorVersion() < 14) {
+      throw new Refusal("a feed needs PostgreSQL 14 or later, with wal_level = logical");
+    }
+    Optional<Slots.State> last = awaitRelease(slots);
+    if (progress.loss != null) {
+      slots.drop(last.stream().toList());
+    }
+    Proof proof = progress.refused;
+    if (proof == null || proof.fingerprint().change(connection).isPresent()) {
+      proof = Proof.attempt(connection, watch);
+    }
+    progress.refused = proof.flaw() == null ? null : proof;
+    if (proof.flaw() != null) {
+      throw new Refusal(proof.flaw());
+    }
+    return proof;
+  }
+
+  /** The server may not have noticed yet that the last connection is gone. */
+  private Optional<Slots.State> awaitRelease(Slots slots)
+      throws SQLException, InterruptedException {
+    long giveUpNanos = Clock.SYSTEM.nanos() + RELEASE_NANOS;
+    while (progress.slot != null) {
+      Optional<Slots.State> state = slots.find(progress.slot);
+      if (state.filter(Slots.State::active).isEmpty() || Clock.SYSTEM.nanos() > giveUpNanos) {
+        return state;
+      }
+      Thread.sleep(20);
+    }
+    return Optional.empty();
+  }
+
+  /** Picks an idle slot, our own if it can, and drops this backend's slots that are of no use. */
+  private Optional<Slot> slotToResume(Slots slots, Slot wanted) throws SQLException {
+    List<Slots.State> idle =
+        slots.list().stream()
+            .filter(state -> !state.active() && state.slot().backend() == wanted.backend())
+            .toList();
+    slots.drop(
+        idle.stream().filter(state -> state.lost() || !state.slot().sameProof(wanted)).toList());
+    return idle.stream()
+        .filter(state -> !state.lost() && state.slot().sameProof(wanted) && progress.loss == null)
+        .map(Slots.State::slot)
+        .max(Comparator.comparing(slot -> slot.equals(progress.slot)));
+  }
+
+  /**
+   * A server restored from a snapshot of its disk has the slot, but another history. So the slot
+   * must replay the last commit that we published, or else a marker of this run of the server.
+   */
+  private SlotReader resume(Slot slot, Proof proof, Slots slots, String run)
+      throws SQLException, Refusal, InterruptedException {
+    Commit.Id last = slot.equals(progress.slot) ? progress.lastCommit : null;
+    progress.slot = slot;
+    progress.loss = "the slot could not be shown to hold every change since it was last read";
+    SlotReader reader = reader(slot, proof);
+    if (last == null) {
+      long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
+      log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");
+    }
+    boolean sameHistory =
+        reader.catchUp(
+            "probe",
+            commit -> last == null ? reader.isMarker(commit, run) : commit.id().equals(last));
+    if (!sameHistory) {
+      throw new Refusal(progress.loss);
+    }
+    return reader;
+  }
+
+  private SlotReader begin(Slot wanted, Proof proof, Slots slots)
+      throws SQLException, Refusal, InterruptedException {
+    // Servers keep their entries as they move between relays, if those are in one epoch.
+    Slot slot =
+        slots.list().stream()
+            .filter(state -> state.announced() && state.slot().sameProof(wanted))
+            .map(state -> wanted.inEpochOf(state.slot()))
+            .findFirst()
+            .orElse(wanted);
+    boolean temporary =
+        Database.ask(requireNonNull(control), "SHOW max_slot_wal_keep_size").equals("-1");
+    String reason = requireNonNullElse(progress.loss, whyNoSlotWasLeft(wanted, temporary));
+    progress.slot = slot;
+    progress.lastCommit = null;
+    progress.loss = reason;
+    long startLsn = slots.create(slot, temporary, requireNonNull(replication));
+    SlotReader reader = reader(slot, proof);
+    reader.awaitEarlierCommits();
+    log.restartAt(slot.position(startLsn), reason);
+    return reader;
+  }
+
+  private String whyNoSlotWasLeft(Slot wanted, boolean temporary) {
+    if (progress.slot != null && !progress.slot.sameProof(wanted)) {
+      return "PostgreSQL crashed, failed over or was upgraded, or its catalog changed meanwhile";
+    }
+    return temporary
+        ? "the relay or PostgreSQL restarted, or they lost touch; to keep entries through that,"
+            + " set max_slot_wal_keep_size"
+        : "the feed has a new slot, since none that was left could be read on";
+  }
+
+  private SlotReader reader(Slot slot, Proof proof) throws SQLException {
+    return new SlotReader(
+        requireNonNull(control),
+        requireNonNull(replication),
+        slot,
+        watch.publication(),
+        new PgOutput(proof.keyColumns(), slot.name()),
+        log,
+        progress);
   }
 
   @Override
   public void catchUp() throws SQLException, Refusal, InterruptedException {
     Reading current = requireNonNull(reading);
     try {
-      String fingerprint =
-          ask(
-              "SELECT " + Schema.FINGERPRINT + ", pg_logical_emit_message(true, ?, '')::text",
-              current.schema().relations(),
-              watch.publication(),
-              slot);
-      if (!fingerprint.equals(current.schema().fingerprint())) {
-        throw new Refusal("a watched table or the publication was altered");
+      Optional<String> change = current.proof().fingerprint().change(requireNonNull(control));
+      if (change.isPresent()) {
+        progress.loss = change.get();
+        throw new Refusal(change.get());
       }
-      readToMarker(current);
+      current.reader().catchUp(current.run(), commit -> false);
+      if (Clock.SYSTEM.nanos() - nextSweepNanos >= 0) {
+        sweep(current.slots());
+      }
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
   }
 
-  private void readToMarker(Reading current) throws SQLException, Refusal, InterruptedException {
-    long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
-    List<Commit> held = new ArrayList<>();
-    int heldKeys = 0;
-    while (Clock.SYSTEM.nanos() < giveUpNanos) {
-      ByteBuffer message = current.stream().readPending(); // Waits for up to a millisecond.
-      Commit commit = message == null ? null : current.decoder().read(message);
-      if (commit == null) {
-        continue;
-      }
-      held.add(commit);
-      heldKeys += 1 + commit.keys().size();
-      if (commit.marker() || heldKeys > MAX_HELD_KEYS) {
-        publish(held, current);
-        held.clear();
-        heldKeys = 0;
-      }
-      if (commit.marker()) {
-        return;
-      }
-    }
-    throw new Refusal("the stream has fallen 30 s behind");
-  }
-
-  private void publish(List<Commit> commits, Reading current)
-      throws SQLException, Refusal, InterruptedException {
-    List<Commit> changes =
-        commits.stream().filter(commit -> commit.everything() || !commit.keys().isEmpty()).toList();
-    if (!changes.isEmpty()) {
-      awaitSnapshot(
-          snapshot -> changes.stream().allMatch(commit -> snapshot.sees(commit.xid())),
-          current.stream());
-    }
-    commits.forEach(commit -> commit.publish(log, current.origin()));
-    LogSequenceNumber end = LogSequenceNumber.valueOf(commits.get(commits.size() - 1).endLsn());
-    current.stream().setFlushedLSN(end);
-    current.stream().setAppliedLSN(end);
-  }
-
-  private void awaitSnapshot(Predicate<Snapshot> test, PGReplicationStream stream)
-      throws SQLException, Refusal, InterruptedException {
-    long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
-    while (!test.test(Snapshot.parse(ask("SELECT pg_current_snapshot()::text")))) {
-      if (Clock.SYSTEM.nanos() > giveUpNanos) {
-        throw new Refusal("a transaction has stayed invisible for 30 s");
-      }
-      stream.forceUpdateStatus();
-      Thread.sleep(10);
-    }
-  }
-
-  private String ask(String sql, Object... parameters) throws SQLException {
-    return Database.rows(requireNonNull(control), sql, parameters).get(0).get(0);
+  /** Drops the slots of relays and backends that are gone for good. */
+  private void sweep(Slots slots) throws SQLException {
+    List<Slots.State> idle = slots.list().stream().filter(state -> !state.active()).toList();
+    slots.drop(idle.stream().filter(idleAtLastSweep::contains).toList());
+    idleAtLastSweep = idle;
+    nextSweepNanos = Clock.SYSTEM.nanos() + SWEEP_EVERY_NANOS;
   }
 
   @Override

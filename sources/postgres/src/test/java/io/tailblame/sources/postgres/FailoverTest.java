@@ -18,8 +18,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A name moves to a new primary while the old one still runs. */
+@Execution(ExecutionMode.CONCURRENT)
 class FailoverTest {
   @AutoClose private final ScratchPostgres old = new ScratchPostgres();
   @AutoClose private final ScratchPostgres promoted = new ScratchPostgres();

@@ -18,7 +18,10 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
+@Execution(ExecutionMode.CONCURRENT)
 class FaultTest {
   private static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
 
@@ -65,7 +68,7 @@ class FaultTest {
   void aReaderThatStallsLosesItsSlot() throws Exception {
     Database database = new Database(db.url(), ScratchPostgres.USER, null);
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
-    try (Replication stalled = new Replication(database, Shop.WATCH, log)) {
+    try (Replication stalled = new Replication(database, Shop.WATCH, log, new Progress())) {
       stalled.start();
       assertThat(db.sql(SLOTS)).isEqualTo("1");
       db.sql("INSERT INTO p SELECT i, repeat('x', 1000) FROM generate_series(4, 20000) i");

@@ -14,13 +14,10 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
-import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-@Execution(ExecutionMode.SAME_THREAD)
 class FeedTest {
   @AutoClose private static final ScratchPostgres DB = new ScratchPostgres();
   private final PostgresBackend backend = Shop.reset(DB);
@@ -40,7 +37,6 @@ class FeedTest {
           BEGIN; SAVEPOINT s; DELETE FROM p WHERE id = 1; RELEASE s; COMMIT   | [1]
           ANALYZE p; CREATE TABLE other AS SELECT 1                           | []
           TRUNCATE p                                                          | [(everything)]
-          INSERT INTO p SELECT i FROM generate_series(4, 70000) i             | [(everything)]
           """)
   void namesWhatChanged(String statements, String keys) {
     try (OpenFeed feed = backend.openFeed()) {
@@ -114,10 +110,10 @@ class FeedTest {
       FeedReader.caughtUp(one);
       Changes part = one.changesSince(before).join();
       assertThat(part.more()).isTrue();
-      assertThat(part.keys()).hasSize(Changes.MAX_KEYS);
       assertThat(new FeedReader(two, part.to()).catchUp())
-          .hasSize(20000 - Changes.MAX_KEYS)
-          .doesNotContain(EVERYTHING, "4");
+          .hasSize(20000 - part.keys().size())
+          .doesNotContain(EVERYTHING)
+          .doesNotContainAnyElementsOf(part.keys().stream().map(Object::toString).toList());
     }
   }
 
@@ -146,7 +142,7 @@ class FeedTest {
           ALTER PUBLICATION tailblame SET TABLE p WHERE (id > 1)     | row filter
           ALTER TABLE p REPLICA IDENTITY NOTHING                     | REPLICA IDENTITY FULL
           ALTER TABLE p DROP CONSTRAINT p_pkey, ADD n serial PRIMARY KEY | REPLICA IDENTITY FULL
-          CREATE TABLE child () INHERITS (p)                         | child is not in the
+          CREATE TABLE child () INHERITS (p)                         | ADD TABLE child
           ALTER PUBLICATION tailblame DROP TABLE p; ALTER TABLE p SET UNLOGGED | ordinary logged
           ALTER TABLE p ALTER id TYPE numeric                        | has type numeric
           """)
@@ -161,14 +157,15 @@ class FeedTest {
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
+      quoteCharacter = '`',
       textBlock =
           """
           SELECT id, (SELECT n FROM hidden) FROM p WHERE id = ANY(?) | reads other, which is not
-          SELECT id, v FROM p WHERE id = ANY(?) AND v::date > now()  | uses now()
+          SELECT id, v FROM p WHERE id = ANY(?) AND to_date(v, 'Y') > now()  | calls now()
           SELECT id, v FROM p, today WHERE id = ANY(?) AND v = day   | uses CURRENT_DATE
           SELECT id, "Most (n)"() FROM p WHERE id = ANY(?)           | calls Most (n)()
-          SELECT id + 1, v FROM p WHERE id + 1 = ANY(?)              | must be a watched key column
-          SELECT v, id FROM p WHERE v = ANY(?)                       | must be a watched key column
+          SELECT id + 1, v FROM p WHERE id + 1 = ANY(?)              | whose id may not be the key
+          SELECT v, id FROM p WHERE v = ANY(?)                       | watch it as p: v
           """)
   void aQueryThatTheStreamDoesNotCoverIsRefused(String query, String words) {
     DB.sql(

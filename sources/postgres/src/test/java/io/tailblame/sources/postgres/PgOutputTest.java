@@ -51,8 +51,36 @@ class PgOutputTest {
     Commit commit = transaction(INSERT, KEY_CHANGE, DELETE, MARKER);
 
     assertThat(commit.keys()).containsExactly(Key.of("a"), Key.of("b"), Key.of("c"));
-    assertThat(commit.marker()).isTrue();
-    assertThat(transaction(TRUNCATE).everything()).isTrue();
+    assertThat(commit.marker()).isEqualTo("marker");
+    assertThat(transaction(TRUNCATE).reset()).isEqualTo("items was truncated");
+  }
+
+  @Test
+  void keepsTheKeysOfTransactionsThatComeInPartsApart() {
+    PgOutput decoder = new PgOutput(Map.of(7L, "id"), "marker");
+    String one = "\0\0\0\1";
+    String two = "\0\0\0\2";
+    for (String message :
+        List.of(
+            "S" + one + "\1",
+            "R" + one + RELATION.substring(1),
+            "I" + one + INSERT.substring(1),
+            "E",
+            "S" + two + "\1",
+            "R" + two + KEY_SECOND.substring(1),
+            "I" + two + INSERT.substring(1),
+            "E",
+            "A" + one + "\0\0\0\3", // Only a subtransaction.
+            "A" + two + two,
+            "S" + one + "\0",
+            "D" + one + DELETE.substring(1),
+            "E")) {
+      assertThat(read(decoder, message)).isNull();
+    }
+    assertThat(read(decoder, "c" + one + COMMIT.substring(1)).keys())
+        .containsExactly(Key.of("a"), Key.of("c"));
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> read(decoder, "c" + two + COMMIT.substring(1)));
   }
 
   @Test
@@ -94,7 +122,7 @@ class PgOutputTest {
               String message = new String(input, ISO_8859_1);
               Commit commit = transaction(message, DELETE_ROW);
               boolean keyMoved = message.startsWith("R" + TABLE) && !message.matches(ID_FIRST);
-              if (!commit.everything()) {
+              if (commit.reset() == null) {
                 assertThat(commit.keys()).contains(Key.of(keyMoved ? "d" : "c"));
               }
             });

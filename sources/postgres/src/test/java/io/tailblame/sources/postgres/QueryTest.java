@@ -92,7 +92,10 @@ class QueryTest {
     Database database = new Database(DB.url(), ScratchPostgres.USER, null);
     try (OpenSource source =
         new FetchThreads(
-            "test", "", 1, () -> QueryLink.open(database, query, new Allowance(budget)))) {
+            "test",
+            "",
+            1,
+            new QueryLink.Opener(database, Shop.SESSION, query, new Allowance(budget)))) {
       assertThat(Outcomes.of("900000", "300000", "300001", "0", "2").from(source))
           .containsExactly(
               "failed: " + Allowance.NO_ROOM, "x".repeat(300_000), "x".repeat(300_001), "", "xx");

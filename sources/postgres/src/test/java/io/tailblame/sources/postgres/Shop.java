@@ -6,7 +6,8 @@ import java.util.Map;
 /** The table that the feed's tests follow. */
 final class Shop {
   static final String QUERY = "SELECT id, v FROM p WHERE id = ANY(?)";
-  static final Watch WATCH = new Watch(QUERY, Map.of("p", "id"), "tailblame");
+  static final Session SESSION = new Session("UTC", null, null);
+  static final Watch WATCH = new Watch(QUERY, Map.of("p", "id"), "tailblame", SESSION);
 
   private Shop() {}
 

@@ -22,8 +22,11 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A process that stalls must not keep a lock: DDL would wait for it, and every reader for that. */
+@Execution(ExecutionMode.CONCURRENT)
 class StallTest {
   private static final String LOCKS =
       "SELECT count(*) FROM pg_locks WHERE relation = 'p'::regclass";
@@ -43,7 +46,8 @@ class StallTest {
   void aSourceHoldsNoLockBetweenRequests() throws Exception {
     tap.beforeWrite = () -> locksBetweenRequests.add(db.sql(LOCKS));
     Outcomes batch = Outcomes.of("1");
-    try (QueryLink link = QueryLink.open(database, Shop.QUERY, new Allowance())) {
+    try (QueryLink link =
+        new QueryLink.Opener(database, Shop.SESSION, Shop.QUERY, new Allowance()).call()) {
       link.fetch(Job.of(batch));
     }
     assertThat(batch.await()).containsExactly("old");
@@ -54,7 +58,7 @@ class StallTest {
   void aFeedHoldsNoLockBetweenRequests() throws Exception {
     tap.beforeWrite = () -> locksBetweenRequests.add(db.sql(LOCKS));
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
-    try (Replication feed = new Replication(database, Shop.WATCH, log)) {
+    try (Replication feed = new Replication(database, Shop.WATCH, log, new Progress())) {
       feed.start();
       feed.catchUp();
     }
@@ -87,7 +91,7 @@ class StallTest {
   void aViewThatIsReplacedWhileTheFeedStartsIsLookedAtAgain() throws Exception {
     db.sql("CREATE TABLE unwatched AS TABLE p");
     String query = "SELECT p.id, w.v FROM p JOIN w USING (id) WHERE p.id = ANY(?)";
-    Watch watch = new Watch(query, Shop.WATCH.keyColumns(), Shop.WATCH.publication());
+    Watch watch = new Watch(query, Shop.WATCH.keyColumns(), Shop.WATCH.publication(), Shop.SESSION);
     int[] requestsLeft = {0};
     Runnable replaceOnce =
         () -> {
@@ -106,13 +110,10 @@ class StallTest {
 
   /** Returns whether it passes inspection, and its fingerprint then still holds. */
   private boolean wouldBeFollowed(Watch watch) throws SQLException {
-    try (Connection tapped = database.connect();
-        Connection plain = db.connect()) {
-      Schema schema = Schema.inspect(tapped, watch);
+    try (Connection tapped = database.connect()) {
+      Proof proof = Proof.attempt(tapped, watch);
       tap.beforeWrite = () -> {};
-      String sql = "SELECT " + Schema.FINGERPRINT;
-      return Database.rows(plain, sql, schema.relations(), watch.publication())
-          .equals(List.of(List.of(schema.fingerprint())));
+      return proof.flaw() == null && proof.fingerprint().change(tapped).isEmpty();
     } catch (Refusal e) {
       return false;
     }

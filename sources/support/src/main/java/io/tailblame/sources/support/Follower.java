@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Follower implements OpenFeed {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-  private static final long LOG_BYTES = 32 << 20;
+  private static final long LOG_BYTES = 128 << 20;
   private static final long ROUND_NANOS = MILLISECONDS.toNanos(100);
   private static final long LONGEST_RETRY_MILLIS = 1000;
 

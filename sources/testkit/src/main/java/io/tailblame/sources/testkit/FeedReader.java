@@ -16,6 +16,8 @@ public final class FeedReader {
   /** Stands for every key, when the feed could not go on from where the reader was. */
   public static final String EVERYTHING = "(everything)";
 
+  public static final String FOLLOWED = "(followed)";
+
   private final ChangeFeed feed;
   private @Nullable Position position;
 
@@ -29,6 +31,17 @@ public final class FeedReader {
     FeedReader reader = new FeedReader(feed, null);
     reader.catchUp();
     return reader;
+  }
+
+  /** Waits until a new feed has started, and returns {@link #FOLLOWED} or why it could not. */
+  public static String verdict(ChangeFeed feed) {
+    return eventually()
+        .until(
+            () ->
+                feed.changesSince(null)
+                    .handle((changes, failure) -> failure == null ? FOLLOWED : failure.getMessage())
+                    .join(),
+            verdict -> !verdict.equals("the feed is starting"));
   }
 
   /** Waits until the feed fails for a reason that holds these words. */

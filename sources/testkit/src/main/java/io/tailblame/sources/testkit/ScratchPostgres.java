@@ -23,9 +23,16 @@ public final class ScratchPostgres extends Child {
   private static final boolean ROOT = System.getProperty("user.name").equals("root");
   private static final String NOBODY = "65534";
 
-  private final Path initdb = find("initdb", debianDirectories());
+  private final Path initdb;
 
+  /** Runs the version that is first on the PATH, or else Debian's. */
   public ScratchPostgres() {
+    this(find("initdb", debianDirectories()));
+  }
+
+  /** Runs one of the {@link #installations}. */
+  public ScratchPostgres(Path initdb) {
+    this.initdb = initdb;
     if (ROOT) {
       run(List.of("chown", NOBODY, "."));
     }
@@ -35,6 +42,15 @@ public final class ScratchPostgres extends Child {
             "postgres -D data -c listen_addresses=127.0.0.1 -c unix_socket_directories="
                 + " -c wal_level=logical -c dynamic_shared_memory_type=mmap -p "
                 + port()));
+  }
+
+  /** Returns the usual initdb, and that of version 18 if install-test-tools could install it. */
+  public static List<Path> installations() {
+    Path tools = Path.of(ROOT ? "/opt" : System.getProperty("user.home") + "/.cache", "tailblame");
+    return Stream.of(find("initdb", debianDirectories()), tools.resolve("postgresql-18/bin/initdb"))
+        .filter(Files::isExecutable)
+        .distinct()
+        .toList();
   }
 
   public String url() {
@@ -76,6 +92,17 @@ public final class ScratchPostgres extends Child {
     return certificate;
   }
 
+  /** Stops it as an operator would. {@link #restart} starts it again. */
+  public void shutDown() {
+    run(command("pg_ctl -D data -m fast stop"));
+  }
+
+  /** Copies a directory that is beside {@code data}, or is it, over another. */
+  public void copy(String from, String to) {
+    run(List.of("rm", "-rf", to));
+    run(List.of("cp", "-a", from, to));
+  }
+
   /** Restarts it as a read-only standby, which has no primary to follow. */
   public void restartAsStandby() {
     kill();
@@ -109,10 +136,14 @@ public final class ScratchPostgres extends Child {
   private List<String> command(String line) {
     List<String> command = new ArrayList<>(List.of(line.split(" ", -1)));
     command.set(0, initdb.resolveSibling(command.get(0)).toString());
-    if (ROOT) { // PostgreSQL will not run as root.
-      command.addAll(0, List.of("setpriv", "--reuid", NOBODY, "--regid", NOBODY, "--clear-groups"));
-    }
-    return command;
+    return unprivileged(command);
+  }
+
+  /** Neither PostgreSQL nor PgBouncer will run as root. */
+  static List<String> unprivileged(List<String> command) {
+    List<String> wrapper =
+        List.of("setpriv", "--reuid", NOBODY, "--regid", NOBODY, "--clear-groups");
+    return ROOT ? Stream.concat(wrapper.stream(), command.stream()).toList() : command;
   }
 
   private static Stream<Path> debianDirectories() {

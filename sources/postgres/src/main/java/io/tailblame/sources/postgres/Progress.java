@@ -1,0 +1,18 @@
+package io.tailblame.sources.postgres;
+
+import org.jspecify.annotations.Nullable;
+
+/** What a feed remembers from one connection to the next. For the feed's thread. */
+final class Progress {
+  /** The slot that was read last. */
+  @Nullable Slot slot;
+
+  /** The last commit published from that slot. */
+  Commit.@Nullable Id lastCommit;
+
+  /** Why that slot cannot be read any further, if it cannot. */
+  @Nullable String loss;
+
+  /** The last proof that failed. Each try puts the query's tree in the server's log. */
+  @Nullable Proof refused;
+}

@@ -1,0 +1,140 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.sources.support.Refusal;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * Shows that a query's result depends on nothing but its keys, the rows of its tables, the catalog
+ * and the {@link Session}. Whatever is not listed here is refused, so a feature of a later
+ * PostgreSQL is too.
+ */
+final class Purity {
+  /** The second line has version 14's names for some. */
+  private static final Set<String> PURE_NODES =
+      Set.of(
+          """
+          QUERY RANGETBLENTRY RTEPERMISSIONINFO RANGETBLREF RANGETBLFUNCTION ALIAS TARGETENTRY
+          RTE CASE WHEN ARRAY ROW ROWCOMPARE COALESCE MINMAX COLLATE
+          FROMEXPR JOINEXPR SETOPERATIONSTMT COMMONTABLEEXPR SORTGROUPCLAUSE GROUPINGSET
+          WINDOWCLAUSE VAR CONST PARAM AGGREF GROUPINGFUNC WINDOWFUNC SUBSCRIPTINGREF FUNCEXPR
+          NAMEDARGEXPR OPEXPR DISTINCTEXPR NULLIFEXPR SCALARARRAYOPEXPR BOOLEXPR SUBLINK FIELDSELECT
+          RELABELTYPE COERCEVIAIO ARRAYCOERCEEXPR CONVERTROWTYPEEXPR COLLATEEXPR CASEEXPR CASEWHEN
+          CASETESTEXPR ARRAYEXPR ROWEXPR ROWCOMPAREEXPR COALESCEEXPR MINMAXEXPR SQLVALUEFUNCTION
+          XMLEXPR NULLTEST BOOLEANTEST COERCETODOMAIN JSONCONSTRUCTOREXPR JSONVALUEEXPR JSONFORMAT
+          JSONRETURNING JSONISPREDICATE
+          """
+              .split("\\s"));
+
+  /** These are not IMMUTABLE only because they read settings, or print types, that are watched. */
+  private static final Pattern PURE_STABLE_FUNCTIONS =
+      Pattern.compile(
+          """
+          to_jsonb? | (row|array)_to_json | jsonb?_build_(object|array) | concat(_ws)? | format
+          | jsonb?_(object_)?agg(_unique)?(_strict)?
+          | quote_(literal|nullable) | array_to_string | textanycat | anytextcat | convert_(to|from)
+          | to_(char|date|timestamp|number) | money | numeric | enum_(first|last|range)
+          | date | time | timestamp(tz)? | make_timestamptz | extract | date_(part|trunc|add|subtract)
+          | timestamptz_(pl|mi)_interval | interval_pl_timestamptz | generate_series | overlaps
+          | (date|timestamp(tz)?)_(eq|ne|lt|le|gt|ge)_(date|timestamp(tz)?)
+          """,
+          Pattern.COMMENTS);
+
+  /** Their values are printed, or used, by way of catalog rows that nothing watches. */
+  private static final Pattern CATALOG_TYPES = Pattern.compile("reg.*|aclitem");
+
+  /** Their input can be {@code now}, {@code today} and the like. */
+  private static final Pattern TIME_TYPES = Pattern.compile("date|time(stamp)?(tz)?");
+
+  private static final Pattern QUOTED_CLOCK =
+      Pattern.compile(
+          "(?i)['$][^'$]*?(?<![a-z_])(now|today|tomorrow|yesterday)(?![a-z_])[^'$]*['$]");
+
+  /** The numbers of CURRENT_ROLE, CURRENT_USER and USER. Lower ones read the clock. */
+  private static final Set<Long> CURRENT_USER = Set.of(9L, 10L, 11L);
+
+  private static final String CLOCK_ADVICE =
+      ", so its result changes with no write; return the times, and compare them in the app";
+
+  private Purity() {}
+
+  static void require(Node query, String sql, Catalog catalog) throws Refusal {
+    for (Node node : query.all()) {
+      requirePure(node, catalog);
+      // The parser has already made such a literal a constant. One in a view stays as it was.
+      if (node.is("CONST")
+          && node.number("location") >= 0
+          && catalog.typeHolds(node.number("consttype"), TIME_TYPES)) {
+        refuseClockLiteral(sql);
+      }
+    }
+    for (Catalog.Function function : catalog.functions().values()) {
+      requirePure(function, catalog);
+    }
+    for (Catalog.Type type : catalog.types().values()) {
+      if (type.builtIn() && CATALOG_TYPES.matcher(type.name()).matches()) {
+        throw new Refusal(
+            "the query uses the type %s, which reads the catalog; store the result in a column"
+                .formatted(type.name()));
+      }
+    }
+  }
+
+  private static void refuseClockLiteral(String sql) throws Refusal {
+    var literal = QUOTED_CLOCK.matcher(sql);
+    if (literal.find()) {
+      throw new Refusal("the query uses '" + literal.group(1) + "'" + CLOCK_ADVICE);
+    }
+  }
+
+  private static void requirePure(Node node, Catalog catalog) throws Refusal {
+    if (!PURE_NODES.contains(node.type())) {
+      throw new Refusal(
+          "the query uses a feature (%s) whose inputs cannot be followed; write it without"
+              .formatted(node.type()));
+    }
+    if (node.is("VAR") && node.number("varattno") < 0) {
+      throw new Refusal("the query reads a system column, which can change with no write");
+    }
+    if (node.is("SQLVALUEFUNCTION") && !CURRENT_USER.contains(node.number("op"))) {
+      throw new Refusal(
+          node.number("op") < 9
+              ? "the query uses CURRENT_DATE or the like" + CLOCK_ADVICE
+              : "the query reads the session, as with SESSION_USER; only CURRENT_USER is followed");
+    }
+    if (node.is("COERCEVIAIO") && catalog.typeHolds(node.number("resulttype"), TIME_TYPES)) {
+      throw new Refusal(
+          "the query casts text to a date or time, which reads the clock if the text is 'today';"
+              + " use to_date or to_timestamp");
+    }
+  }
+
+  private static void requirePure(Catalog.Function function, Catalog catalog) throws Refusal {
+    String calls = "the query calls " + function.name() + "()";
+    if (function.builtIn() || function.compiled()) {
+      boolean listed =
+          function.builtIn() && PURE_STABLE_FUNCTIONS.matcher(function.name()).matches();
+      if (!function.immutable() && !listed) {
+        throw new Refusal(
+            calls
+                + ", whose result can change with no write to a watched row; return the columns,"
+                + " and do that part in the app");
+      }
+    } else if (function.body().isEmpty()) {
+      // IMMUTABLE is only its author's word, and is often given to functions that read tables.
+      throw new Refusal(
+          calls
+              + ", whose body cannot be checked; write it out in the query, or define it in SQL"
+              + " with RETURN or BEGIN ATOMIC");
+    }
+    for (List<Node> trees : List.of(function.body(), function.defaults())) {
+      for (Node node : trees.stream().flatMap(tree -> tree.all().stream()).toList()) {
+        requirePure(node, catalog);
+        if (!node.oids("relid").isEmpty()) {
+          throw new Refusal(calls + ", which reads a table; write it out in the query or a view");
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.Position;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replication slot of ours. Its name says what it is for, so that a fetch can tell that its feed
+ * follows this very server, and a restarted relay can take the slot over.
+ *
+ * @param backend a hash of what is watched
+ * @param session a hash of the {@link Session#STATE} that the proof was made in
+ * @param epoch the feed's. Its top bits name the server's run in which this history began, and the
+ *     rest are a hash of the proof.
+ * @param id tells apart the slots of several relays
+ */
+record Slot(int backend, int session, long epoch, int id) {
+  private static final Pattern NAME =
+      Pattern.compile("tailblame_([0-9a-f]{8})_([0-9a-f]{8})_([0-9a-f]{16})_([0-9a-f]{8})");
+  private static final long PROOF_BITS = (1L << 40) - 1;
+
+  /** An offset's top byte tells our positions from those of a feed that an app brings. */
+  private static final long KIND = (long) 'p' << 56;
+
+  /** A large transaction needs many offsets, which must all come after the commit before it. */
+  static final int OFFSETS_PER_LSN = 8;
+
+  static Slot of(String backend, String session, String run, String proof, int id) {
+    long epoch = (hash(run) & ~PROOF_BITS) | (hash(proof) & PROOF_BITS);
+    return new Slot((int) hash(backend), (int) hash(session), epoch, id);
+  }
+
+  static Optional<Slot> parse(String name) {
+    Matcher parts = NAME.matcher(name);
+    if (!parts.matches()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Slot(
+            Integer.parseUnsignedInt(parts.group(1), 16),
+            Integer.parseUnsignedInt(parts.group(2), 16),
+            Long.parseUnsignedLong(parts.group(3), 16),
+            Integer.parseUnsignedInt(parts.group(4), 16)));
+  }
+
+  String name() {
+    return "tailblame_%08x_%08x_%016x_%08x".formatted(backend, session, epoch, id);
+  }
+
+  /** Returns whether both follow one backend under one proof, in whichever run they began. */
+  boolean sameProof(Slot other) {
+    return backend == other.backend
+        && session == other.session
+        && (epoch & PROOF_BITS) == (other.epoch & PROOF_BITS);
+  }
+
+  Slot inEpochOf(Slot other) {
+    return new Slot(backend, session, other.epoch, id);
+  }
+
+  /** Returns the position of a commit that ends here, which is the same for every reader. */
+  Position position(long lsn) {
+    return new Position(epoch, KIND + lsn * OFFSETS_PER_LSN);
+  }
+
+  /** Returns whether the position is one of a PostgreSQL feed. */
+  static boolean issued(@Nullable Position position) {
+    return position != null && position.offset() >>> 56 == KIND >>> 56;
+  }
+
+  /** Returns whether this slot's feed gave the position, and proved the query in this state. */
+  boolean vouchesFor(Position position, String sessionState) {
+    return epoch == position.epoch() && session == (int) hash(sessionState);
+  }
+
+  private static long hash(String text) {
+    return Key.of(text).hash();
+  }
+}

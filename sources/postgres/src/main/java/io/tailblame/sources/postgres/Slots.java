@@ -1,0 +1,98 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.sources.support.Refusal;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.postgresql.replication.LogSequenceNumber;
+
+/** Lists, makes and drops our replication slots in one database. For one thread. */
+final class Slots {
+  private static final String LIST =
+      """
+      SELECT slot_name, active, wal_status = 'lost', confirmed_flush_lsn,
+        EXISTS (SELECT FROM pg_stat_activity WHERE application_name = slot_name)
+      FROM pg_replication_slots WHERE database = current_database() ORDER BY slot_name
+      """;
+
+  /**
+   * A slot as the server has it.
+   *
+   * @param lost whether the server has given up the log that it needs
+   * @param announced whether its reader has shown that it is in the epoch that it names
+   */
+  record State(Slot slot, boolean active, boolean lost, long confirmedLsn, boolean announced) {}
+
+  private final Database database;
+  private final Connection control;
+
+  Slots(Database database, Connection control) {
+    this.database = database;
+    this.control = control;
+  }
+
+  List<State> list() throws SQLException {
+    List<State> states = new ArrayList<>();
+    for (List<String> row : Database.rows(control, LIST)) {
+      Slot.parse(row.get(0))
+          .map(
+              slot ->
+                  new State(
+                      slot,
+                      row.get(1).equals("t"),
+                      row.get(2).equals("t"),
+                      LogSequenceNumber.valueOf(row.get(3)).asLong(),
+                      row.get(4).equals("t")))
+          .ifPresent(states::add);
+    }
+    return states;
+  }
+
+  Optional<State> find(Slot slot) throws SQLException {
+    return list().stream().filter(state -> state.slot().equals(slot)).findFirst();
+  }
+
+  /** Lets other relays join this slot's epoch. */
+  void announce(Slot slot) throws SQLException {
+    Database.rows(control, "SELECT set_config('application_name', ?, false)", slot.name());
+  }
+
+  /** Returns where the new slot starts. A temporary one goes with the replication connection. */
+  long create(Slot slot, boolean temporary, Connection replication) throws SQLException, Refusal {
+    String command =
+        "CREATE_REPLICATION_SLOT %s %s LOGICAL pgoutput NOEXPORT_SNAPSHOT"
+            .formatted(slot.name(), temporary ? "TEMPORARY" : "");
+    try {
+      return LogSequenceNumber.valueOf(Database.rows(replication, command).get(0).get(1)).asLong();
+    } catch (SQLException e) {
+      if ("55P03".equals(e.getSQLState())) {
+        throw new Refusal("the feed cannot start until a long write transaction ends");
+      }
+      if ("53400".equals(e.getSQLState())) { // All are in use, so make room for the next try.
+        drop(list().stream().filter(state -> !state.active()).limit(1).toList());
+      }
+      throw e;
+    }
+  }
+
+  /** Drops those that no reader has taken up in the meantime. */
+  void drop(List<State> unused) throws SQLException {
+    if (unused.isEmpty()) {
+      return;
+    }
+    try (Connection replication = database.connectForReplication()) {
+      for (State state : unused) {
+        try {
+          Database.execute(replication, "DROP_REPLICATION_SLOT " + state.slot().name());
+        } catch (SQLException e) {
+          boolean takenOrGone = List.of("55006", "42704").contains(String.valueOf(e.getSQLState()));
+          if (!takenOrGone) {
+            throw e;
+          }
+        }
+      }
+    }
+  }
+}

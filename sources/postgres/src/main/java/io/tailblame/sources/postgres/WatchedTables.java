@@ -1,0 +1,216 @@
+package io.tailblame.sources.postgres;
+
+import io.tailblame.sources.support.Refusal;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Shows that the stream names the key of every changed row of the watched tables. Where it would
+ * not, the refusal lists the statements to run, in an order that never fails the app's own writes.
+ */
+final class WatchedTables {
+  private static final String FAMILY =
+      """
+      WITH RECURSIVE family(oid) AS (
+        SELECT ?::text::regclass::oid
+        UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = family.oid)
+      SELECT oid FROM family
+      """;
+
+  /** Columns that later versions added are read by way of JSON. */
+  private static final String TABLE =
+      """
+      WITH RECURSIVE p AS (SELECT ?::oid AS rel, ?::text AS col, ?::text AS pub),
+      key AS (SELECT a.* FROM p, pg_attribute a WHERE attrelid = rel AND attnum > 0
+        AND attname = CASE WHEN col <> '*' THEN (parse_ident(col))[1] END),
+      key_type(oid) AS (SELECT atttypid FROM key UNION
+        SELECT typbasetype FROM pg_type t JOIN key_type USING (oid) WHERE typtype = 'd'),
+      published AS (SELECT pubname, to_jsonb(pt) AS how
+        FROM p, pg_publication_tables pt, pg_class c, pg_namespace n
+        WHERE n.oid = relnamespace AND nspname = schemaname AND relname = tablename
+          AND (c.oid = rel OR c.oid IN (SELECT pg_partition_ancestors(rel))))
+      SELECT c.oid::regclass, key.attname, key.attnum,
+        (SELECT typname FROM key_type JOIN pg_type USING (oid) WHERE typtype <> 'd'),
+        CASE
+          WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR c.oid < 16384
+            THEN 'is not an ordinary logged table, so its changes cannot be followed'
+          WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid) THEN ?
+          WHEN EXISTS (SELECT FROM published WHERE pubname = pub AND how ->> 'rowfilter' <> '')
+            THEN 'is published with a row filter, which would hide changes; remove it'
+          WHEN col = '*' THEN NULL
+          WHEN key.attname IS NULL THEN format('has no column %s', col)
+          WHEN key.attgenerated <> '' THEN 'has a generated key column, which is not replicated'
+          WHEN NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = key.attcollation)
+            THEN 'has a key column whose collation gives one key several spellings'
+        END,
+        relkind = 'p' OR EXISTS (SELECT FROM published WHERE pubname = pub),
+        relhassubclass,
+        relreplident = 'f',
+        (SELECT (indkey::int2[])[0 : indnkeyatts - 1] FROM pg_index
+          WHERE indrelid = c.oid AND indisvalid AND indimmediate
+            AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),
+        ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''
+          AND NOT attisdropped AND current_setting('server_version_num')::int >= 180000),
+        EXISTS (SELECT FROM pg_publication_rel r WHERE to_jsonb(r) ->> 'prattrs' IS NOT NULL
+          AND (prrelid = c.oid OR prrelid IN (SELECT pg_partition_ancestors(c.oid)))),
+        relkind = 'p'
+      FROM p JOIN pg_class c ON c.oid = rel LEFT JOIN key ON true
+      """;
+
+  /** The column that a table is watched by, as the stream names it. Its number is 0 for "*". */
+  record KeyColumn(String name, long number) {}
+
+  /**
+   * What the catalog says of one watched table.
+   *
+   * @param identity the columns of the index that is its replica identity, if it has one
+   * @param generated the columns that version 18 and later do not allow in a replica identity
+   */
+  private record Table(
+      String name,
+      KeyColumn key,
+      String keyType,
+      String problem,
+      boolean published,
+      boolean hasChildren,
+      boolean identityIsFull,
+      List<Long> identity,
+      List<Long> generated,
+      boolean hasColumnList,
+      boolean partitioned) {
+    static Table of(List<String> row) {
+      return new Table(
+          row.get(0),
+          row.get(1).isEmpty()
+              ? new KeyColumn(PostgresBackend.EVERY_KEY, 0)
+              : new KeyColumn(row.get(1), Long.parseLong(row.get(2))),
+          row.get(3),
+          row.get(4),
+          row.get(5).equals("t"),
+          row.get(6).equals("t"),
+          row.get(7).equals("t"),
+          Database.numbers(row.get(8)),
+          Database.numbers(row.get(9)),
+          row.get(10).equals("t"),
+          row.get(11).equals("t"));
+    }
+
+    /** An update of a published table fails unless it has a replica identity that can be sent. */
+    boolean canBePublished() {
+      return identityIsFull
+          ? generated.isEmpty()
+          : !identity.isEmpty() && identity.stream().noneMatch(generated::contains);
+    }
+
+    boolean namesItsKey() {
+      return key.number() == 0 || identityIsFull || identity.contains(key.number());
+    }
+  }
+
+  private WatchedTables() {}
+
+  /** Returns each watched column as it was written, by table, with partitions and children. */
+  static Map<Long, String> resolve(Connection connection, Watch watch)
+      throws SQLException, Refusal {
+    Map<Long, String> columns = new TreeMap<>();
+    for (Map.Entry<String, String> table : watch.keyColumns().entrySet()) {
+      for (List<String> member : Database.rows(connection, FAMILY, table.getKey())) {
+        if (columns.put(Long.valueOf(member.get(0)), table.getValue()) != null) {
+          throw new Refusal(table.getKey() + " is watched twice, perhaps as a partition");
+        }
+      }
+    }
+    return columns;
+  }
+
+  static Map<Long, KeyColumn> require(
+      Connection connection, Map<Long, String> watched, String publication)
+      throws SQLException, Refusal {
+    List<String> problems = new ArrayList<>();
+    List<String> steps = new ArrayList<>();
+    List<String> unpublished = new ArrayList<>();
+    Map<Long, KeyColumn> keyColumns = new HashMap<>();
+    boolean exists = publicationExists(connection, publication);
+    for (Map.Entry<Long, String> each : watched.entrySet()) {
+      Table table =
+          Table.of(
+              Database.rows(
+                      connection,
+                      TABLE,
+                      each.getKey(),
+                      each.getValue(),
+                      publication,
+                      Database.SUBSCRIBED)
+                  .get(0));
+      requireFollowable(table);
+      keyColumns.put(each.getKey(), table.key());
+      if (table.partitioned()) {
+        continue; // It has no rows of its own.
+      }
+      if (!table.namesItsKey() || (!table.published() && !table.canBePublished())) {
+        problems.add(table.name() + " would not say which row an update or delete is of");
+        steps.add(identityStep(table));
+      }
+      if (!table.published()) {
+        problems.add(table.name() + " is not in the publication");
+        unpublished.add((table.hasChildren() ? "ONLY " : "") + table.name());
+      }
+    }
+    if (!exists && unpublished.isEmpty()) {
+      throw new Refusal("there is no publication; run CREATE PUBLICATION \"" + publication + '"');
+    }
+    if (!unpublished.isEmpty()) {
+      steps.add(
+          (exists
+                  ? "ALTER PUBLICATION \"%s\" ADD TABLE %s"
+                  : "CREATE PUBLICATION \"%s\" FOR TABLE %s")
+              .formatted(publication, String.join(", ", unpublished)));
+    }
+    if (!steps.isEmpty()) {
+      throw new Refusal(problems.get(0) + "; run " + String.join("; ", steps));
+    }
+    return keyColumns;
+  }
+
+  private static void requireFollowable(Table table) throws Refusal {
+    if (!table.problem().isEmpty()) {
+      throw new Refusal(table.name() + " " + table.problem());
+    }
+    if (table.key().number() != 0) {
+      KeyType.named(table.keyType(), table.name() + "." + table.key().name());
+    }
+  }
+
+  private static String identityStep(Table table) throws Refusal {
+    if (table.generated().isEmpty() && !table.hasColumnList()) {
+      return "ALTER TABLE " + table.name() + " REPLICA IDENTITY FULL";
+    }
+    throw new Refusal(
+        ("%s needs a replica identity%s, and a full one would fail its updates, since it has %s;"
+                + " give it a unique index on NOT NULL columns that are published and not"
+                + " generated, and make that its REPLICA IDENTITY USING INDEX")
+            .formatted(
+                table.name(),
+                table.key().number() == 0 ? "" : " that holds " + table.key().name(),
+                table.hasColumnList() ? "a column list in a publication" : "a generated column"));
+  }
+
+  private static boolean publicationExists(Connection connection, String name)
+      throws SQLException, Refusal {
+    String sql =
+        "SELECT pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot"
+            + " FROM pg_publication WHERE pubname = ?";
+    List<List<String>> found = Database.rows(connection, sql, name);
+    if (!found.isEmpty() && !found.get(0).get(0).equals("t")) {
+      throw new Refusal(
+          "the publication would hide changes; it must publish insert, update, delete and"
+              + " truncate, without publish_via_partition_root");
+    }
+    return !found.isEmpty();
+  }
+}

@@ -1,0 +1,160 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static io.tailblame.sources.testkit.FeedReader.FOLLOWED;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Changes that the stream does not carry. */
+class CatalogTest extends EachVersion {
+  @BeforeEach
+  void makeTheTables() {
+    Store.reset(db);
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "catalog-changes.txt", delimiterString = " # ", quoteCharacter = '`')
+  void aChangeOfMeaningDropsEntriesAndOpenConnectionsFollowIt(
+      String setUp, String table, String value, String change, String after) {
+    db.sql(setUp);
+    String query = "SELECT id, %s FROM %s WHERE id = ANY(?)".formatted(value, table);
+    PostgresBackend backend = Store.backend(db, query, table + ":id").user("reader");
+    try (OpenFeed feed = backend.openFeed();
+        OpenSource source = backend.connections(1).openSource()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      assertThat(Outcomes.of("1").from(source).get(0)).doesNotContain(after, "failed");
+      db.sql(change);
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+      assertThat(Outcomes.of("1").from(source).get(0)).contains(after);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          TABLES IN SCHEMA public | p   | ALTER PUBLICATION tailblame SET TABLES IN SCHEMA live
+          TABLE offers            | low | ALTER PUBLICATION tailblame SET TABLE cats
+          TABLE offers            | low | ALTER TABLE offers DETACH PARTITION low
+          TABLES IN SCHEMA public | live.far | ALTER TABLE offers SET SCHEMA live
+          """)
+  void aTableThatLeavesThePublicationIndirectlyStopsTheFeed(
+      String published, String table, String change) {
+    assumeTrue(version() >= 15);
+    db.sql(
+        "CREATE SCHEMA live; CREATE TABLE live.far PARTITION OF offers DEFAULT;"
+            + " ALTER PUBLICATION tailblame SET "
+            + published);
+    String query = "SELECT id, id FROM " + table + " WHERE id = ANY(?)";
+    try (OpenFeed feed = Store.backend(db, query, table + ":id").openFeed()) {
+      FeedReader.caughtUp(feed);
+      db.sql(change);
+      FeedReader.awaitRefusal(feed, "is not in the publication");
+    }
+  }
+
+  @Test
+  void everydayUpkeepDropsNothing() {
+    String query = "SELECT id, quoted(m::text) FROM p WHERE id = ANY(?)";
+    try (OpenFeed feed = Store.backend(db, query, "p:id").user("reader").openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("VACUUM (FREEZE, ANALYZE)");
+      db.sql(
+          """
+          CREATE INDEX ON p (v); CREATE TEMP TABLE p (); CREATE SCHEMA live; CREATE TABLE live.p ();
+          ALTER TABLE cats ADD n int; GRANT gold TO outer_gold; ALTER ROLE reader PASSWORD 'new';
+          CREATE FUNCTION other() RETURNS int RETURN 1; ALTER PUBLICATION tailblame DROP TABLE tags
+          """);
+      assertThat(reader.catchUp()).isEmpty();
+    }
+  }
+
+  @Test
+  void aResetNamesItsCause() {
+    try (OpenFeed feed =
+        Store.backend(db, "SELECT id, m FROM p WHERE id = ANY(?)", "p:id").openFeed()) {
+      assertThat(reasonFor("TRUNCATE p", feed)).containsAnyOf("p was truncated", "relation p");
+      assertThat(reasonFor("ALTER TYPE mood ADD VALUE 'meh'", feed)).endsWith("an enum");
+    }
+  }
+
+  private String reasonFor(String change, OpenFeed feed) {
+    Position before = FeedReader.caughtUp(feed).position();
+    db.sql(change);
+    FeedReader.caughtUp(feed);
+    return feed.changesSince(before).join().reason();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE TABLE t (id int, n int)                                               | *
+          CREATE TABLE t (id int PRIMARY KEY DEFERRABLE, n int)                        | id
+          CREATE TABLE t (id int, n int); DROP PUBLICATION tailblame                   | id
+          CREATE TABLE t (id int PRIMARY KEY, n int); CREATE TABLE kid () INHERITS (t) | id
+          CREATE TABLE t (id int, n int PRIMARY KEY, g int GENERATED ALWAYS AS (n) STORED) | id
+          CREATE TABLE t (id int, n int, g int GENERATED ALWAYS AS (n) STORED)         | *
+          CREATE TABLE t (id int, n int PRIMARY KEY); CREATE PUBLICATION other FOR TABLE t (n) | id
+          """)
+  void followingTheAdviceNeverFailsTheAppsWrites(String setUp, String column) {
+    assumeTrue(version() >= 15);
+    db.sql(setUp + "; INSERT INTO t VALUES (1, 1)");
+    PostgresBackend backend =
+        Store.backend(db, "SELECT id, n FROM t WHERE id = ANY(?)", "t:" + column);
+    for (String advice = verdict(backend); !advice.equals(FOLLOWED); advice = verdict(backend)) {
+      String steps =
+          advice.contains("USING INDEX")
+              ? "ALTER TABLE t ALTER id SET NOT NULL, ALTER n SET NOT NULL;"
+                  + " CREATE UNIQUE INDEX i ON t (id, n); DROP PUBLICATION IF EXISTS other;"
+                  + " ALTER TABLE t REPLICA IDENTITY USING INDEX i"
+              : advice.substring(advice.indexOf("; run ") + 6);
+      for (String step : steps.split(";", -1)) {
+        db.sql(step);
+        db.sql("UPDATE t SET n = n + 1");
+      }
+    }
+    assertThat(Integer.parseInt(db.sql("SELECT n FROM t"))).isGreaterThan(1);
+  }
+
+  private static String verdict(PostgresBackend backend) {
+    try (OpenFeed feed = backend.openFeed()) {
+      return FeedReader.verdict(feed);
+    }
+  }
+
+  @Test
+  void aSubscriberIsRefusedAtAnyTime() {
+    PostgresBackend backend =
+        Store.backend(db, "SELECT id, name FROM cats WHERE id = ANY(?)", "cats:id");
+    try (OpenFeed feed = backend.openFeed();
+        OpenSource source = backend.openSource()) {
+      FeedReader.caughtUp(feed);
+      assertThat(Outcomes.of("1").from(source)).containsExactly("toys");
+      db.sql("CREATE PUBLICATION other FOR TABLE cats");
+      db.sql(
+          ("CREATE SUBSCRIPTION s CONNECTION 'host=127.0.0.1 port=%s user=postgres' PUBLICATION other"
+                  + " WITH (enabled = false, create_slot = false, slot_name = NONE)")
+              .formatted(db.port()));
+      FeedReader.awaitRefusal(feed, "cats is filled by a subscription");
+      eventually()
+          .until(() -> Outcomes.of("1").from(source).get(0), v -> v.contains("a subscription"));
+    } finally {
+      db.sql("DROP SUBSCRIPTION IF EXISTS s");
+    }
+  }
+}

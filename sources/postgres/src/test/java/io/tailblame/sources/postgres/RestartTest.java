@@ -1,0 +1,186 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What does not change is kept through restarts and large transactions, if that can be shown. */
+class RestartTest extends EachVersion {
+  private static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
+
+  @BeforeEach
+  void boundTheLog() {
+    awaitIdleSlots();
+    db.sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
+    Shop.reset(db);
+    set("max_slot_wal_keep_size", "1GB");
+  }
+
+  @Test
+  void aNewRelayNamesWhatChangedWhileThereWasNone() {
+    Position before = followAndStop();
+    db.sql("DELETE FROM p WHERE id = 2");
+    try (OpenSource source = backend().openSource()) {
+      assertThat(Outcomes.of("1").after(before).from(source)).containsExactly("expiring: old");
+      try (OpenFeed second = backend().openFeed()) {
+        assertThat(new FeedReader(second, before).catchUp()).containsExactly("2");
+        assertThat(Outcomes.of("1").after(before).from(source)).containsExactly("old");
+        assertThat(db.sql(SLOTS)).isEqualTo("1");
+      }
+    }
+  }
+
+  @Test
+  void aCleanRestartOfPostgresKeepsTheEpochForEveryRelay() {
+    try (OpenFeed feed = backend().openFeed();
+        OpenSource source = backend().openSource()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.shutDown();
+      db.restart();
+      db.sql("DELETE FROM p WHERE id = 2");
+      assertThat(reader.catchUp()).containsExactly("2");
+      Position after = requireNonNull(reader.position());
+      assertThat(Outcomes.of("1").after(after).from(source)).containsExactly("old");
+      try (OpenFeed later = backend().openFeed()) {
+        assertThat(requireNonNull(FeedReader.caughtUp(later).position()).epoch())
+            .isEqualTo(after.epoch());
+      }
+    }
+  }
+
+  @Test
+  void aCrashStartsAfreshSinceItMayUndoWhatWasRead() {
+    try (OpenFeed feed = backend().openFeed()) {
+      Position before = FeedReader.caughtUp(feed).position();
+      db.restart();
+      FeedReader.caughtUp(feed);
+      assertThat(feed.changesSince(before).join().reason()).contains("crashed");
+      assertThat(db.sql(SLOTS)).isEqualTo("1");
+    }
+  }
+
+  @Test
+  void aServerRestoredFromACopyOfItsDiskStartsAfresh() {
+    try (OpenFeed feed = backend().openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.shutDown();
+      db.copy("data", "snapshot");
+      db.restart();
+      db.sql("UPDATE p SET v = 'to be lost' WHERE id = 1");
+      assertThat(reader.catchUp()).containsExactly("1");
+      db.shutDown();
+      db.copy("snapshot", "data");
+      db.restart();
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aNewRelayDoesNotTrustASlotFromAnEarlierRunOfPostgres() {
+    Position before = followAndStop();
+    db.shutDown();
+    db.restart();
+    assertStartsAfresh(before);
+  }
+
+  @Test
+  void aChangeOfTheCatalogWhileNoRelayRanStartsAfresh() {
+    Position before = followAndStop();
+    db.sql("ALTER TABLE p ALTER v TYPE text USING 'new'");
+    assertStartsAfresh(before);
+  }
+
+  @Test
+  void aSlotThatPassedTheLimitIsReplaced() {
+    Position before = followAndStop();
+    set("max_slot_wal_keep_size", "1MB");
+    eventually()
+        .until(
+            () -> {
+              db.sql("DELETE FROM p; SELECT pg_switch_wal()");
+              db.sql("CHECKPOINT");
+              return db.sql(SLOTS + " WHERE wal_status = 'lost'").equals("1");
+            });
+    assertStartsAfresh(before);
+  }
+
+  @Test
+  void noSlotOutlivesItsRelayOnceTheLimitIsLifted() {
+    try (OpenFeed feed = backend().openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      set("max_slot_wal_keep_size", "-1");
+      eventually().until(() -> reader.catchUp().contains(EVERYTHING));
+    }
+    eventually().until(() -> db.sql(SLOTS).equals("0"));
+  }
+
+  @Test
+  void aLargeTransactionNamesItsKeys() {
+    try (OpenFeed feed = backend().openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("INSERT INTO p SELECT i FROM generate_series(4, 70003) i");
+      assertThat(reader.catchUp()).hasSize(70_000).doesNotContain(EVERYTHING, "1");
+    }
+  }
+
+  @Test
+  void aBulkLoadIsReadAsItRunsAndNotSetAside() throws SQLException {
+    set("logical_decoding_work_mem", "64kB");
+    try (OpenFeed feed = backend().openFeed();
+        Connection loader = db.connect()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      String load = "INSERT INTO other SELECT generate_series(1, 20000);";
+      Database.execute(loader, "CREATE TABLE other (n int)");
+      Database.execute(loader, "BEGIN; DELETE FROM p WHERE id = 1;" + load + "SAVEPOINT s;" + load);
+      db.sql("BEGIN; DELETE FROM p WHERE id = 3;" + load + "ROLLBACK");
+      assertThat(reader.catchUp()).isEmpty();
+      Database.execute(loader, "ROLLBACK TO s; DELETE FROM p WHERE id = 2; COMMIT");
+      assertThat(reader.catchUp()).containsExactly("1", "2");
+      eventually()
+          .until(() -> db.sql("SELECT stream_txns > 0 FROM pg_stat_replication_slots").equals("t"));
+    } finally {
+      set("logical_decoding_work_mem", "64MB");
+    }
+  }
+
+  private PostgresBackend backend() {
+    return Store.backend(db, Shop.QUERY, "p:id");
+  }
+
+  private Position followAndStop() {
+    Position position;
+    try (OpenFeed feed = backend().openFeed()) {
+      position = requireNonNull(FeedReader.caughtUp(feed).position());
+    }
+    awaitIdleSlots();
+    return position;
+  }
+
+  private void assertStartsAfresh(Position before) {
+    try (OpenFeed feed = backend().openFeed()) {
+      assertThat(new FeedReader(feed, before).catchUp()).contains(EVERYTHING);
+      assertThat(db.sql(SLOTS)).isEqualTo("1");
+    }
+  }
+
+  private void awaitIdleSlots() {
+    eventually().until(() -> db.sql(SLOTS + " WHERE active").equals("0"));
+  }
+
+  private void set(String setting, String value) {
+    db.sql("ALTER SYSTEM SET " + setting + " = '" + value + "'");
+    db.sql("SELECT pg_reload_conf()");
+    eventually().until(() -> db.sql("SHOW " + setting).equals(value));
+  }
+}
