@@ -14,18 +14,26 @@ import io.tailblame.internal.stats.Counter;
  * late. The budget is steered so that few of the fetches that are sent miss the goal, and ends once
  * it holds nothing back.
  *
- * <p>Holding fetches back from a backend that is merely slow would only fail them, and latencies
- * alone cannot tell a flat delay from a queue. So a budget starts only when many misses are failing
- * already, which a queue that keeps growing soon brings about. It never goes below what the backend
- * has had in flight with no queue. And if a cut leaves the latency as it was, or answers are late
- * with nothing left to cut, that latency is taken as the backend's own, and the budget grows until
- * it rises.
+ * <p>Holding fetches back from a backend that is merely slow would only fail them, and one round of
+ * latencies cannot tell a flat delay from a queue. But a delay comes in one step, while a queue
+ * builds. So a budget starts when latencies are bunched, late and still rising, or when many misses
+ * are failing already. It never goes below what the backend has had in flight with no queue. And if
+ * a cut leaves the latency as it was, or answers are late with nothing left to cut, that latency is
+ * taken as the backend's own, and the budget grows until it rises.
  */
 final class FetchBudgetController {
   /** It starts when this part of the misses fail twice in a row, and most answers are late. */
   private static final double LOSING = 0.25;
 
   private static final double MOST = 0.5;
+
+  /** It also starts when a queue has raised the median by this factor, and made this part late. */
+  private static final double BUILT = 1.25;
+
+  private static final double BUILT_LATE = 0.15;
+
+  /** A median this many times the usual one begins a spell. */
+  private static final double RAISED = 2;
 
   /** The part that may miss the goal. More may when many are held back, to keep workers busy. */
   private static final double LATE = 0.03;
@@ -91,6 +99,9 @@ final class FetchBudgetController {
   private double pacedSeconds;
   private double idleSeconds;
 
+  /** The lowest median of the present spell, or infinity if there is none. */
+  private double spellNanos = Double.POSITIVE_INFINITY;
+
   /** The load before the present run of cuts. */
   private Load uncut = new Load(0, 0, 0, 0);
 
@@ -121,10 +132,11 @@ final class FetchBudgetController {
     double room = room(fetches, load, budget > 0 ? load.heldPart : 0);
     double each = load.inFlight / fleet.serversKnown();
     boolean late = fetches.perSecondOver(goalNanos) > MOST * fetches.perSecond();
+    boolean building = isBuilding(fetches);
     if (budget == 0) {
       uncut = load;
       boolean queued = late && (speed.isQueueing() || load.isFailing());
-      return losing && wasLosing && queued && room < 1 ? each * room : 0;
+      return (building || (losing && wasLosing && queued)) && room < 1 ? each * room : 0;
     }
     boolean yetToBite =
         load.isFailing() && each * (1 + load.failedPerAnswer) * TELLING_CUT > budget;
@@ -143,6 +155,16 @@ final class FetchBudgetController {
       return undone;
     }
     return steer(budget, load, room, each);
+  }
+
+  /** Takes a round's latencies, and returns whether a queue has built up over several rounds. */
+  private boolean isBuilding(Latencies fetches) {
+    double medianNanos = fetches.quantileNanos(0.5);
+    boolean raised = medianNanos > RAISED * speed.usualNanos();
+    spellNanos = raised ? Math.min(spellNanos, medianNanos) : Double.POSITIVE_INFINITY;
+    return speed.isQueueing()
+        && medianNanos > BUILT * spellNanos
+        && fetches.perSecondOver(goalNanos) > BUILT_LATE * fetches.perSecond();
   }
 
   /** A backend that was still slowing down can make a cut look vain. Undoing it shows the queue. */

@@ -102,6 +102,24 @@ class FetchBudgetControllerTest {
   }
 
   @Test
+  void aQueueThatIsBuildingGetsABudgetBeforeAnyLookupFails() {
+    run(30).networkSeconds = 0.06;
+    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
+    networkSeconds = 0.18;
+
+    assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
+  }
+
+  @Test
+  void aDelayThatBuildsLikeAQueueIsSoonLeftAlone() {
+    run(30).networkSeconds = 0.06;
+    run(1).networkSeconds = 0.18;
+
+    assertThat(run(10).heldPart).isLessThan(0.15);
+    assertThat(run(300).heldPart).isZero();
+  }
+
+  @Test
   void oneBadSecondStartsNothing() {
     run(30).networkSeconds = 0.6;
     run(1).networkSeconds = 0.2;
