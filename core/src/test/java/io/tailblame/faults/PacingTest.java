@@ -4,6 +4,7 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
@@ -78,6 +79,24 @@ class PacingTest {
 
     assertThat(server.read(origin, "hot")).matches(PacingTest::isQuick);
     assertThat(first.content).isEqualTo("v0");
+  }
+
+  @Test
+  void aPeersRepeatedAsksDoNotTakeTheTurnsOfFreshOnes() {
+    Server asker = cell.start("b", settings -> settings);
+    cell.join();
+    List<Read> reads = new ArrayList<>();
+    while (reads.size() < 500) {
+      String key = "k" + keys++;
+      if (server.pool.isHome(Key.of(key))) {
+        limit(1);
+        reads.addAll(asker.send(origin, key));
+        time.pass(20 * MS);
+      }
+    }
+
+    assertThat(server.fetches).isBetween(190, 210);
+    assertThat(reads).filteredOn(PacingTest::isQuick).hasSizeGreaterThan(185);
   }
 
   @Test

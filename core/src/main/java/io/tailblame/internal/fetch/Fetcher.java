@@ -97,7 +97,12 @@ public final class Fetcher {
       dispatch.fail(waiter, new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
       return;
     }
+    boolean late =
+        flight.stage == Stage.QUEUED && flight.waiters.stream().anyMatch(waiter::repeats);
     flight.waiters.add(waiter);
+    if (late) {
+      return; // Its page is slow already, so it must not take the turn of one that could be quick.
+    }
     if (flight.stage == Stage.QUEUED) {
       // It starts afresh, or a hot key would sink under newer ones and fail every lookup.
       queued.remove(flight);

@@ -132,6 +132,15 @@ final class PeerServer {
       this.index = index;
     }
 
+    /** A peer asks again after two fifths of the deadline. Anything much sooner is a new page. */
+    @Override
+    public boolean repeats(Waiter earlier) {
+      long deadlineNanos = expiresNanos - request.arrivedNanos();
+      return earlier instanceof PeerWaiter other
+          && other.request.from().equals(request.from())
+          && expiresNanos - other.expiresNanos > deadlineNanos / 4;
+    }
+
     @Override
     public void answer(Evidenced answer, long backendNanos) {
       synchronized (lock) {
