@@ -117,7 +117,7 @@ final class Bench {
       Run run = stage.run();
       Future<Lateness> pages = sender.submit(load);
       stage.writes().start();
-      disturbance.begin(fleet, run.checker(), stage.watch(), stage.writes()::setExtraPerSecond);
+      disturbance.begin(fleet, run, stage.watch(), stage.writes()::setExtraPerSecond);
       Progress progress = new Progress(run, fleet, stage.watch());
       progress.follow(
           window -> {

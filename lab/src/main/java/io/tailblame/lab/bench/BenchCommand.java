@@ -76,6 +76,6 @@ public final class BenchCommand implements Callable<Integer> {
     if (chaos && layout.isSpread()) {
       throw new ConfigException("--chaos: it needs the whole fleet on this machine");
     }
-    return chaos ? new Chaos(layout.scenario(), faketime) : Disturbance.NONE;
+    return chaos ? new Chaos(layout.scenario(), faketime) : Chaos.splitsOf(layout.scenario());
   }
 }

@@ -51,6 +51,7 @@ final class ProcessEvents implements AutoCloseable {
     Node server = Node.server(spell.target());
     FaultLog.Entry fault = hit(server, "restart");
     fleet.kill(server);
+    fleet.loseMemory(server);
     at(
         spell.endNanos() - START_UP_NANOS,
         () -> {

@@ -4,13 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.allocator.Allocators;
 import io.tailblame.lab.backend.BackendPorts;
+import io.tailblame.lab.chaos.Chaos;
+import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
-import io.tailblame.lab.fleet.Router;
 import io.tailblame.lab.fleet.Setup;
 import io.tailblame.lab.load.Balancer;
 import io.tailblame.lab.load.LoadPost;
@@ -75,7 +76,8 @@ public final class UpCommand implements Callable<Integer> {
     if (setup.localNodes().isEmpty() && !sendsPages) {
       throw new ConfigException("--as: name one of the machines that the other flags list");
     }
-    try (ReportTap tap = new ReportTap(layout.scenario(), Router.DIRECT);
+    try (Disturbance splits = Chaos.splitsOf(layout.scenario());
+        ReportTap tap = new ReportTap(layout.scenario(), splits.router());
         ProcessFleet fleet = new ProcessFleet(setup, tap, node -> Map.of(), directory)) {
       if (layout.isSpread()) {
         // The clock of a fleet on several machines is started by the bench that drives it.
@@ -86,6 +88,7 @@ public final class UpCommand implements Callable<Integer> {
             : serve(setup, fleet, restartNanos);
       }
       try (Stage stage = new Stage(setup, fleet, tap, 0)) {
+        splits.begin(fleet, stage.run(), stage.watch(), stage.writes()::setExtraPerSecond);
         return serve(setup, fleet, restartNanos);
       }
     } catch (FleetException e) {

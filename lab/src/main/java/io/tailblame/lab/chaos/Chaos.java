@@ -5,17 +5,22 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
-import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.FaultLog;
 import io.tailblame.lab.check.PolicyWatch;
 import io.tailblame.lab.fleet.Fleet;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Router;
+import io.tailblame.lab.load.Run;
+import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.Spell;
+import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -24,7 +29,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Plays a seed's faults against a running fleet, on a thread of its own.
+ * Plays a seed's faults and a scenario's splits against a running fleet, on a thread of its own.
  *
  * <p>The seed fixes the faults and their times, but not how real processes meet them, so it makes a
  * failure likely to come again rather than certain. The end of the run is left calm, so that its
@@ -35,11 +40,13 @@ public final class Chaos implements Disturbance {
   private static final long POLL_NANOS = MILLISECONDS.toNanos(20);
 
   private final Scenario scenario;
+  private final boolean dealing;
   private final Network network;
   private final @Nullable WallClocks clocks;
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private final AtomicInteger played = new AtomicInteger();
   private volatile @Nullable RuntimeException failure;
+  private volatile Map<String, Integer> cacheFiles = Map.of();
 
   /**
    * Prepares the faults of the scenario's seed.
@@ -47,19 +54,34 @@ public final class Chaos implements Disturbance {
    * @param faketime the libfaketime library, without which no wall clock jumps
    */
   public Chaos(Scenario scenario, @Nullable Path faketime) throws IOException {
+    this(scenario, faketime == null ? null : WallClocks.create(faketime), true);
+  }
+
+  private Chaos(Scenario scenario, @Nullable WallClocks clocks, boolean dealing) {
     this.scenario = scenario;
-    this.clocks = faketime == null ? null : WallClocks.create(faketime);
+    this.clocks = clocks;
+    this.dealing = dealing;
     this.network = new Network(scenario.seed());
+  }
+
+  /** Returns what plays the scenario's splits and no more. It has proxies only if there are any. */
+  public static Disturbance splitsOf(Scenario scenario) {
+    return new Timeline(scenario).spells(Event.Effect.SPLIT_SERVERS).isEmpty()
+        ? Disturbance.NONE
+        : new Chaos(scenario, null, false);
   }
 
   @Override
   public Router router() {
-    return network;
+    return (link, target) ->
+        dealing || Faults.isWithinCache(link) ? network.route(link, target) : target;
   }
 
   @Override
   public void connected(Channel channel, int server) {
-    network.tap(channel, server);
+    if (dealing) {
+      network.tap(channel, server);
+    }
   }
 
   @Override
@@ -68,11 +90,22 @@ public final class Chaos implements Disturbance {
   }
 
   @Override
-  public void begin(Fleet fleet, Checker checker, PolicyWatch watch, IntConsumer extraWrites) {
-    Faults faults = new Faults(fleet, network, checker, extraWrites, scenario.seed());
-    long endNanos = Math.max(scenario.endNanos() - CALM_NANOS, scenario.endNanos() / 2);
-    for (Fault.Timed timed : new Deck(faults, clocks, scenario.seed()).deal(endNanos)) {
-      after(timed.atNanos(), () -> play(timed, checker.faults(), watch));
+  public void begin(Fleet fleet, Run run, PolicyWatch watch, IntConsumer extraWrites) {
+    Faults faults = new Faults(fleet, network, run.checker(), extraWrites, scenario.seed());
+    cacheFiles = faults.cacheFiles().suffered();
+    List<Fault.Timed> all = new ArrayList<>();
+    for (Spell split : run.timeline().spells(Event.Effect.SPLIT_SERVERS)) {
+      all.add(
+          faults
+              .split((int) split.event().amount())
+              .at(split.startNanos(), split.event().forNanos()));
+    }
+    if (dealing) {
+      long endNanos = Math.max(scenario.endNanos() - CALM_NANOS, scenario.endNanos() / 2);
+      all.addAll(new Deck(faults, clocks, scenario.seed()).deal(endNanos));
+    }
+    for (Fault.Timed timed : all) {
+      after(timed.atNanos() - run.elapsedNanos(), () -> play(timed, run.checker().faults(), watch));
     }
   }
 
@@ -125,7 +158,7 @@ public final class Chaos implements Disturbance {
       throw new IllegalStateException("a fault could not be played", failure);
     }
     thread.shutdownNow();
-    return Map.of("faults", played.get());
+    return dealing ? Map.of("faults", played.get(), "cache_files", cacheFiles) : Map.of();
   }
 
   @Override

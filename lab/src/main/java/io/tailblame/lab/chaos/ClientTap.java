@@ -7,6 +7,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.tailblame.lab.chaos.Impairment.Direction;
+import io.tailblame.lab.fleet.Node;
 
 /**
  * Makes one of the load's own connections go wrong, from inside its pipeline. The load has a
@@ -32,7 +33,7 @@ final class ClientTap {
 
   static void attach(Channel channel, LinkState link) {
     ClientTap tap = new ClientTap(channel);
-    Runnable remove = link.add(channel.eventLoop(), tap.out, tap.back);
+    Runnable remove = link.add(channel.eventLoop(), tap.out, tap.back, Node.DRIVER);
     channel
         .closeFuture()
         .addListener(

@@ -50,6 +50,15 @@ final class Deck {
     for (Disk.Fate fate : List.of(Disk.Fate.OLD, Disk.Fate.EMPTY, Disk.Fate.CORRUPT)) {
       cards.add(at -> faults.kill(List.of(any(servers)), fate).at(at, shorter()));
     }
+    // Old and swapped files need an earlier stop, so these keep to two servers.
+    List<Node> deployed = servers.subList(0, Math.min(2, servers.size()));
+    for (CacheFiles.Fate fate : CacheFiles.Fate.values()) {
+      cards.add(at -> faults.deploy(any(deployed), fate).at(at, longer()));
+    }
+    cards.add(at -> faults.deploy(any(deployed), CacheFiles.Fate.KEPT).at(at, longer()));
+    cards.add(at -> faults.replace(any(servers)).at(at, longer()));
+    cards.add(
+        at -> faults.split(1 + random.nextInt(Math.max(1, servers.size() - 1))).at(at, longer()));
     cards.add(at -> faults.kill(faults.nodes(Role.CONTROLLER), Disk.Fate.KEPT).at(at, longer()));
     cards.add(at -> isolate(any(servers)).at(at, longer()));
     cards.add(at -> faults.writeStorm().at(at, longer()));

@@ -1,15 +1,15 @@
 package io.tailblame.lab.chaos;
 
 import io.netty.channel.Channel;
-import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.PolicyWatch;
 import io.tailblame.lab.fleet.Fleet;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Router;
+import io.tailblame.lab.load.Run;
 import java.util.Map;
 import java.util.function.IntConsumer;
 
-/** Faults to add to a run, beyond the scenario's own events. */
+/** Faults that need a hold on a fleet's links, or that go beyond the scenario's own events. */
 public interface Disturbance extends AutoCloseable {
   Disturbance NONE = new Disturbance() {};
 
@@ -26,8 +26,7 @@ public interface Disturbance extends AutoCloseable {
   }
 
   /** Starts the faults, and returns at once. The fleet is ready and the load is about to begin. */
-  default void begin(
-      Fleet fleet, Checker checker, PolicyWatch watch, IntConsumer extraWritesPerSecond) {}
+  default void begin(Fleet fleet, Run run, PolicyWatch watch, IntConsumer extraWritesPerSecond) {}
 
   /** Stops the faults once the load has ended, and returns figures to report. */
   default Map<String, Object> end() {

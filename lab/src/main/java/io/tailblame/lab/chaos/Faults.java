@@ -1,5 +1,7 @@
 package io.tailblame.lab.chaos;
 
+import io.tailblame.lab.chaos.Impairment.Direction;
+import io.tailblame.lab.chaos.Impairment.Effect;
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.fleet.Fleet;
 import io.tailblame.lab.fleet.Link;
@@ -7,11 +9,13 @@ import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.time.Clock;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /** Makes the faults that one fleet can suffer. They must all be run on one thread. */
 final class Faults {
@@ -23,12 +27,15 @@ final class Faults {
   private final IntConsumer extraWrites;
   private final Map<Node, Disk> disks = new HashMap<>();
 
+  private final CacheFiles cacheFiles;
+
   Faults(Fleet fleet, Network network, Checker checker, IntConsumer extraWrites, long seed) {
     this.fleet = fleet;
     this.network = network;
     this.checker = checker;
     this.extraWrites = extraWrites;
     SplittableRandom random = new SplittableRandom(seed);
+    this.cacheFiles = new CacheFiles(fleet, new SplittableRandom(~seed));
     for (Node server : nodes(Role.SERVER)) {
       disks.put(server, new Disk(fleet.dataDirectory(server), random));
     }
@@ -60,6 +67,71 @@ final class Faults {
         checker.diskLost(node.index(), Clock.SYSTEM.nanos());
       }
     }
+  }
+
+  /** Sends SIGTERM, and starts the server again at the end. It is killed if it is still there. */
+  Fault deploy(Node server, CacheFiles.Fate fate) {
+    return stop(
+        "deploy " + server + ", cache " + lower(fate),
+        server,
+        () -> cacheFiles.suffer(server, fate));
+  }
+
+  /** Does as {@link #deploy}, but the server comes back with a new id and no files. */
+  Fault replace(Node server) {
+    return stop(
+        "replace " + server,
+        server,
+        () -> {
+          fleet.replace(server);
+          checker.diskLost(server.index(), Clock.SYSTEM.nanos());
+        });
+  }
+
+  private Fault stop(String what, Node server, Runnable whileDown) {
+    return new Fault(
+        what,
+        List.of(server),
+        () -> fleet.terminate(server),
+        () -> {
+          fleet.kill(server);
+          whileDown.run();
+          fleet.start(server);
+        });
+  }
+
+  CacheFiles cacheFiles() {
+    return cacheFiles;
+  }
+
+  /**
+   * Silences the links between the first so many servers and the rest. Controllers and relays take
+   * sides in turn, and all reach the backends.
+   */
+  Fault split(int servers) {
+    Predicate<Node> onFirstSide =
+        node -> node.role() == Role.SERVER ? node.index() < servers : node.index() % 2 == 0;
+    Map<LinkState, Impairment> cuts = new LinkedHashMap<>();
+    for (Link link : links()) {
+      if (isWithinCache(link)) {
+        Predicate<Node> across = from -> onFirstSide.test(from) != onFirstSide.test(link.to());
+        Node from = link.from();
+        if (from == null || across.test(from)) {
+          cuts.put(
+              network.state(link),
+              new Impairment(Effect.CUT, Direction.BOTH, 0, 1, from == null ? across : null));
+        }
+      }
+    }
+    return new Fault(
+        "split the first " + servers + " servers from the rest",
+        List.of(),
+        () -> cuts.forEach(LinkState::impair),
+        () -> cuts.forEach(LinkState::heal));
+  }
+
+  static boolean isWithinCache(Link link) {
+    return link.kind() != Link.Kind.CLIENT && link.to().role().isCache();
   }
 
   Fault pause(List<Node> nodes) {

@@ -1,5 +1,7 @@
 package io.tailblame.lab.chaos;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -13,9 +15,13 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.tailblame.lab.chaos.Impairment.Direction;
+import io.tailblame.lab.fleet.Node;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A TCP proxy on loopback that makes one link go wrong. It runs on one event loop, and ends with
@@ -23,6 +29,11 @@ import java.util.List;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed connect, write or close ends the channel.
 final class LinkProxy {
+  /**
+   * All of a server's peers dial one address, so they are told apart by the name in their hello.
+   */
+  private static final Pattern SERVER = Pattern.compile("server-(\\d{1,4})");
+
   private final EventLoop loop;
   private final InetSocketAddress target;
   private final LinkState link;
@@ -71,14 +82,28 @@ final class LinkProxy {
     Pipe back = new Pipe(Direction.BACK, callee, caller, outlet(caller));
     attach(caller, out, back);
     attach(callee, back, out);
-    Runnable remove = link.add(loop, out, back);
+    AtomicReference<Runnable> remove = new AtomicReference<>(link.add(loop, out, back, null));
+    caller
+        .pipeline()
+        .addFirst(
+            new ChannelInboundHandlerAdapter() {
+              @Override
+              public void channelRead(ChannelHandlerContext context, Object hello) {
+                Matcher name = SERVER.matcher(((ByteBuf) hello).toString(ISO_8859_1));
+                if (name.find()) {
+                  Node dialler = Node.server(Integer.parseInt(name.group(1)));
+                  remove.getAndSet(link.add(loop, out, back, dialler)).run();
+                }
+                context.fireChannelRead(hello).pipeline().remove(this);
+              }
+            });
     for (Channel channel : List.of(caller, callee)) {
       channel
           .closeFuture()
           .addListener(
               closed -> {
                 if (!caller.isOpen() && !callee.isOpen()) {
-                  remove.run();
+                  remove.get().run();
                 }
               });
     }

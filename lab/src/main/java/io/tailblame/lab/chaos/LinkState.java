@@ -2,11 +2,13 @@ package io.tailblame.lab.chaos;
 
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
+import io.tailblame.lab.fleet.Node;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is wrong with one link, and the connections that suffer it. A connection's own event loop
@@ -14,7 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
  */
 final class LinkState {
   /** Its {@code luck} decides whether an impairment of some share of connections hits it. */
-  private record Connection(EventLoop loop, Pipe out, Pipe back, double luck) {}
+  private record Connection(
+      EventLoop loop, Pipe out, Pipe back, double luck, @Nullable Node dialler) {}
 
   private final Random random;
   private final Set<Connection> connections = ConcurrentHashMap.newKeySet();
@@ -25,8 +28,8 @@ final class LinkState {
   }
 
   /** Adds a connection, and returns what to run when it is gone. */
-  Runnable add(EventLoop loop, Pipe out, Pipe back) {
-    Connection connection = new Connection(loop, out, back, random.nextDouble());
+  Runnable add(EventLoop loop, Pipe out, Pipe back, @Nullable Node dialler) {
+    Connection connection = new Connection(loop, out, back, random.nextDouble(), dialler);
     connections.add(connection);
     update(connection);
     return () -> connections.remove(connection);
@@ -51,7 +54,9 @@ final class LinkState {
 
   private void update(Connection connection) {
     List<Impairment> own =
-        impairments.stream().filter(each -> connection.luck() < each.share()).toList();
+        impairments.stream()
+            .filter(each -> each.hits(connection.luck(), connection.dialler()))
+            .toList();
     connection.out().impair(own);
     connection.back().impair(own);
   }

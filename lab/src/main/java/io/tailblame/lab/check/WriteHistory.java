@@ -2,6 +2,7 @@ package io.tailblame.lab.check;
 
 import java.util.Arrays;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,16 +15,31 @@ import org.jspecify.annotations.Nullable;
 final class WriteHistory {
   record Write(long version, long acknowledgedNanos) {}
 
+  private static final int LOW_KEYS = 1 << 16;
+
+  /** Most reads are of low keys. Their highest versions lie side by side, to spare cache misses. */
+  private final AtomicLongArray highestOfLow = new AtomicLongArray(LOW_KEYS);
+
   private final ConcurrentHashMap<Long, Steps> byKey = new ConcurrentHashMap<>();
 
   void add(long key, long version, long acknowledgedNanos) {
     byKey.computeIfAbsent(key, unused -> new Steps()).add(version, acknowledgedNanos);
+    if (isLow(key)) {
+      highestOfLow.accumulateAndGet((int) key, version, Math::max);
+    }
   }
 
   /** Returns the first write to be acknowledged that is newer than {@code version}, if any. */
   @Nullable Write replacing(long key, long version) {
+    if (isLow(key) && highestOfLow.get((int) key) <= version) {
+      return null;
+    }
     Steps steps = byKey.get(key);
     return steps == null || steps.highest <= version ? null : steps.firstAbove(version);
+  }
+
+  private static boolean isLow(long key) {
+    return key >= 0 && key < LOW_KEYS;
   }
 
   /** The writes of one key that matter, as pairs of version and time. */

@@ -3,6 +3,7 @@ package io.tailblame.lab.fleet;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A running cluster. Any thread may call it. A call that makes no sense in the node's present
@@ -14,8 +15,14 @@ public interface Fleet {
   /** Ends the process with SIGKILL, and waits until it has gone. */
   void kill(Node node);
 
-  /** Sends SIGTERM, and waits until the process has gone. It is killed if the grace runs out. */
-  void stop(Node node, long graceNanos) throws InterruptedException;
+  /** Sends SIGTERM. Follow it with {@link #kill}, whether or not the process has ended by then. */
+  void terminate(Node node);
+
+  /** Takes away what a dead server left in shared memory, as a loss of power would. */
+  void loseMemory(Node server);
+
+  /** Returns the cache file that a dead server left in shared memory, if any. */
+  Optional<Path> cacheFile(Node server);
 
   /** Gives a dead server a new id and no files, as on a new machine. It keeps its ports. */
   void replace(Node server);

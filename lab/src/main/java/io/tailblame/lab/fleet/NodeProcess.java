@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +83,7 @@ final class NodeProcess {
   }
 
   /** Sends SIGTERM, and returns the process to wait for. Call {@link #kill} afterwards. */
-  synchronized @Nullable Process signalToStop() {
+  synchronized @Nullable Process terminate() {
     if (process != null) {
       stopping = true;
       stoppingCpuNanos = cpuNanos(process.toHandle());
@@ -109,6 +110,17 @@ final class NodeProcess {
     if (memory != null) {
       memory.close();
       memory = null;
+    }
+  }
+
+  synchronized Optional<Path> cacheFile() {
+    if (memory == null) {
+      return Optional.empty();
+    }
+    try (Stream<Path> files = Files.walk(memory.directory)) {
+      return files.filter(Files::isRegularFile).findAny();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -123,12 +124,27 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
   }
 
   @Override
+  public void terminate(Node node) {
+    process(node).terminate();
+  }
+
+  /** Sends SIGTERM, and waits until the process has gone. It is killed if the grace runs out. */
   public void stop(Node node, long graceNanos) throws InterruptedException {
-    Process stopping = process(node).signalToStop();
+    Process stopping = process(node).terminate();
     if (stopping != null) {
       stopping.waitFor(graceNanos, NANOSECONDS);
-      process(node).kill();
+      kill(node);
     }
+  }
+
+  @Override
+  public void loseMemory(Node server) {
+    process(server).loseSharedMemory();
+  }
+
+  @Override
+  public Optional<Path> cacheFile(Node server) {
+    return process(server).cacheFile();
   }
 
   @Override
@@ -138,7 +154,7 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
     try {
       delete(data);
       Files.createDirectories(data);
-      process(server).loseSharedMemory();
+      loseMemory(server);
       process(server).setCommand(commands.of(server, id, data.resolveSibling(FLEET_FILE), data));
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -80,6 +80,19 @@ class RealProcessesTest {
   }
 
   @Test
+  void aDeployAndASplitBreakNoPromise() throws IOException {
+    JsonNode scores =
+        bench(
+            """
+              - {at: 1s, for: 100ms, deploy_servers: 1}
+              - {at: 2s, for: 1s, split_servers: 1}
+            """);
+
+    assertThat(scores.get("failed_pages").asDouble()).isLessThan(0.05);
+    assertThat(scores.get("checked_reads").asLong()).isGreaterThan(100);
+  }
+
+  @Test
   void embeddedServersAreCheckedAndCounted() throws IOException {
     JsonNode scores = bench("  - {at: 1s, for: 1s, backends: [a], slowdown: 5}\n", "--embedded");
 

@@ -41,7 +41,17 @@ class DeckTest {
         assertThat(faults).anyMatch(what -> what.matches(effect + ".*" + kind + " links.*"));
       }
     }
-    for (String other : List.of("disk old", "disk empty", "disk corrupt", "write storm")) {
+    for (String other :
+        List.of(
+            "disk old",
+            "disk empty",
+            "disk corrupt",
+            "write storm",
+            "cache kept",
+            "cache old",
+            "cache damaged",
+            "cache swapped",
+            "from the rest")) {
       assertThat(faults).anyMatch(what -> what.endsWith(other));
     }
   }

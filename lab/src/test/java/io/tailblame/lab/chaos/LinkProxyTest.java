@@ -1,5 +1,6 @@
 package io.tailblame.lab.chaos;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -54,6 +55,22 @@ class LinkProxyTest {
     callee.close();
     target.close();
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+  }
+
+  @Test
+  void aCutOfSomeDiallersHitsOnlyThoseThatTheirHelloNames() throws IOException {
+    Impairment cut = new Impairment(Effect.CUT, Direction.BOTH, 0, 1, from -> from.index() < 2);
+    link.impair(cut);
+    caller.getOutputStream().write("server-12".getBytes(UTF_8));
+    assertThat(callee.getInputStream().read()).isEqualTo('s');
+
+    caller.close();
+    callee.close();
+    connect();
+    caller.getOutputStream().write("server-1.2".getBytes(UTF_8));
+    assertSilent(callee);
+    link.heal(cut);
+    assertThat(callee.getInputStream().read()).isEqualTo('s');
   }
 
   @Test

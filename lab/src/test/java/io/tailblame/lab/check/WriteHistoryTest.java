@@ -15,7 +15,7 @@ class WriteHistoryTest {
   void agreesWithASearchOfEveryWrite() {
     Random random = new Random(1);
     WriteHistory history = new WriteHistory();
-    for (int key = 0; key < 300; key++) {
+    for (int key = 0; key < 150_000; key += 500) {
       int disorder = 1 + random.nextInt(30);
       List<Write> all = new ArrayList<>();
       for (int i = 0; i < 30; i++) {
