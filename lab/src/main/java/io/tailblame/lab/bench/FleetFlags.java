@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -122,6 +123,13 @@ final class FleetFlags {
       description = "With --servers-on: the machines that send the pages. Default: that of bench.")
   private List<String> loadHosts = new ArrayList<>();
 
+  @Option(
+      names = "--no-pages-on",
+      paramLabel = "HOST",
+      split = ",",
+      description = "With --servers-on: machines whose servers pool but get no pages.")
+  private List<String> pagelessHosts = new ArrayList<>();
+
   private Launch.@Nullable Embedding app;
 
   /** Puts each server, with the cache of this name, inside an app that makes its own pages. */
@@ -166,7 +174,7 @@ final class FleetFlags {
         serverHosts.isEmpty() && backendHosts.isEmpty() && loadHosts.isEmpty()
             ? onLoopback(scenario, counts)
             : spread(scenario, counts);
-    Setup setup = new Setup(layout, host, policy, pooled, launch());
+    Setup setup = new Setup(layout, host, policy, pooled, launch(), Set.copyOf(pagelessHosts));
     if (layout.isSpread()) {
       checkMemory(scenario, setup.localNodes());
     }

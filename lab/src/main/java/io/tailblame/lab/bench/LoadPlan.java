@@ -52,9 +52,13 @@ record LoadPlan(Layout layout) {
   }
 
   /** On several machines a server may die at any time, so its health is checked. */
-  Balancer balancer(Timeline timeline) {
+  Balancer balancer(Timeline timeline, Set<String> pagelessHosts) {
     IntPredicate ready = server -> HealthCheck.isReady(layout.admin(Node.server(server)));
-    return new Balancer(layout.scenario(), timeline, layout.isSpread() ? ready : null);
+    Balancer balancer = new Balancer(layout.scenario(), timeline, layout.isSpread() ? ready : null);
+    layout.nodes(Role.SERVER).stream()
+        .filter(server -> pagelessHosts.contains(layout.host(server)))
+        .forEach(server -> balancer.withhold(server.index()));
+    return balancer;
   }
 
   private String sender(Node server) {

@@ -69,7 +69,7 @@ final class Stage implements AutoCloseable {
             Security.withSecretIfAny(secret),
             layout.backends().stream().map(BackendPorts::fetch).toList());
     events = new ProcessEvents(run, fleet, watch);
-    balancer = new LoadPlan(layout).balancer(timeline);
+    balancer = new LoadPlan(layout).balancer(timeline, setup.pagelessHosts());
     deploys = new Deploys(layout, fleet, balancer, checker);
     deploys.play(timeline, run::schedule);
   }

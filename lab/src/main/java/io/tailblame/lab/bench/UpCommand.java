@@ -104,7 +104,7 @@ public final class UpCommand implements Callable<Integer> {
     Timeline timeline = new Timeline(layout.scenario());
     List<InetSocketAddress> servers =
         layout.nodes(Role.SERVER).stream().map(fleet::clientAddress).toList();
-    try (Balancer balancer = load.balancer(timeline);
+    try (Balancer balancer = load.balancer(timeline, setup.pagelessHosts());
         LoadPost post =
             new LoadPost(
                 load.part(setup.host()),

@@ -1,6 +1,7 @@
 package io.tailblame.lab.chaos;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -103,7 +104,7 @@ final class LinkProxy {
           .addListener(
               closed -> {
                 if (!caller.isOpen() && !callee.isOpen()) {
-                  remove.get().run();
+                  requireNonNull(remove.get()).run();
                 }
               });
     }

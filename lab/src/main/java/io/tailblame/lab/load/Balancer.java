@@ -5,6 +5,7 @@ import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.traffic.PageRequest;
 import io.tailblame.lab.traffic.Router;
+import io.tailblame.lab.traffic.Visit;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -35,7 +36,10 @@ public final class Balancer implements AutoCloseable {
     this.outages = new AtomicIntegerArray(scenario.servers());
   }
 
-  /** Sends a server's pages to the others, until a matching call of {@link #restore}. */
+  /**
+   * Gives a server's pages to the others, until a matching call of {@link #restore}. Every sender
+   * must be told at about the same time, since each then makes those that fall to its own servers.
+   */
   public void withhold(int server) {
     holds.incrementAndGet(server);
   }
@@ -45,8 +49,14 @@ public final class Balancer implements AutoCloseable {
     holds.decrementAndGet(server);
   }
 
+  /** Returns whose page a visit is. */
+  int serverOf(Visit visit) {
+    return router.avoiding(server -> holds.get(server) > 0, visit);
+  }
+
+  /** Moves a page that this sender has made off a server that it cannot go to after all. */
   PageRequest route(PageRequest page) {
-    return router.avoiding(server -> holds.get(server) > 0, page);
+    return router.avoiding(server -> holds.get(server) > 0 || failing.contains(server), page);
   }
 
   /** Returns how often a server has come back. */
@@ -58,12 +68,11 @@ public final class Balancer implements AutoCloseable {
   void failed(int server) {
     IntPredicate probe = ready;
     if (probe != null && !threads.isShutdown() && failing.add(server)) {
-      withhold(server);
       threads.submit(
           () -> {
             HealthCheck.await(() -> probe.test(server));
+            outages.incrementAndGet(server);
             failing.remove(server);
-            restore(server);
             return null;
           });
     }

@@ -79,13 +79,14 @@ final class Judge {
   /** Ends a page that was sent, whether it was answered, cut off or given up on. */
   void ended(Flight flight, int failedLookups, long endedNanos) {
     outcomes.ended(flight.server, flight.sentNanos, endedNanos);
-    score(flight.page, flight.server, failedLookups);
+    score(flight.page, failedLookups);
   }
 
-  void score(PageRequest page, int server, int failedLookups) {
+  /** Scores a page under the server that it first tried, where any wait for a dead one began. */
+  void score(PageRequest page, int failedLookups) {
     long dueNanos = page.arrivalNanos();
     outcomes.scored(
-        server, dueNanos, schedule.elapsedNanos() - dueNanos, page.lookups(), failedLookups);
+        page.server(), dueNanos, schedule.elapsedNanos() - dueNanos, page.lookups(), failedLookups);
   }
 
   void scoreEmpty(PageRequest page) {
@@ -99,6 +100,6 @@ final class Judge {
   /** Fails a page that this process had no room to send. */
   void unsent(PageRequest page) {
     late(page);
-    score(page, page.server(), page.lookups());
+    score(page, page.lookups());
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.lab.traffic.PageRequest;
+import io.tailblame.lab.traffic.Visit;
 
 /** One event loop's way to the servers. Only that loop calls it. */
 interface Lane {
@@ -16,6 +17,11 @@ interface Lane {
   interface Opener {
     /** Returns a lane that runs {@code pageEnded} once for each page, when it has been scored. */
     Lane open(Network network, EventLoop loop, Judge judge, Runnable pageEnded);
+  }
+
+  /** Returns whose page a visit is now. */
+  default int serverOf(Visit visit) {
+    return visit.server();
   }
 
   void send(PageRequest page);

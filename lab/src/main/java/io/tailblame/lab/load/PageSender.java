@@ -1,5 +1,6 @@
 package io.tailblame.lab.load;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -9,6 +10,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.traffic.PageGenerator;
 import io.tailblame.lab.traffic.PageRequest;
+import io.tailblame.lab.traffic.Visit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +35,9 @@ final class PageSender implements AutoCloseable {
 
   /** A loop that is behind still reads its replies after this many. */
   private static final int MAX_PAGES_A_TURN = 32;
+
+  /** Whose a visit is may change, so none is passed over longer than this before its time. */
+  private static final long LOOK_AHEAD_NANOS = MILLISECONDS.toNanos(50);
 
   private final Network network;
   private final Judge judge;
@@ -76,18 +81,19 @@ final class PageSender implements AutoCloseable {
     private final EventLoop loop;
     private final Lane lane;
     private final PageGenerator pages;
-    private final IntPredicate ownTurn;
+    private final IntPredicate servers;
+    private final int place;
     private final CompletableFuture<Boolean> finished = new CompletableFuture<>();
-    private long turn;
-    private @Nullable PageRequest next;
+    private @Nullable Visit next;
 
     Pacer(EventLoop loop, IntPredicate servers, int place) {
       this.loop = loop;
       this.lane = lanes.open(network, loop, judge, room::release);
       this.pages =
           new PageGenerator(judge.schedule().scenario(), judge.schedule().timeline(), 0, 1);
-      this.ownTurn = server -> servers.test(server) && turn++ % threads == place;
-      this.next = pages.next(ownTurn);
+      this.servers = servers;
+      this.place = place;
+      this.next = pages.nextVisit();
     }
 
     @Override
@@ -101,14 +107,22 @@ final class PageSender implements AutoCloseable {
 
     @SuppressWarnings("FutureReturnValueIgnored") // It ends with the loop.
     private void sendDue() {
-      for (int sent = 0; next != null; sent++) {
-        long lateNanos = judge.schedule().elapsedNanos() - next.arrivalNanos();
-        if (lateNanos < 0 || sent == MAX_PAGES_A_TURN) {
-          loop.schedule(this, Math.max(1, -lateNanos), NANOSECONDS);
+      long nanos = judge.schedule().elapsedNanos();
+      for (int sent = 0; next != null; next = pages.nextVisit()) {
+        long earlyNanos = next.arrivalNanos() - nanos;
+        boolean ownTurn = Math.floorMod(next.seed(), threads) == place;
+        int server = ownTurn ? lane.serverOf(next) : next.server();
+        boolean own = ownTurn && servers.test(server);
+        if (earlyNanos > (own ? 0 : LOOK_AHEAD_NANOS) || sent == MAX_PAGES_A_TURN) {
+          long waitNanos = next.arrivalNanos() - judge.schedule().elapsedNanos();
+          loop.schedule(this, Math.max(1, waitNanos), NANOSECONDS);
           return;
         }
-        send(next, lateNanos);
-        next = pages.next(ownTurn);
+        if (own) {
+          send(pages.pageOf(next, server), -earlyNanos);
+          sent++;
+          nanos = judge.schedule().elapsedNanos();
+        }
       }
       finished.complete(true);
     }

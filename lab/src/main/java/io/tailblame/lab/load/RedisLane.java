@@ -8,6 +8,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.FixedRecvByteBufAllocator;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.lab.traffic.PageRequest;
+import io.tailblame.lab.traffic.Visit;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -74,6 +75,11 @@ final class RedisLane implements Lane {
   }
 
   @Override
+  public int serverOf(Visit visit) {
+    return balancer.serverOf(visit);
+  }
+
+  @Override
   public void send(PageRequest page) {
     PageRequest routed = balancer.route(page);
     send(routed, routed.server(), 1);
@@ -136,7 +142,7 @@ final class RedisLane implements Lane {
         int step = ThreadLocalRandom.current().nextInt(1, servers.size());
         send(attempt.page(), (server + step) % servers.size(), attempt.tries() + 1);
       } else {
-        judge.score(attempt.page(), server, attempt.page().lookups());
+        judge.score(attempt.page(), attempt.page().lookups());
         pageEnded.run();
       }
     }

@@ -6,7 +6,6 @@ import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import java.util.Arrays;
 import java.util.SplittableRandom;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,23 +64,23 @@ public final class PageGenerator implements Workload {
   }
 
   /**
-   * Returns the next page that is wanted, or null at the end. It draws no lookups for the others,
-   * so each of many senders can afford to pick its own from the whole stream. A page is the same
-   * whoever picks it, but is not one of those that {@link #next()} makes.
-   *
-   * @param wanted is asked once for each page, with its server
+   * Returns the next visit, or null at the end. A visit costs far less than its page, so each of
+   * many senders can afford to pick its own from the whole stream. Use this or {@link #next()}:
+   * their pages are alike, but not the same.
    */
-  public @Nullable PageRequest next(IntPredicate wanted) {
-    for (long nanos = arrivals.next(); nanos != Arrivals.ENDED; nanos = arrivals.next()) {
-      long product = products.draw(random);
-      int server = router.route(product, nanos, random);
-      long seed = random.nextLong();
-      if (wanted.test(server)) {
-        drawLookups(product, nanos, new SplittableRandom(seed));
-        return page(nanos, server);
-      }
+  public @Nullable Visit nextVisit() {
+    long nanos = arrivals.next();
+    if (nanos == Arrivals.ENDED) {
+      return null;
     }
-    return null;
+    long product = products.draw(random);
+    return new Visit(nanos, router.route(product, nanos, random), product, random.nextLong());
+  }
+
+  /** Returns a visit's page, whose lookups are the same whoever asks. */
+  public PageRequest pageOf(Visit visit, int server) {
+    drawLookups(visit.product(), visit.arrivalNanos(), new SplittableRandom(visit.seed()));
+    return page(visit.arrivalNanos(), server);
   }
 
   private PageRequest page(long nanos, int server) {

@@ -43,6 +43,15 @@ public final class Router {
     return new PageRequest(page.arrivalNanos(), server, page.backends(), page.ids());
   }
 
+  /** Returns the visit's server, or another if that one is away. */
+  public int avoiding(IntPredicate away, Visit visit) {
+    if (!away.test(visit.server())) {
+      return visit.server();
+    }
+    long basis = scenario.pages().routeByProduct() ? visit.product() : visit.arrivalNanos();
+    return standIn(visit.server(), visit.arrivalNanos(), Seeds.fraction(3, basis), away);
+  }
+
   /** Returns the first key that goes by the page's product, or else its first key. */
   private long productOf(PageRequest page) {
     for (int i = 0; i < page.lookups(); i++) {

@@ -75,8 +75,7 @@ class RemoteLoadTest {
     }
     PageGenerator pages = new PageGenerator(SCENARIO, run.timeline(), 0, 1);
     assertThat(run.scores().window(0).pages())
-        .isEqualTo(
-            Stream.generate(() -> pages.next(server -> true)).takeWhile(Objects::nonNull).count());
+        .isEqualTo(Stream.generate(pages::nextVisit).takeWhile(Objects::nonNull).count());
     Verdict verdict = run.checker().verdict();
     assertThat(verdict.checkedReads())
         .isEqualTo(run.scores().window(0).pages() - run.scores().window(0).failedPages());
