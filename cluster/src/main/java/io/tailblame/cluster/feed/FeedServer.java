@@ -34,11 +34,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A reader that is far behind gets a frame at a time, in turn with the others. If a fleet of
  * them were each answered in full, the links would time out first, and all would ask again for
- * more.
+ * more. It gets no frame while its socket has one to take, so slow readers cost little memory.
  */
 public final class FeedServer implements AutoCloseable {
   private static final int MAX_WAITING_A_FEED = 8192;
   private static final long MAX_WAIT_SECONDS = 3;
+  private static final long DRAIN_MILLIS = 10;
 
   private static final String NOT_OFFERED =
       "no feed is offered for %s. List that backend in the relay's fleet file, with a feed in its"
@@ -96,7 +97,7 @@ public final class FeedServer implements AutoCloseable {
 
     @Override
     public void closed(Link link) {
-      readers.remove(link);
+      requireNonNull(readers.remove(link)).forget();
     }
   }
 
@@ -123,8 +124,16 @@ public final class FeedServer implements AutoCloseable {
       }
     }
 
+    synchronized void forget() {
+      backlog.clear();
+    }
+
     /** Answers polls until a frame is full, and leaves the rest for a later turn. */
     private synchronized void takeTurn() {
+      if (!backlog.isEmpty() && link.backlogBytes() > FeedCodec.FULL_FRAME_BYTES) {
+        loops.schedule(this::takeTurn, DRAIN_MILLIS, MILLISECONDS);
+        return;
+      }
       List<Answer> ready = new ArrayList<>(backlog.size());
       int bytes = 0;
       while (bytes < FeedCodec.FULL_FRAME_BYTES && !backlog.isEmpty()) {
