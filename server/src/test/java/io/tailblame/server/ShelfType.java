@@ -24,6 +24,11 @@ public final class ShelfType implements SourceType {
   }
 
   @Override
+  public boolean suggested() {
+    return false;
+  }
+
+  @Override
   public Connector configure(Field source) {
     Shelf shelf = shelf(source.get("label").text());
     FeedRoute offers = source.get("offers").or("direct").choice(FeedRoute.class);

@@ -15,6 +15,11 @@ public final class SimulatedType implements SourceType {
   }
 
   @Override
+  public boolean suggested() {
+    return false;
+  }
+
+  @Override
   public Connector configure(Field source) {
     Address fetch = source.get("fetch").parse(Address::parse);
     Address feed = source.get("feed").parse(Address::parse);

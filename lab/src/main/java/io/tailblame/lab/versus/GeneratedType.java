@@ -19,6 +19,11 @@ public final class GeneratedType implements SourceType {
   }
 
   @Override
+  public boolean suggested() {
+    return false;
+  }
+
+  @Override
   public Connector configure(Field source) {
     Data data = new Data((int) source.get("value_bytes").integer(Long.BYTES, Value.MAX_BYTES));
     return new DirectConnector(

@@ -3,6 +3,7 @@ package io.tailblame.server.config;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.Source;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.ServiceLoader;
@@ -55,7 +56,10 @@ public final class BackendConfig {
   public Connector connector() {
     Map<String, SourceType> types = new TreeMap<>();
     ServiceLoader.load(SourceType.class).forEach(type -> types.put(type.name(), type));
-    SourceType type = Objects.requireNonNull(types.get(item.get("type").choice(types.keySet())));
+    List<String> suggested =
+        types.values().stream().filter(SourceType::suggested).map(SourceType::name).toList();
+    String chosen = item.get("type").choice(types.keySet(), suggested);
+    SourceType type = Objects.requireNonNull(types.get(chosen));
     return item.get("source").required().read(type::configure);
   }
 

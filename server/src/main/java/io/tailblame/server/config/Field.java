@@ -31,6 +31,9 @@ public final class Field {
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
 
+  /** What Java puts in place of the bytes of a variable that it cannot decode. */
+  private static final char UNDECODED = '\ufffd';
+
   record Origin(String file, @Nullable Map<String, String> environment) {
     ConfigException error(int line, String path, String problem) {
       return new ConfigException(
@@ -134,6 +137,12 @@ public final class Field {
               if (value == null) {
                 throw error("the environment variable " + match.group(1) + " is not set; set it");
               }
+              if (value.indexOf(UNDECODED) >= 0) {
+                throw error(
+                    ("the environment variable %s is not text in this process's locale; write it in"
+                            + " UTF-8, and set LC_ALL=C.UTF-8")
+                        .formatted(match.group(1)));
+              }
               return Matcher.quoteReplacement(value);
             });
   }
@@ -204,11 +213,16 @@ public final class Field {
 
   /** Returns the one of {@code choices} that the text names. */
   public String choice(Collection<String> choices) {
+    return choice(choices, choices);
+  }
+
+  /** Does the same, but an error lists only some of the choices. */
+  String choice(Collection<String> choices, Collection<String> suggested) {
     String folded = fold(text());
     return choices.stream()
         .filter(choice -> fold(choice).equals(folded))
         .findFirst()
-        .orElseThrow(() -> invalid("write one of " + String.join(", ", choices)));
+        .orElseThrow(() -> invalid("write one of " + String.join(", ", suggested)));
   }
 
   /** Returns the constant that the text names. */

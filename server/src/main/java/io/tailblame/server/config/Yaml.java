@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.error.MarkedYAMLException;
 import org.yaml.snakeyaml.reader.UnicodeReader;
@@ -32,6 +33,9 @@ import org.yaml.snakeyaml.reader.UnicodeReader;
 public final class Yaml {
   static final int MAX_FILE_BYTES = 1 << 20;
   static final int MAX_DEPTH = 16;
+
+  /** Word processors and chat programs put these in place of quotes, which YAML does not know. */
+  private static final Pattern CURLY_QUOTE = Pattern.compile("[\u2018-\u201f\u00ab\u00bb]");
 
   private static final YAMLFactory FACTORY = new YAMLFactory();
 
@@ -83,7 +87,7 @@ public final class Yaml {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof MarkedYAMLException marked) {
         int line = marked.getProblemMark().getLine() + 1;
-        return ":" + line + ": this is not valid YAML: " + marked.getProblem();
+        return ":" + line + ": this is not valid YAML: " + marked.getProblem() + fixFor(marked);
       }
       if (cause instanceof CharacterCodingException) {
         return ": the file is not valid UTF-8; save it as UTF-8";
@@ -92,6 +96,18 @@ public final class Yaml {
     String problem =
         failure instanceof JsonProcessingException e ? e.getOriginalMessage() : failure.toString();
     return ": this is not YAML text (" + problem + "); save it as UTF-8";
+  }
+
+  /** The usual cause is a value with a character that means something to YAML. */
+  private static String fixFor(MarkedYAMLException failure) {
+    String problem = String.valueOf(failure.getProblem());
+    if (problem.contains("(TAB)")) {
+      return "; indent with spaces";
+    }
+    return problem.startsWith("mapping values are not allowed")
+        ? "; put quotes round a value that ends with ':' or holds ': ', as in prefix: \"stock:\", or"
+            + " else line this field up with its neighbours"
+        : "; check its indentation, and put quotes round any value with : { } [ ] , * & @ or %";
   }
 
   private Field document() throws IOException {
@@ -117,16 +133,24 @@ public final class Yaml {
           case START_OBJECT -> mapping(path, depth);
           case START_ARRAY -> list(path, depth);
           case VALUE_NULL -> null;
-          default -> parser.getText();
+          default -> scalar(path, line);
         };
     return new Field(origin, path, line, content);
+  }
+
+  private String scalar(String path, int line) throws IOException {
+    String text = parser.getText();
+    if (CURLY_QUOTE.matcher(text).lookingAt()) {
+      throw origin.error(line, path, "this starts with a curly quote; use a straight one: \"");
+    }
+    return text;
   }
 
   private Field.Mapping mapping(String path, int depth) throws IOException {
     Map<String, Field> fields = new LinkedHashMap<>();
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
-      String name = parser.currentName();
       int line = line();
+      String name = scalar(path, line);
       String childPath = Field.childPath(path, name);
       parser.nextToken();
       if (fields.put(Field.fold(name), value(childPath, line, depth + 1).named(name)) != null) {

@@ -72,6 +72,10 @@ class YamlTest {
             FILE + "deadline: 2s", "deadline: cannot use '2s'; write a duration from 1ms to 1.5s"),
         Arguments.of(FILE + "max_connections: 10,000", "with no commas"),
         Arguments.of(FILE + "version: 2", "version: cannot use '2'"),
+        Arguments.of(FILE + "fleet: stock:\n", "put quotes round a value that ends with ':'"),
+        Arguments.of(FILE + "cells: {a: b:c: d}", "put quotes round any value"),
+        Arguments.of(FILE + "fleet: \u201cshop\u201d", "fleet: this starts with a curly quote"),
+        Arguments.of(FILE + "cells: {\u2018east\u2019: []}", "this starts with a curly quote"),
         Arguments.of(FILE + "controllers: a:1", "controllers: expected a list"),
         Arguments.of(FILE + "controllers: [a]", "controllers[0]: cannot use 'a'"),
         Arguments.of(
@@ -79,7 +83,7 @@ class YamlTest {
         Arguments.of(FILE + "tls: {certificate: c.pem}", "tls.certificate: cannot read c.pem"),
         Arguments.of(
             FILE.replace("'010'", "a, lable: b"), "f.yaml:8: backends[0].source.lable: unknown"),
-        Arguments.of(FILE.replace("shelf", "mysql"), "type: cannot use 'mysql'; write one of"),
+        Arguments.of(FILE.replace("shelf", "mysql"), "type: cannot use 'mysql'; write one of http, postgres, redis"),
         Arguments.of(FILE.replace("name: no", "name: a:b"), "name: cannot use 'a:b'"),
         Arguments.of(FILE + second.replace("name: b", "name: no") + "}", "'no' is used twice"),
         Arguments.of(
