@@ -221,3 +221,39 @@ eight machines of 4 AMD EPYC cores, two for each seed and in opposite orders. Ea
 | all | 852, in 8 runs of 16 | 648, in 7 runs of 16 |
 
 The machine and the seed decide far more than the commit. The driver fell behind in 13 runs of each, and there was no other violation in 146 million reads.
+
+## The campaigns of 0.4.0
+
+Runs are at f72281b. Each had a virtual machine of AMD EPYC cores to itself, on a shared host, for all its JVMs and the driver.
+The speed of such machines varies up to twofold.
+
+| pooling off and on | `scripts/chaos 1 20` | `chaos-overload.yaml`, seeds 1 to 5 | `scripts/chaos 1 4` | the same under `taskset -c 0-1` |
+| --- | --- | --- | --- | --- |
+| runs, and cores for each | 40, 8 | 10, 8 | 8, 4 | 8, 2 |
+| checked reads | 187 million | 38 million | 37 million | 32 million |
+| faults | 3,158 | 750 | 598 | 598 |
+| `past_deadline` | 0 | 0 | **61 pages, in 2 runs** | **3,890 pages, in all 8** |
+| the other five violations | 0 | 0 | 0 | 0 |
+| the longest page, with a deadline of 500 ms | 545 ms | 498 ms | 945 ms | 2,786 ms |
+| the longest that a replaced value was still served | 1,960 ms | 1,953 ms | 1,976 ms | 1,977 ms |
+
+The target of 20 seeds, 100 million reads and 500 faults with no violation is met. The driver fell behind in one of its runs.
+
+**The deadline is missed on a machine that runs out of processor time.** The runs on 4 cores kept 2.9 to 3.6 of them busy on average, and those
+on 2 filled both throughout. The driver fell behind in all 16. On 4 cores the count depends on the machine and the seed:
+[single runs](#030-against-040-on-4-cores) have had from none to 426 late pages.
+
+At e1e7acc, before release 0.3.0, `CellSimulationTest` passed 1,000 seeds: `mvn test -pl core -Dtest=CellSimulationTest -Dseed.count=1000`.
+
+The next runs are `./tailblame bench scenarios/larkspur-quick.yaml --servers 8 --warmup 45s --duration 30s` on 8 cores, with its events
+replaced by the one shown. The ranges are over seeds 1 to 3, and no run had a violation.
+
+| event | result | p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| None | No page failed. | 9.7 to 10.2 | 26.4 to 27.5 |
+| `{at: 0s, for: 1h, controller_down: true}` | No page failed. | 9.7 to 10.1 | 26.3 to 27.3 |
+| `{at: 40s, for: 1h, backends: [size-guide], down: true}` | The 40% of pages that use it failed, all within 490 ms. The figures are for the rest. In the slowest run the host took 9% of the processor time. | 9.5 to 15.0 | 26.6 to 44.4 |
+| `{at: 45s, for: 5s, restart_servers: 8}` | The whole fleet starts cold. From 50 to 55 s, 5 to 9% of pages were slow or failed. The figures are for the 5 s after that. | 15.8 to 16.8 | 38.1 to 39.7 |
+
+`scripts/takeover 10` times a standby controller. It led 0.32 to 0.57 s after the leader got `SIGKILL`, and 2.0 to 2.6 s after
+`SIGSTOP`. The target of 5 s is met.
