@@ -138,7 +138,7 @@ public final class Backend {
     }
     Dispatch dispatch = new Dispatch();
     refreshes.tick(scheduler.nanos());
-    refetcher.tick(settings.deadlineNanos());
+    refetcher.tick();
     fetcher.tick(dispatch);
     dispatch.run();
   }

@@ -5,10 +5,18 @@ import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
+import io.tailblame.source.Source;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class BurstCasesTest {
   private static final String[] KEYS =
       IntStream.range(0, 200).mapToObj(i -> "key" + i).toArray(String[]::new);
+  private static final int MANY_KEYS = 5000;
 
   private final Cell cell = new Cell(1);
   private final Time time = cell.time;
@@ -74,6 +83,37 @@ class BurstCasesTest {
     assertThat(server.fetches).isEqualTo(2);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBackendGetsLittleMoreThanItCanServeWhenItsFeedIsResetOrSilent(boolean reset) {
+    Workers backend = new Workers(4, 10 * MS);
+    Server server = warmServerOf(backend);
+    if (reset) {
+      origin.restart();
+    } else {
+      server.feedReplies.hold();
+    }
+
+    readAtRandom(server, 2 * SECOND);
+    backend.longestWaitNanos = 0;
+    long fetches = backend.fetches;
+    readAtRandom(server, 3 * SECOND);
+
+    assertThat(backend.longestWaitNanos).isLessThan(200 * MS);
+    assertThat(backend.fetches - fetches).as("it can serve 1,280").isBetween(1100L, 1400L);
+  }
+
+  @Test
+  void aBackendThatIsSlowWithNoQueueIsNotHeldBackForLong() {
+    Workers backend = new Workers(1000, 10 * MS);
+    Server server = warmServerOf(backend);
+    backend.serviceNanos = 150 * MS;
+    origin.restart();
+    readAtRandom(server, 2 * SECOND);
+
+    assertThat(readAtRandom(server, SECOND)).allMatch(read -> read.content.equals("v0"));
+  }
+
   @Test
   void theOperatorIsToldOfARefillAndItsCauseWhileItLasts() {
     time.pass(SECOND);
@@ -102,6 +142,52 @@ class BurstCasesTest {
     IntStream.range(0, 50_000).forEach(i -> origin.log().append(Key.of("other" + i)));
     time.pass(SECOND);
     assertThat(conditions().get(Condition.REFILLING)).contains("Keep a longer log");
+  }
+
+  private Server warmServerOf(Workers backend) {
+    Server warm = cell.start("a", settings -> settings.withSource(backend));
+    time.pass(SECOND);
+    for (int key = 0; key < MANY_KEYS; key++) {
+      warm.read(origin, "key" + key);
+    }
+    return warm;
+  }
+
+  /** Makes a thousand lookups a second, and returns them. */
+  private List<Read> readAtRandom(Server from, long forNanos) {
+    List<Read> reads = new ArrayList<>();
+    for (long nanos = 0; nanos < forNanos; nanos += MS) {
+      reads.addAll(from.send(origin, "key" + cell.random.nextInt(MANY_KEYS)));
+      time.pass(MS);
+    }
+    time.pass(200 * MS);
+    return reads;
+  }
+
+  /** A backend that serves its fetches in order. */
+  private final class Workers implements Source {
+    private final PriorityQueue<Long> freeNanos = new PriorityQueue<>();
+    long serviceNanos;
+    long longestWaitNanos;
+    long fetches;
+
+    Workers(int count, long serviceNanos) {
+      this.serviceNanos = serviceNanos;
+      freeNanos.addAll(Collections.nCopies(count, 0L));
+    }
+
+    @Override
+    public void fetch(Batch batch) {
+      for (int i = 0; i < batch.keys().size(); i++) {
+        int index = i;
+        Value value = origin.value(batch.keys().get(i).toString());
+        long waitNanos = Math.max(0, freeNanos.remove() - time.now());
+        freeNanos.add(time.now() + waitNanos + serviceNanos);
+        longestWaitNanos = Math.max(longestWaitNanos, waitNanos);
+        fetches++;
+        time.after(waitNanos + serviceNanos, () -> batch.answer(index, value));
+      }
+    }
   }
 
   private Map<Condition, String> conditions() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Allocation;
@@ -78,6 +79,10 @@ class CellSimulationTest {
 
     assertThat(reads.stream().filter(read -> read.hit).count()).isGreaterThan(reads.size() / 50);
     assertAsGoodAsNew();
+    for (Server server : cell.servers.values()) {
+      assertThat(server.engine.measure().backends().values())
+          .allMatch(backend -> backend.count(Counter.OMITTED_CHANGES) == 0);
+    }
   }
 
   @ParameterizedTest(name = "seed {0}")

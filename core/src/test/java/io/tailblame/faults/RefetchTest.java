@@ -87,8 +87,8 @@ class RefetchTest {
   }
 
   @Test
-  void aBackendSlowEnoughToHoldUpPagesGetsAFew() {
-    assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(5L, 30L);
+  void aBackendSlowEnoughToHoldUpPagesGetsThemOneAtATime() {
+    assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(40L, 50L);
   }
 
   @Test
@@ -127,17 +127,15 @@ class RefetchTest {
   }
 
   @Test
-  void oneAnswerThatMayHaveQueuedBringsARest() {
+  void aFailingBackendGetsNone() {
     Server server = warm(true);
-    server.fetchReplies.delay(200 * MS, 0);
-    server.read(origin, "other");
-    server.fetchReplies.heal();
+    server.refused = 1;
+    server.send(origin, "a", "b", "c");
+    time.pass(300 * MS);
     writeAll();
-    time.pass(1200 * MS);
-    assertThat(server.fetches).isEqualTo(101);
+    time.pass(2 * SECOND);
 
-    time.pass(SECOND);
-    assertThat(server.fetches).isGreaterThan(120);
+    assertThat(server.fetches).isEqualTo(103);
   }
 
   @Test

@@ -54,6 +54,16 @@ class SpotCheckTest {
   }
 
   @Test
+  void soIsOneWhoseBackendAlwaysHasFetchesInFlight() {
+    Server server = start(1, settings -> settings);
+    server.fetchReplies.delay(300 * MS, 0);
+    omittedShare = 1;
+    missesAStep = 1;
+
+    runUntil(() -> disbelieves(server), 60);
+  }
+
+  @Test
   void aFeedThatOmitsOneChangeInAHundredIsCaught() {
     Server server = start(1, settings -> settings);
     omittedShare = 0.01;

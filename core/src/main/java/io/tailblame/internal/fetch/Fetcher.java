@@ -6,6 +6,7 @@ import io.tailblame.internal.fetch.Flight.Stage;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.refresh.Refetcher;
+import io.tailblame.internal.refresh.RefillLimiter;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Tier;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One backend's keys in flight, and so the keeper of promise 5. Lookups, refreshes and peers'
@@ -43,6 +45,7 @@ public final class Fetcher {
   private final FlightQueue queued = new FlightQueue();
   private final Deque<SourceBatch> sent = new ArrayDeque<>();
   private final FetchLimiter limiter;
+  private final RefillLimiter refill = new RefillLimiter();
   private volatile FetchLimits limits;
   private BackendReachability reachability;
   private int fetchesInFlight;
@@ -139,7 +142,7 @@ public final class Fetcher {
 
   /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
   public synchronized void refresh(Key key, Dispatch dispatch) {
-    if (!closed && fetchesInFlight * 2L < limits.maxFetches() && !flights.containsKey(key)) {
+    if (!closed && fetchesInFlight * 2L < mostInFlight() && !flights.containsKey(key)) {
       Flight flight = new Flight(key);
       flights.put(key, flight);
       recorder.count(Counter.REFRESHES);
@@ -162,6 +165,9 @@ public final class Fetcher {
     }
     limiter.lapseIfDue(nowNanos);
     drainQueue(dispatch);
+    if (limits.refresh() && !limiter.isOn() && !freshness.hasLostEntries()) {
+      refetch(refetcher.takeSpotCheck(this::isHome, nowNanos), dispatch);
+    }
     refetchIfIdle(dispatch);
   }
 
@@ -223,7 +229,7 @@ public final class Fetcher {
       flights.remove(flight.key);
     }
     // Waiting for room lets queued keys leave in batches, not one for each answer.
-    if (limits.maxFetches() - fetchesInFlight >= limits.maxFetches() / 4) {
+    if (mostInFlight() - fetchesInFlight >= mostInFlight() / 4) {
       drainQueue(dispatch);
     }
   }
@@ -238,19 +244,28 @@ public final class Fetcher {
 
   /** Starts one of the {@link Refetcher}'s fetches, if this server has no other at the backend. */
   private void refetchIfIdle(Dispatch dispatch) {
-    if (fetchesInFlight > 0 || limiter.isOn() || !limits.refresh()) {
-      return;
+    if (fetchesInFlight == 0 && !limiter.isOn() && limits.refresh()) {
+      refetch(refetcher.take(this::isHome, limits.deadlineNanos(), clock), dispatch);
     }
-    // Copies are left to their homes.
-    Key key = refetcher.take(changed -> homes.tierOf(changed) == Tier.HOME, clock);
+  }
+
+  private void refetch(@Nullable Key key, Dispatch dispatch) {
     if (key != null && !flights.containsKey(key)) {
       recorder.count(Counter.REFETCHES);
       refresh(key, dispatch);
     }
   }
 
+  private boolean isHome(Key key) {
+    return homes.tierOf(key) == Tier.HOME;
+  }
+
+  private int mostInFlight() {
+    return Math.min(limits.maxFetches(), refill.limit());
+  }
+
   private void startOrQueue(Flight flight, Dispatch dispatch) {
-    if (fetchesInFlight < limits.maxFetches()) {
+    if (fetchesInFlight < mostInFlight()) {
       start(flight, dispatch);
     } else {
       enqueue(flight, dispatch);
@@ -276,7 +291,7 @@ public final class Fetcher {
 
   private void drainQueue(Dispatch dispatch) {
     Flight flight;
-    while (fetchesInFlight < limits.maxFetches()
+    while (fetchesInFlight < mostInFlight()
         && (flight = queued.newest()) != null
         && limiter.hasRoomToSpare(fetchesInFlight)) {
       if (flight.stillWanted(clock.nanos())) {
@@ -298,6 +313,8 @@ public final class Fetcher {
     reachability.answered(nowNanos, tookNanos, fetchesInFlight > 1);
     limiter.answered(tookNanos, limits.deadlineNanos(), nowNanos);
     refetcher.answered(tookNanos, nowNanos);
+    refill.answered(
+        tookNanos, fetchesInFlight, freshness.hasLostEntries(), limits.deadlineNanos(), nowNanos);
   }
 
   private void countInFlight(int more) {

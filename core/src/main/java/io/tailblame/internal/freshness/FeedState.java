@@ -43,6 +43,11 @@ public record FeedState(
     return new FeedState(first, sinceNanos, position, evidenceNanos, next, null);
   }
 
+  /** Returns whether a run that has begun has had no evidence for over half a lease. */
+  boolean isSilent(long nowNanos) {
+    return Math.max(firstNanos, evidenceNanos) < nowNanos - Lease.NANOS / 2;
+  }
+
   /** Returns whether the feed says that the entry has not changed, believed or not. */
   boolean renews(long stamp) {
     return Lease.renewable(stamp) && Lease.evidenceNanos(stamp) > firstNanos;

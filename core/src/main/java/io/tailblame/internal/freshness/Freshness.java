@@ -50,6 +50,7 @@ public final class Freshness {
   private final Object applying = new Object();
 
   private volatile FeedState feed = FeedState.NONE;
+  private volatile boolean lostEntries;
 
   /** Takes what to tell of keys that are about to be looked for in the partition. */
   public Freshness(
@@ -76,6 +77,11 @@ public final class Freshness {
 
   public FeedState feed() {
     return feed;
+  }
+
+  /** Returns whether lookups are missing in bulk because the feed was reset, is silent or lies. */
+  public boolean hasLostEntries() {
+    return lostEntries;
   }
 
   /** Reads the key's entry, and copies its value, however old, into {@code sink}. */
@@ -151,7 +157,7 @@ public final class Freshness {
       long nowNanos = clock.nanos();
       // A value with a time to live may end with no word from the feed.
       if (Lease.renewalLimitNanos(held.stamp()) > nowNanos
-          && partition.read(key, sink) == held.stamp()) {
+          && partition.peek(key, sink) == held.stamp()) {
         checks.compare(key, sink.value(), arrival.value(), position, nowNanos);
       }
     }
@@ -246,6 +252,7 @@ public final class Freshness {
   /** Notes why the feed has just been reset. */
   synchronized void wasReset(String reason) {
     refill.begin(reason, clock.nanos());
+    lostEntries = true;
   }
 
   /** Moves the spot checks on, and acts on their verdict. */
@@ -255,6 +262,7 @@ public final class Freshness {
       long nowNanos = clock.nanos();
       refill.tick(nowNanos);
       trust = checks.tick(feed, this::changedAfter, nowNanos);
+      lostEntries = refill.isUnderWay() || feed.isSilent(nowNanos) || trust != Trust.BELIEVED;
     }
     if (trust != feed.trust()) {
       synchronized (applying) {

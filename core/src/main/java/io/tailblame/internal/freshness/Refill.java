@@ -37,6 +37,10 @@ final class Refill {
     }
   }
 
+  boolean isUnderWay() {
+    return windowEndsNanos != Long.MAX_VALUE;
+  }
+
   void tick(long nowNanos) {
     if (nowNanos < windowEndsNanos) {
       return;

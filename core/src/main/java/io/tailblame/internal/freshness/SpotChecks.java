@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +47,8 @@ public final class SpotChecks {
     final long valueHash;
     final long foundNanos;
 
-    /** Whether a check found it, and so has paid for the second fetch, or a lookup did. */
-    final boolean paidFor;
+    /** A check goes on to its second fetch at once. What a lookup found waits for the ration. */
+    final boolean foundByCheck;
 
     /** The feed has not named the key between its entry's fetch and here. */
     Position unnamedUpTo;
@@ -57,11 +58,11 @@ public final class SpotChecks {
 
     long askedNanos = Long.MAX_VALUE;
 
-    Suspect(Key key, long valueHash, long foundNanos, boolean paidFor, Position unnamedUpTo) {
+    Suspect(Key key, long valueHash, long foundNanos, boolean foundByCheck, Position unnamedUpTo) {
       this.key = key;
       this.valueHash = valueHash;
       this.foundNanos = foundNanos;
-      this.paidFor = paidFor;
+      this.foundByCheck = foundByCheck;
       this.unnamedUpTo = unnamedUpTo;
     }
 
@@ -78,7 +79,7 @@ public final class SpotChecks {
   private volatile int suspectCount;
 
   /** What to fetch in this tick. */
-  private volatile @Nullable Key due;
+  private @Nullable Key due;
 
   /** The last key that was fetched for a first look. */
   private @Nullable Key taken;
@@ -93,26 +94,30 @@ public final class SpotChecks {
     this.judge = new FeedJudge(backend, recorder);
   }
 
-  /** Returns whether {@link #take} may have a key. */
-  public boolean isDue() {
-    return due != null;
-  }
-
-  /** Returns a key to fetch from the backend at once, or null. There is at most one a tick. */
-  public synchronized @Nullable Key take(long nowNanos) {
+  /**
+   * Returns a key to fetch from the backend at once, or null. There is at most one a tick.
+   *
+   * @param isHome tells whether this server is a key's home
+   */
+  public synchronized @Nullable Key take(Predicate<Key> isHome, long nowNanos) {
     Key key = due;
-    if (key != null) {
-      due = null;
-      taken = key;
-      saved = Math.max(-MAX_SAVED, saved - 1);
-      checkedAtTick = busyTicks;
-      recorder.count(Counter.SPOT_CHECKS);
-      Suspect suspect = suspect(key);
-      if (suspect != null && suspect.awaitsSecondFetch()) {
-        suspect.askedNanos = nowNanos;
-        taken = null;
-      }
+    due = null;
+    if (key == null) {
+      return null;
     }
+    Suspect suspect = suspect(key);
+    boolean second = suspect != null && suspect.awaitsSecondFetch();
+    checkedAtTick = busyTicks;
+    // A cell shares the checks that no fetches paid for. Being home to a made-up key is the draw.
+    if (!second && !isPaidFor() && !isHome.test(Key.of(Long.toString(nowNanos)))) {
+      return null;
+    }
+    if (suspect != null && second) {
+      suspect.askedNanos = nowNanos;
+    }
+    taken = second ? null : key;
+    saved = Math.max(-MAX_SAVED, saved - 1);
+    recorder.count(Counter.SPOT_CHECKS);
     return key;
   }
 
@@ -128,9 +133,10 @@ public final class SpotChecks {
   synchronized void compare(Key key, Value held, Value arrival, Position upTo, long nowNanos) {
     boolean same = held.found() == arrival.found() && Arrays.equals(held.bytes(), arrival.bytes());
     if (!same && hasRoom()) {
-      boolean paidFor = key.equals(taken);
-      suspects.add(new Suspect(Key.wrap(key.toBytes()), hash(arrival), nowNanos, paidFor, upTo));
-      taken = paidFor ? null : taken;
+      boolean foundByCheck = key.equals(taken);
+      suspects.add(
+          new Suspect(Key.wrap(key.toBytes()), hash(arrival), nowNanos, foundByCheck, upTo));
+      taken = foundByCheck ? null : taken;
       suspectCount = suspects.size();
     }
   }
@@ -201,7 +207,7 @@ public final class SpotChecks {
       return null;
     }
     for (Suspect each : suspects) {
-      if (each.awaitsSecondFetch() && (each.paidFor || mayCheck())) {
+      if (each.awaitsSecondFetch() && (each.foundByCheck || mayCheck())) {
         return each.key;
       }
     }
@@ -210,7 +216,12 @@ public final class SpotChecks {
 
   private boolean mayCheck() {
     long apart = Math.max(LEAST_TICKS_APART, Math.min(MOST_TICKS_APART, busyTicks / AGE_DIVISOR));
-    return saved >= 1 || busyTicks - checkedAtTick >= apart || judge.isSuspicious();
+    return isPaidFor() || busyTicks - checkedAtTick >= apart;
+  }
+
+  /** After an omission, every tick has a check until the feed is cleared or caught. */
+  private boolean isPaidFor() {
+    return saved >= 1 || judge.isSuspicious();
   }
 
   private @Nullable Suspect suspect(Key key) {

@@ -20,43 +20,28 @@ import org.jspecify.annotations.Nullable;
  * misses. Those go last, and only a few for each changed entry: if few of the keys that change are
  * ones that this server has read, it is not likely to read the others.
  *
- * <p>Some of these fetches are never used, so there are two brakes. The engine takes a key only
- * when it has nothing in flight. And they are rationed by the lookups that the recorder has
- * measured: generously while the backend answers at its usual speed, and sparingly while it does
- * not. A refetch can hide a wait but never saves the backend work, so there are none while it is
- * slow and its answers still cost a page little: the danger then is its queue. Any thread may call
- * any method. This lock is taken last.
+ * <p>Some of these fetches are never used, so they have brakes. The engine takes a key only when it
+ * has nothing in flight and no fetch budget. They spend only a part of what hits have saved, so the
+ * cache never adds to a backend's load. A failing backend gets none. Nor does one that has slowed
+ * while its answers still cost a page little: a refetch can hide a wait but never saves work, and
+ * the danger then is its queue. Any thread may call any method. This lock is taken last.
  */
 public final class Refetcher implements EntryListener {
   private static final int MAX_WAITING = 1024;
-  private static final double PER_LOOKUP_WHEN_WELL = 0.5;
-  private static final double PER_LOOKUP_WHEN_SLOW = 0.02;
+  private static final int UNHELD_PER_HELD = 4;
+  private static final double PER_HIT = 0.5;
 
-  /** They spend only part of what hits have saved, so the cache never adds to a backend's load. */
-  private static final double MOST_PER_HIT = 0.75;
-
-  /** Lookups are measured about once a second, so each tick draws on only this part of them. */
+  /** Hits are measured about once a second, so each tick draws on only this part of them. */
   private static final double SPENT_EACH_TICK = 1.0 / 8;
 
-  /**
-   * One answer this many times slower than usual may have queued, behind other servers' refetches.
-   */
-  private static final double QUEUED = 3;
-
-  /** Refetches then rest for this many times as long as it took. */
-  private static final double REST = 8;
-
-  /** An answer within this share of the deadline costs a page little. */
+  /** An answer within this part of the deadline costs a page little. */
   private static final double BRIEF = 0.1;
 
-  private static final double TICK_SECONDS = 0.25;
   private static final int MAX_CARRIED_FETCHES = 4;
-  private static final int UNHELD_PER_HELD = 4;
-  private static final int ENOUGH_FETCHES = 16;
 
   private final BackendRecorder recorder;
   private final SpotChecks checks;
-  private final UsualLatency usual = new UsualLatency();
+  private final BackendHealth health = new BackendHealth();
   private final Set<Key> waiting = new LinkedHashSet<>();
   private final Set<Key> unheld = new LinkedHashSet<>();
   private volatile boolean prefetching;
@@ -65,25 +50,15 @@ public final class Refetcher implements EntryListener {
   /** False only if nothing waits. Every miss asks, and can then leave the lock alone. */
   private volatile boolean mayBeWaiting;
 
-  private double spentLookups;
   private double spentHits;
   private double ration;
-  private double rationPerLookup = PER_LOOKUP_WHEN_WELL;
-  private long judgedFetches;
-  private long judgedMicros;
-  private long judgedFailures;
-  private long unjudgedTicks;
-  private volatile long restUntilNanos = Long.MIN_VALUE;
-  private volatile boolean slow;
-  private volatile int failedTicks;
-  private long seenFailures;
 
   public Refetcher(BackendRecorder recorder, SpotChecks checks) {
-    this.checks = checks;
     this.recorder = recorder;
+    this.checks = checks;
   }
 
-  /** Notes that a key's entry has changed. When too many wait, the oldest is passed over. */
+  /** When too many wait, the oldest is passed over. */
   @Override
   public synchronized void changed(Key key) {
     unheldAllowed = Math.min(MAX_WAITING, unheldAllowed + UNHELD_PER_HELD);
@@ -91,7 +66,6 @@ public final class Refetcher implements EntryListener {
     lineUp(waiting, key);
   }
 
-  /** Notes that the feed named a key, after {@link #changed} if it is held. */
   @Override
   public void named(Key key) {
     if (prefetching && key.length() <= Key.MAX_BYTES) {
@@ -104,11 +78,6 @@ public final class Refetcher implements EntryListener {
     }
   }
 
-  public void prefetch(boolean on) {
-    prefetching = on;
-  }
-
-  /** Notes that a key needs no refetch after all. */
   @Override
   public void settled(Key key) {
     if (mayBeWaiting) {
@@ -119,27 +88,37 @@ public final class Refetcher implements EntryListener {
     }
   }
 
-  /** Notes how long any fetch took. A backend known to be slow has its small ration instead. */
+  public void prefetch(boolean on) {
+    prefetching = on;
+  }
+
+  /** Notes how long any fetch took. */
   public void answered(long tookNanos, long nowNanos) {
-    if (!slow && tookNanos > QUEUED * 1000 * usual.micros()) {
-      restUntilNanos = nowNanos + (long) (REST * tookNanos);
-    }
+    health.answered(tookNanos, nowNanos);
   }
 
   /**
-   * Returns the next key to fetch, or null if there is none, or it rests, or the ration is spent.
+   * Returns the next key to fetch, or null if there is none or the backend should be spared.
+   *
+   * @param isHome tells whether this server is a key's home. Copies are left to their homes.
    */
-  public @Nullable Key take(Predicate<Key> wanted, Clock clock) {
-    if (checks.isDue() && !slow && failedTicks == 0 && clock.nanos() >= restUntilNanos) {
-      return checks.take(clock.nanos());
+  public @Nullable Key take(Predicate<Key> isHome, long deadlineNanos, Clock clock) {
+    if (!mayBeWaiting || health.isFailing()) {
+      return null;
     }
-    return mayBeWaiting && clock.nanos() >= restUntilNanos ? takeOldest(wanted) : null;
+    boolean brief = health.recentNanos() < BRIEF * deadlineNanos;
+    return brief && health.isSlow(clock.nanos()) ? null : takeOldest(isHome);
   }
 
-  private synchronized @Nullable Key takeOldest(Predicate<Key> wanted) {
+  /** Returns a key to fetch for a spot check, or null if none is due or the backend is unwell. */
+  public @Nullable Key takeSpotCheck(Predicate<Key> isHome, long nowNanos) {
+    return health.isFailing() || health.isSlow(nowNanos) ? null : checks.take(isHome, nowNanos);
+  }
+
+  private synchronized @Nullable Key takeOldest(Predicate<Key> isHome) {
     while (ration >= 1 && anyWaits()) {
       Key key = removeOldest(waiting.isEmpty() ? unheld : waiting);
-      if (wanted.test(key)) {
+      if (isHome.test(key)) {
         ration--;
         return key;
       }
@@ -150,42 +129,13 @@ public final class Refetcher implements EntryListener {
   /**
    * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
    */
-  public synchronized void tick(long deadlineNanos) {
+  public synchronized void tick() {
+    health.tick(recorder.total(Counter.FETCHES_ENDED), recorder.total(Counter.FETCH_FAILURES));
     mayBeWaiting = anyWaits();
-    judgeSpeed(deadlineNanos);
-    long failures = recorder.total(Counter.FETCH_FAILURES);
-    failedTicks = failures > seenFailures ? 20 : Math.max(0, failedTicks - 1);
-    seenFailures = failures;
-    long lookups = recorder.total(Counter.LOOKUPS) + recorder.total(Counter.HOME_LOOKUPS);
-    double drawn = (lookups - spentLookups) * SPENT_EACH_TICK;
-    spentLookups += drawn;
     long hits = recorder.total(Counter.HITS) + recorder.total(Counter.HOME_HITS);
-    double drawnHits = (hits - spentHits) * SPENT_EACH_TICK;
-    spentHits += drawnHits;
-    ration =
-        Math.min(ration, MAX_CARRIED_FETCHES)
-            + Math.min(drawn * rationPerLookup, drawnHits * MOST_PER_HIT);
-  }
-
-  private void judgeSpeed(long deadlineNanos) {
-    unjudgedTicks++;
-    long fetches = recorder.total(Counter.FETCHES_ENDED) - judgedFetches;
-    if (fetches < ENOUGH_FETCHES) {
-      return;
-    }
-    long micros = recorder.total(Counter.FETCH_MICROS) - judgedMicros;
-    long failures = recorder.total(Counter.FETCH_FAILURES) - judgedFailures;
-    judgedFetches += fetches;
-    judgedMicros += micros;
-    judgedFailures += failures;
-    double mean = micros / (double) fetches;
-    slow = failures > 0 || usual.isSlow(mean);
-    boolean brief = 1000 * mean < BRIEF * deadlineNanos;
-    rationPerLookup = !slow ? PER_LOOKUP_WHEN_WELL : brief ? 0 : PER_LOOKUP_WHEN_SLOW;
-    if (failures == 0) {
-      usual.learn(mean, fetches, unjudgedTicks * TICK_SECONDS);
-    }
-    unjudgedTicks = 0;
+    double drawn = (hits - spentHits) * SPENT_EACH_TICK;
+    spentHits += drawn;
+    ration = Math.min(ration, MAX_CARRIED_FETCHES) + drawn * PER_HIT;
   }
 
   private boolean anyWaits() {
