@@ -63,11 +63,9 @@ final class Database {
   }
 
   /** A pooler makes up the process ID that it gives a client. */
-  static void requireDirect(Connection connection) throws SQLException, Refusal {
+  static boolean isDirect(Connection connection) throws SQLException {
     int given = connection.unwrap(PGConnection.class).getBackendPID();
-    if (!ask(connection, "SELECT pg_backend_pid()").equals(Integer.toString(given))) {
-      throw new Refusal("a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
-    }
+    return ask(connection, "SELECT pg_backend_pid()").equals(Integer.toString(given));
   }
 
   Connection connectForReplication() throws SQLException {
@@ -86,6 +84,7 @@ final class Database {
     PGProperty.CONNECT_TIMEOUT.set(options, 2);
     PGProperty.SOCKET_TIMEOUT.set(options, 15);
     PGProperty.BINARY_TRANSFER.set(options, false); // So that a column always reads as it prints.
+    PGProperty.BINARY_TRANSFER_ENABLE.set(options, "BYTEA");
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
     return requireNonNull(new Driver().connect(url, options));
   }

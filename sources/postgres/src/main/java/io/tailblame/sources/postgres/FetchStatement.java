@@ -13,12 +13,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGStatement;
 
 /**
  * Runs the user's query for a batch of keys, in one round trip. For one thread at a time.
  *
- * <p>The query runs once for each key, so no key's value depends on its batch. The server parses it
- * each time, since a prepared statement keeps what its names and its {@code 'now'} once meant.
+ * <p>The query runs once for each key, so no key's value depends on its batch.
+ *
+ * <p>It is prepared, unless the session is a pooler's. A prepared statement keeps what its names
+ * meant even after a new object takes one over, so it is parsed again a few times a second, and
+ * before any fetch that a new epoch of the feed could renew.
  */
 final class FetchStatement {
   private static final long CHECK_EVERY_NANOS = MILLISECONDS.toNanos(250);
@@ -58,6 +62,7 @@ final class FetchStatement {
   private final PreparedStatement plain;
   private final PreparedStatement checked;
   private long nextCheckNanos = Clock.SYSTEM.nanos();
+  private Set<Long> checkedEpochs = Set.of();
   private @Nullable String firstDefaults;
   private boolean hasOldDefaults;
 
@@ -72,14 +77,17 @@ final class FetchStatement {
             shape.keyType().sqlName(),
             QueryShape.replaceParameter(query, "(ARRAY[tailblame_keys.tailblame_key])"));
     plain = Session.transaction(connection, sql);
-    checked = Session.transaction(connection, sql + ";" + CHECK);
+    // Only a statement that is not prepared takes 'now' afresh each time.
+    boolean prepare = Database.isDirect(connection) && !Purity.mayQuoteTheClock(query);
+    checked = Session.transaction(connection, (prepare ? "DISCARD PLANS;" : "") + sql + ";" + CHECK);
+    plain.unwrap(PGStatement.class).setPrepareThreshold(prepare ? 1 : 0);
   }
 
   KeyType keyType() {
     return shape.keyType();
   }
 
-  /** A statement that is not prepared sends {@code bytea} as hex. */
+  /** Until a statement is prepared, {@code bytea} comes as hex. */
   int wireBytesPerByte() {
     return shape.binaryValues() ? 2 : 1;
   }
@@ -89,8 +97,10 @@ final class FetchStatement {
     return hasOldDefaults;
   }
 
-  Result run(Set<String> keys, int maxValueBytes, int timeoutMillis) throws SQLException, Refusal {
-    boolean check = Clock.SYSTEM.nanos() - nextCheckNanos >= 0;
+  /** Takes the epochs of the feed positions that the keys were asked at. */
+  Result run(Set<String> keys, Set<Long> epochs, int maxValueBytes, int timeoutMillis) throws SQLException, Refusal {
+    long nowNanos = Clock.SYSTEM.nanos();
+    boolean check = nowNanos - nextCheckNanos >= 0 || !checkedEpochs.containsAll(epochs);
     PreparedStatement statement = check ? checked : plain;
     Object array = connection.createArrayOf(keyType().sqlName(), keys.toArray());
     Session.Server server =
@@ -106,6 +116,8 @@ final class FetchStatement {
     }
     if (check) {
       check(statement);
+      checkedEpochs = epochs;
+      nextCheckNanos = nowNanos + CHECK_EVERY_NANOS;
     }
     return new Result(rows, server);
   }
@@ -130,6 +142,5 @@ final class FetchStatement {
     String defaults = String.valueOf(result.getString(1));
     firstDefaults = firstDefaults == null ? defaults : firstDefaults;
     hasOldDefaults = !defaults.equals(firstDefaults);
-    nextCheckNanos = Clock.SYSTEM.nanos() + CHECK_EVERY_NANOS;
   }
 }

@@ -137,12 +137,19 @@ final class QueryLink implements FetchThreads.Link {
   private List<List<Wanted>> fetch(Job job, List<Wanted> wanted, long roomBytes)
       throws SQLException, Refusal {
     Set<String> keys = new HashSet<>();
-    wanted.forEach(each -> keys.add(each.key()));
+    Set<Long> epochs = new HashSet<>();
+    for (Wanted each : wanted) {
+      keys.add(each.key());
+      Position feed = each.item().batch().notBefore();
+      if (feed != null) {
+        epochs.add(feed.epoch());
+      }
+    }
     FetchStatement.Result result;
     try {
       long valueBytes = roomBytes / keys.size() / statement.wireBytesPerByte();
       result =
-          statement.run(keys, (int) Math.min(Value.MAX_BYTES, valueBytes), job.remainingMillis());
+          statement.run(keys, epochs, (int) Math.min(Value.MAX_BYTES, valueBytes), job.remainingMillis());
     } catch (SQLException e) {
       String reason = Refusal.reasonFor(Database.refusal(e));
       String state = String.valueOf(e.getSQLState());

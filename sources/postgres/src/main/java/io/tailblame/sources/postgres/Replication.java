@@ -35,8 +35,7 @@ final class Replication implements Follower.Session {
   /** The marker must not wait for a standby, but must flush the commits before it. */
   private static final String CONTROL_SETTINGS =
       "SET synchronous_commit = local; SET statement_timeout = '10s';"
-          + " SET default_transaction_isolation = 'read committed';"
-          + " SET plan_cache_mode = force_generic_plan";
+          + " SET default_transaction_isolation = 'read committed'";
 
   private static final String RUN = "SELECT extract(epoch FROM pg_postmaster_start_time())";
 
@@ -74,7 +73,9 @@ final class Replication implements Follower.Session {
   public void start() throws SQLException, Refusal, InterruptedException {
     try {
       control = database.connect();
-      Database.requireDirect(control);
+      if (!Database.isDirect(control)) {
+        throw new Refusal("a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
+      }
       Database.execute(control, CONTROL_SETTINGS);
       watch.session().pin(control);
       Slots slots = new Slots(database, control);

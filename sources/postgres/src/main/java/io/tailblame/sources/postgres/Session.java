@@ -43,6 +43,7 @@ record Session(String timeZone, @Nullable String role, @Nullable String searchPa
       set_config('client_encoding', 'UTF8', %1$s), set_config('DateStyle', 'ISO', %1$s),
         set_config('extra_float_digits', '1', %1$s), set_config('bytea_output', 'hex', %1$s),
         set_config('gin_fuzzy_search_limit', '0', %1$s), set_config('jit', 'off', %1$s),
+        set_config('plan_cache_mode', 'force_generic_plan', %1$s),
         set_config('TimeZone', ?, %1$s), set_config('role', ?, %1$s),
         set_config('search_path', concat_ws(', ',
           nullif(coalesce(?, current_setting('search_path')), ''), 'pg_temp'), %1$s)""";
