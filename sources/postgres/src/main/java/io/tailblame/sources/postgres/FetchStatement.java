@@ -54,10 +54,10 @@ final class FetchStatement {
    */
   record Row(String key, boolean matchesKey, @Nullable Value value, int sizeBytes) {}
 
-  record Result(List<Row> rows, Session.Server server) {}
+  record Result(List<Row> rows, Transactions.Server server) {}
 
   private final Connection connection;
-  private final Session session;
+  private final Transactions transactions;
   private final QueryShape shape;
   private final PreparedStatement plain;
   private final PreparedStatement checked;
@@ -69,17 +69,17 @@ final class FetchStatement {
   FetchStatement(Connection connection, Session session, String query)
       throws SQLException, Refusal {
     this.connection = connection;
-    this.session = session;
-    shape = QueryShape.of(connection, session, query);
+    transactions = new Transactions(connection, session);
+    shape = QueryShape.of(transactions, query);
     String sql =
         QUERY.formatted(
             shape.binaryValues() ? "" : "::text",
             shape.keyType().sqlName(),
             QueryShape.replaceParameter(query, "(ARRAY[tailblame_keys.tailblame_key])"));
-    plain = Session.transaction(connection, sql);
+    plain = transactions.prepare(sql);
     // Only a statement that is not prepared takes 'now' afresh each time.
-    boolean prepare = Database.isDirect(connection) && !Purity.mayQuoteTheClock(query);
-    checked = Session.transaction(connection, (prepare ? "DISCARD PLANS;" : "") + sql + ";" + CHECK);
+    boolean prepare = !transactions.pooled() && !Purity.mayQuoteTheClock(query);
+    checked = transactions.prepare((prepare ? "DISCARD PLANS;" : "") + sql + ";" + CHECK);
     plain.unwrap(PGStatement.class).setPrepareThreshold(prepare ? 1 : 0);
   }
 
@@ -98,15 +98,16 @@ final class FetchStatement {
   }
 
   /** Takes the epochs of the feed positions that the keys were asked at. */
-  Result run(Set<String> keys, Set<Long> epochs, int maxValueBytes, int timeoutMillis) throws SQLException, Refusal {
+  Result run(Set<String> keys, Set<Long> epochs, int maxValueBytes, int timeoutMillis)
+      throws SQLException, Refusal {
     long nowNanos = Clock.SYSTEM.nanos();
     boolean check = nowNanos - nextCheckNanos >= 0 || !checkedEpochs.containsAll(epochs);
     PreparedStatement statement = check ? checked : plain;
     Object array = connection.createArrayOf(keyType().sqlName(), keys.toArray());
-    Session.Server server =
-        session.run(statement, timeoutMillis, maxValueBytes, array, keys.size() + 1);
+    Transactions.Server server =
+        transactions.run(statement, timeoutMillis, maxValueBytes, array, keys.size() + 1);
     List<Row> rows = new ArrayList<>();
-    try (ResultSet result = Session.nextResult(statement)) {
+    try (ResultSet result = Transactions.nextResult(statement)) {
       while (result.next()) {
         if (result.getBoolean(5) != shape.binaryValues()) {
           throw new Refusal("the value's type has just changed");
@@ -134,7 +135,7 @@ final class FetchStatement {
   }
 
   private void check(PreparedStatement statement) throws SQLException, Refusal {
-    ResultSet result = Session.nextResult(statement);
+    ResultSet result = Transactions.nextResult(statement);
     result.next();
     if (result.getString(2) != null) {
       throw new Refusal(result.getString(2) + " " + Database.SUBSCRIBED);

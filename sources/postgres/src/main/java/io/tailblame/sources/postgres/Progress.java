@@ -13,6 +13,11 @@ final class Progress {
   /** Why that slot cannot be read any further, if it cannot. */
   @Nullable String loss;
 
-  /** The last proof that failed. Each try puts the query's tree in the server's log. */
-  @Nullable Proof refused;
+  /**
+   * The last proof, good or flawed. It is reused, since each puts the query's tree in the server's
+   * log.
+   */
+  @Nullable Proof proof;
+
+  @Nullable String provedInRun;
 }

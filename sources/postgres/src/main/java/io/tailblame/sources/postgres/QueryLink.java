@@ -149,7 +149,8 @@ final class QueryLink implements FetchThreads.Link {
     try {
       long valueBytes = roomBytes / keys.size() / statement.wireBytesPerByte();
       result =
-          statement.run(keys, epochs, (int) Math.min(Value.MAX_BYTES, valueBytes), job.remainingMillis());
+          statement.run(
+              keys, epochs, (int) Math.min(Value.MAX_BYTES, valueBytes), job.remainingMillis());
     } catch (SQLException e) {
       String reason = Refusal.reasonFor(Database.refusal(e));
       String state = String.valueOf(e.getSQLState());
@@ -176,7 +177,8 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   /** Returns the keys whose values did not fit. */
-  private List<Wanted> answer(List<Wanted> wanted, Map<String, Row> rows, Session.Server server) {
+  private List<Wanted> answer(
+      List<Wanted> wanted, Map<String, Row> rows, Transactions.Server server) {
     List<Wanted> withheld = new ArrayList<>();
     for (Wanted each : wanted) {
       Row row = rows.get(each.key());
@@ -204,7 +206,7 @@ final class QueryLink implements FetchThreads.Link {
     return List.of(wanted.subList(0, half), wanted.subList(half, wanted.size()));
   }
 
-  private boolean renewable(@Nullable Position feed, Session.Server server) {
+  private boolean renewable(@Nullable Position feed, Transactions.Server server) {
     firstPosition = used ? firstPosition : feed;
     used = true;
     if (feed == null || !Slot.issued(feed) || server.isFollowedAt(feed)) {

@@ -1,7 +1,6 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.sources.support.Refusal;
-import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
@@ -30,14 +29,13 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
       DEALLOCATE %1$s
       """;
 
-  static QueryShape of(Connection connection, Session session, String query)
-      throws SQLException, Refusal {
-    KeyType keyType = keyType(connection, session, query);
+  static QueryShape of(Transactions transactions, String query) throws SQLException, Refusal {
+    KeyType keyType = keyType(transactions, query);
     String noKeys = "(NULL::" + keyType.sqlName() + "[])";
     String sql = "SELECT * FROM (" + replaceParameter(query, noKeys) + "\n) q LIMIT 0";
-    try (PreparedStatement statement = Session.transaction(connection, sql)) {
-      session.run(statement, TIMEOUT_MILLIS);
-      ResultSetMetaData columns = Session.nextResult(statement).getMetaData();
+    try (PreparedStatement statement = transactions.prepare(sql)) {
+      transactions.run(statement, TIMEOUT_MILLIS);
+      ResultSetMetaData columns = Transactions.nextResult(statement).getMetaData();
       if (columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
       }
@@ -45,13 +43,13 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
     }
   }
 
-  private static KeyType keyType(Connection connection, Session session, String query)
+  private static KeyType keyType(Transactions transactions, String query)
       throws SQLException, Refusal {
     String name = "tailblame_" + UUID.randomUUID().toString().replace("-", "");
     String sql = KEY_TYPE.formatted(name, replaceParameter(query, " $1 "));
-    try (PreparedStatement statement = Session.transaction(connection, sql)) {
-      session.run(statement, TIMEOUT_MILLIS);
-      ResultSet element = Session.nextResult(statement);
+    try (PreparedStatement statement = transactions.prepare(sql)) {
+      transactions.run(statement, TIMEOUT_MILLIS);
+      ResultSet element = Transactions.nextResult(statement);
       if (!element.next()) {
         throw new Refusal(ADVICE);
       }

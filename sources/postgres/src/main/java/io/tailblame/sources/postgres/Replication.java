@@ -34,8 +34,7 @@ final class Replication implements Follower.Session {
 
   /** The marker must not wait for a standby, but must flush the commits before it. */
   private static final String CONTROL_SETTINGS =
-      "SET synchronous_commit = local; SET statement_timeout = '10s';"
-          + " SET default_transaction_isolation = 'read committed'";
+      "SET synchronous_commit = local; SET statement_timeout = '10s'";
 
   private static final String RUN = "SELECT extract(epoch FROM pg_postmaster_start_time())";
 
@@ -74,15 +73,16 @@ final class Replication implements Follower.Session {
     try {
       control = database.connect();
       if (!Database.isDirect(control)) {
-        throw new Refusal("a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
+        throw new Refusal(
+            "a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
       }
       Database.execute(control, CONTROL_SETTINGS);
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
-      Proof proof = prove(control, slots);
+      String run = Database.ask(control, RUN);
+      Proof proof = prove(control, slots, run);
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
 
-      String run = Database.ask(control, RUN);
       replication = database.connectForReplication();
       Database.execute(replication, STALL_LIMITS);
       if (!Database.ask(replication, RUN).equals(run)) {
@@ -108,7 +108,7 @@ final class Replication implements Follower.Session {
     }
   }
 
-  private Proof prove(Connection connection, Slots slots)
+  private Proof prove(Connection connection, Slots slots, String run)
       throws SQLException, Refusal, InterruptedException {
     if (Database.ask(connection, "SELECT pg_is_in_recovery()").equals("t")) {
       throw new Refusal(Database.STANDBY);
@@ -121,11 +121,12 @@ final class Replication implements Follower.Session {
     if (progress.loss != null) {
       slots.drop(last.stream().toList());
     }
-    Proof proof = progress.refused;
+    Proof proof = run.equals(progress.provedInRun) ? progress.proof : null;
     if (proof == null || proof.fingerprint().change(connection).isPresent()) {
       proof = Proof.attempt(connection, watch);
     }
-    progress.refused = proof.flaw() == null ? null : proof;
+    progress.proof = proof;
+    progress.provedInRun = run;
     if (proof.flaw() != null) {
       throw new Refusal(proof.flaw());
     }

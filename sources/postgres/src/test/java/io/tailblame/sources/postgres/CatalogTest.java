@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.FeedReader.FOLLOWED;
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -34,10 +35,15 @@ class CatalogTest extends EachVersion {
     try (OpenFeed feed = backend.openFeed();
         OpenSource source = backend.connections(1).openSource()) {
       FeedReader reader = FeedReader.caughtUp(feed);
-      assertThat(Outcomes.of("1").from(source).get(0)).doesNotContain(after, "failed");
+      for (int fetch = 0; fetch < 3; fetch++) {
+        assertThat(Outcomes.of("1").from(source).get(0)).doesNotContain(after, "failed");
+      }
       db.sql(change);
       assertThat(reader.catchUp()).contains(EVERYTHING);
-      assertThat(Outcomes.of("1").from(source).get(0)).contains(after);
+      Position position = requireNonNull(reader.position());
+      for (int fetch = 0; fetch < 2; fetch++) { // The second is by the prepared statement.
+        assertThat(Outcomes.of("1").after(position).from(source).get(0)).contains(after);
+      }
     }
   }
 
@@ -79,6 +85,60 @@ class CatalogTest extends EachVersion {
           CREATE FUNCTION other() RETURNS int RETURN 1; ALTER PUBLICATION tailblame DROP TABLE tags
           """);
       assertThat(reader.catchUp()).isEmpty();
+    }
+  }
+
+  @Test
+  void aPolicyIsProvedAsPartOfTheQuery() {
+    db.sql(
+        """
+        ALTER TABLE p ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY priced ON p USING (EXISTS (SELECT FROM prices WHERE pid = id) OR v = current_user)
+        """);
+    assertThat(verdict(Store.backend(db, Shop.QUERY, "p:id").user("reader")))
+        .endsWith("watch it as prices: pid");
+    assertThat(verdict(Store.backend(db, Shop.QUERY, "p:id prices:pid").user("reader")))
+        .isEqualTo(FOLLOWED);
+  }
+
+  @Test
+  void aVirtualColumnsNewExpressionDropsEntries() {
+    assumeTrue(version() >= 18);
+    db.sql("ALTER PUBLICATION tailblame SET TABLES IN SCHEMA public");
+    db.sql("ALTER TABLE p ADD g int GENERATED ALWAYS AS (cat) VIRTUAL");
+    try (OpenFeed feed =
+        Store.backend(db, "SELECT id, g FROM p WHERE id = ANY(?)", "p:id").openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("ALTER TABLE p ALTER g SET EXPRESSION AS (cat + 1)");
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aSearchPathThatIsReloadedDropsEntries() {
+    try (OpenFeed feed = Store.backend(db, Shop.QUERY, "p:id").openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("ALTER SYSTEM SET search_path = live, public");
+      db.sql("SELECT pg_reload_conf()");
+      eventually().until(() -> reader.catchUp().contains(EVERYTHING));
+    } finally {
+      db.sql("ALTER SYSTEM RESET search_path");
+      db.sql("SELECT pg_reload_conf()");
+      eventually().until(() -> db.sql("SHOW search_path").contains("$user"));
+    }
+  }
+
+  @Test
+  void withNoFeedAnOpenConnectionStillSeesANameTakenOver() {
+    try (OpenSource source = Store.backend(db, Shop.QUERY, "p:id").connections(1).openSource()) {
+      for (int i = 0; i < 5; i++) {
+        assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+      }
+      db.sql("CREATE SCHEMA postgres");
+      Outcomes.of("1").from(source);
+      db.sql("CREATE TABLE postgres.p AS SELECT 1 id, 'new'::text v");
+      eventually().until(() -> Outcomes.of("1").from(source).get(0), "new"::equals);
+      assertThat(Outcomes.of("1").from(source)).containsExactly("new");
     }
   }
 

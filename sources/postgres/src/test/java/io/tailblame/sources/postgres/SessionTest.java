@@ -16,6 +16,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -133,7 +134,8 @@ class SessionTest extends EachVersion {
         at(db.url(), "SELECT k, 'now'::timestamp FROM unnest(?::int[]) k")
             .connections(1)
             .openSource()) {
-      assertThat(Outcomes.of("1").from(source)).isNotEqualTo(Outcomes.of("1").from(source));
+      assertThat(Stream.generate(() -> Outcomes.of("1").from(source)).limit(8))
+          .doesNotHaveDuplicates();
     }
   }
 
