@@ -5,7 +5,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A {@link BulkLoader} that does not block.
+ * A {@link BulkLoader} that answers later, under the same rules. The cache cannot see what it does
+ * on other threads, so take care that none of them reads a cache.
  *
  * @param <V> the type of the values
  */

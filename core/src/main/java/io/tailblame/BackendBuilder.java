@@ -1,10 +1,15 @@
 package io.tailblame;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
 
 /**
  * Describes a backend. Set what differs from the defaults, then call one of the {@code build}
@@ -13,6 +18,9 @@ import java.util.Collections;
  * @param <V> the type of its values
  */
 public final class BackendBuilder<V> {
+  private static final int MAX_LOADER_THREADS = 64;
+  private static final int MAX_FEED_THREADS = 4;
+
   private final Tailblame cache;
   private final Codec<V> codec;
   private BackendSettings settings;
@@ -75,32 +83,44 @@ public final class BackendBuilder<V> {
 
   /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
   public BackendCache<V> buildOn(Source source) {
-    Source versioned = version.isEmpty() ? source : source.withDatasetPart(version);
-    return new BackendCache<>(
-        cache, cache.engine().addBackend(settings.withSource(versioned)), codec, false);
+    return add(calls -> source instanceof NonBlocking ? source : new AppSource(source, calls));
   }
 
-  /** Adds the backend, read one key to a call on up to 64 threads of its own. */
+  /** Adds the backend, read one key to a call, on up to 64 threads at once. */
   public BackendCache<V> build(Loader<V> loader) {
-    BulkLoader<V> ofOne =
+    return addLoader(
         keys -> {
           String key = keys.iterator().next();
-          return Collections.singletonMap(key, loader.load(key));
-        };
-    return buildOn(new LoaderSource<>(onThreads(ofOne), codec, true));
+          return completedFuture(Collections.singletonMap(key, loader.load(key)));
+        },
+        /* keyByKey= */ true);
   }
 
-  /** Adds the backend, read one page's misses to a call on up to 64 threads of its own. */
+  /** Adds the backend, read one batch of misses to a call, on up to 64 threads at once. */
   public BackendCache<V> buildBulk(BulkLoader<V> loader) {
-    return buildAsync(onThreads(loader));
+    return addLoader(keys -> completedFuture(loader.loadAll(keys)), /* keyByKey= */ false);
   }
 
-  /** Adds the backend, read one page's misses to a call, by a loader that does not block. */
+  /** Adds the backend, read one batch of misses to a call, which holds no thread while it waits. */
   public BackendCache<V> buildAsync(AsyncBulkLoader<V> loader) {
-    return buildOn(new LoaderSource<>(loader, codec, false));
+    return addLoader(loader::loadAll, /* keyByKey= */ false);
   }
 
-  private AsyncBulkLoader<V> onThreads(BulkLoader<V> loader) {
-    return new LoaderThreads<>(settings.name(), loader, settings.maxFetches());
+  private BackendCache<V> addLoader(LoaderSource.Load<V> load, boolean keyByKey) {
+    return add(calls -> new LoaderSource<>(calls, load, codec, keyByKey));
+  }
+
+  private BackendCache<V> add(Function<AppCalls, Source> sourceOn) {
+    AppCalls fetches = cache.newCalls(MAX_LOADER_THREADS);
+    AppCalls polls = cache.newCalls(MAX_FEED_THREADS);
+    Source source = sourceOn.apply(fetches);
+    ChangeFeed feed = settings.feed();
+    BackendSettings isolated =
+        settings
+            .withSource(version.isEmpty() ? source : source.withDatasetPart(version))
+            .withFeed(
+                feed == null || feed instanceof NonBlocking ? feed : new AppFeed(feed, polls));
+    return new BackendCache<>(
+        cache, cache.addBackend(isolated, List.of(fetches, polls)), codec, /* byName= */ false);
   }
 }

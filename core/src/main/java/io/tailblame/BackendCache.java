@@ -1,9 +1,11 @@
 package io.tailblame;
 
+import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
+import io.tailblame.source.Transactions;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Optional;
@@ -19,13 +21,14 @@ import java.util.function.Function;
  * a {@link LookupException}.
  *
  * <p>Each call is part of the page that is {@linkplain Page#bind bound} to the calling thread, or
- * is a page by itself if none is.
+ * is a page by itself if none is. A {@link Loader} may not make one.
  *
  * @param <V> the type of the values
  */
 public final class BackendCache<V> {
   final Tailblame cache;
   final Codec<V> codec;
+  final Lane callbacks;
   private final Backend first;
 
   /** Whether it stands for whichever backend has its name, or for the first alone. */
@@ -36,6 +39,7 @@ public final class BackendCache<V> {
     this.first = backend;
     this.byName = byName;
     this.codec = codec;
+    this.callbacks = cache.callbackLane();
   }
 
   public String name() {
@@ -44,7 +48,7 @@ public final class BackendCache<V> {
 
   /** Returns the key's value, waiting for it if need be. */
   public Optional<V> get(String key) {
-    return await(getAsync(key));
+    return awaitInPage(page -> page.get(this, key));
   }
 
   /** Looks up a key as {@link Page#get} does. */
@@ -54,7 +58,7 @@ public final class BackendCache<V> {
 
   /** Returns the values that exist, in the order of their keys. If any lookup fails, this does. */
   public Map<String, V> getAll(Collection<String> keys) {
-    return await(getAllAsync(keys));
+    return awaitInPage(page -> page.getAll(this, keys));
   }
 
   /** Looks up keys as {@link Page#getAll} does. */
@@ -64,15 +68,19 @@ public final class BackendCache<V> {
 
   /** Skips the cache, as {@link Page#getFresh} does, and waits for the value. */
   public Optional<V> getFresh(String key) {
-    return await(inPage(page -> page.getFresh(this, key)));
+    return awaitInPage(page -> page.getFresh(this, key));
   }
 
   /**
    * Forgets a key. Call it once the backend has acknowledged your write: lookups on this server
-   * then see that write at once. Other servers see it within 2 s, as always.
+   * then see that write at once. Other servers see it within 2 s, as always. Inside one of the
+   * {@link Transactions} that the cache knows of, such as Spring's, the key is forgotten again when
+   * that ends.
    */
   public void invalidate(String key) {
-    backend().drop(TextKeys.toKey(key));
+    Key bytes = TextKeys.toKey(key);
+    backend().drop(bytes);
+    Transactions.afterAny(() -> backend().drop(bytes));
   }
 
   Backend backend() {
@@ -98,15 +106,24 @@ public final class BackendCache<V> {
     if (bound != null) {
       return lookup.apply(bound);
     }
-    Page page = cache.openPage();
+    Page page = new Page(cache, /* endsWithItsLookup= */ true);
     CompletableFuture<T> result = lookup.apply(page);
-    if (result.isDone()) {
+    if (result instanceof MissFuture) {
+      page.send();
+    } else {
       page.close();
-      return result;
     }
-    page.send();
-    var unused = result.whenComplete((value, failure) -> page.close());
     return result;
+  }
+
+  private <T> T awaitInPage(Function<Page, CompletableFuture<T>> lookup) {
+    Page bound = cache.boundPage.get();
+    if (bound != null) {
+      return await(lookup.apply(bound));
+    }
+    try (Page page = cache.openPage()) {
+      return await(lookup.apply(page));
+    }
   }
 
   private static <T> T await(CompletableFuture<T> future) {

@@ -1,6 +1,7 @@
 package io.tailblame;
 
 import io.tailblame.data.ValueSink;
+import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 
@@ -12,7 +13,8 @@ final class HitBuffer implements ValueSink, AutoCloseable {
   /** What a thread may keep. A longer value gets an array of its own. */
   private static final int MAX_KEPT_BYTES = 64 << 10;
 
-  private static final ThreadLocal<HitBuffer> OF_THREAD = ThreadLocal.withInitial(HitBuffer::new);
+  /** Weak, or a container's thread would keep the app's class loader after the app has gone. */
+  private static final ThreadLocal<WeakReference<HitBuffer>> OF_THREAD = new ThreadLocal<>();
 
   private byte[] kept = new byte[0];
   private byte[] bytes = kept;
@@ -22,7 +24,12 @@ final class HitBuffer implements ValueSink, AutoCloseable {
 
   /** Returns the calling thread's buffer, or a new one if a codec has called back into a cache. */
   static HitBuffer take() {
-    HitBuffer own = OF_THREAD.get();
+    WeakReference<HitBuffer> held = OF_THREAD.get();
+    HitBuffer own = held == null ? null : held.get();
+    if (own == null) {
+      own = new HitBuffer();
+      OF_THREAD.set(new WeakReference<>(own));
+    }
     HitBuffer buffer = own.taken ? new HitBuffer() : own;
     buffer.taken = true;
     return buffer;

@@ -1,5 +1,6 @@
 package io.tailblame;
 
+import io.tailblame.LoaderThread.NestedLookupException;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Source;
@@ -8,75 +9,73 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 
-/** Fetches through an app's own loader. */
+/** Fetches through an app's own loader and codec. */
 final class LoaderSource<V> implements Source {
-  private final AsyncBulkLoader<V> loader;
+  /** Any of the three kinds of loader. It may block. */
+  @FunctionalInterface
+  interface Load<V> {
+    CompletableFuture<? extends Map<String, ? extends V>> start(Set<String> keys) throws Exception;
+  }
+
+  private final AppCalls calls;
+  private final Load<V> load;
   private final Codec<V> codec;
   private final boolean keyByKey;
 
-  LoaderSource(AsyncBulkLoader<V> loader, Codec<V> codec, boolean keyByKey) {
-    this.loader = loader;
+  LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, boolean keyByKey) {
+    this.calls = calls;
+    this.load = load;
     this.codec = codec;
     this.keyByKey = keyByKey;
   }
 
   @Override
   public void fetch(Batch batch) {
+    List<Runnable> cancels = new ArrayList<>(1);
     Map<String, Integer> indexes = new LinkedHashMap<>();
     for (int index = 0; index < batch.keys().size(); index++) {
       String key = TextKeys.toText(batch.keys().get(index));
       if (key == null) {
         batch.fail(index, "the key is not UTF-8");
+      } else if (keyByKey) {
+        cancels.add(start(batch, Map.of(key, index)));
       } else {
         indexes.put(key, index);
       }
     }
-    List<CompletableFuture<?>> loads = new ArrayList<>();
-    if (keyByKey) {
-      indexes.forEach((key, index) -> loads.add(load(batch, Map.of(key, index))));
-    } else if (!indexes.isEmpty()) {
-      loads.add(load(batch, indexes));
+    if (!indexes.isEmpty()) {
+      cancels.add(start(batch, indexes));
     }
-    batch.onExpiry(() -> loads.forEach(load -> load.cancel(true)));
+    batch.onExpiry(() -> cancels.forEach(Runnable::run));
   }
 
-  private CompletableFuture<?> load(Batch batch, Map<String, Integer> indexes) {
-    CompletableFuture<? extends Map<String, ? extends V>> load;
-    try {
-      load = loader.loadAll(Collections.unmodifiableSet(indexes.keySet()));
-    } catch (RuntimeException e) {
-      load = CompletableFuture.failedFuture(e);
-    }
-    var unused =
-        load.whenComplete(
-            (values, failure) ->
-                indexes.forEach((key, index) -> settle(batch, index, key, values, failure)));
-    return load;
+  private Runnable start(Batch batch, Map<String, Integer> indexes) {
+    return calls.<Map<String, ? extends V>>start(
+        () -> load.start(Collections.unmodifiableSet(indexes.keySet())),
+        values -> indexes.forEach((key, index) -> answer(batch, index, key, values)),
+        cause -> indexes.values().forEach(index -> fail(batch, index, "the loader failed", cause)));
   }
 
-  private void settle(
-      Batch batch,
-      int index,
-      String key,
-      Map<String, ? extends V> values,
-      @Nullable Throwable failure) {
-    if (failure != null) {
-      Throwable cause = failure instanceof CompletionException ? failure.getCause() : null;
-      batch.fail(index, "the loader failed", cause == null ? failure : cause);
-      return;
-    }
+  private void answer(Batch batch, int index, String key, Map<String, ? extends V> values) {
     Value encoded;
     try {
       V value = values.get(key);
       encoded = value == null ? Value.NOT_FOUND : Value.wrap(codec.encode(value));
-    } catch (RuntimeException e) {
-      batch.fail(index, "the loader's answer could not be encoded", e);
+      AppCalls.failIfLookedUp();
+    } catch (Throwable cause) {
+      var unused = LoaderThread.takeRefusal();
+      fail(batch, index, "the loader's answer could not be encoded", cause);
       return;
     }
     batch.answer(index, encoded);
+  }
+
+  /** The app's own messages may hold values, so only ours goes in the reason. */
+  static void fail(Batch batch, int index, String reason, Throwable cause) {
+    boolean ours = cause instanceof NestedLookupException;
+    batch.fail(index, ours ? String.valueOf(cause.getMessage()) : reason, cause);
   }
 }

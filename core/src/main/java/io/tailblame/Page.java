@@ -6,14 +6,14 @@ import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
 import io.tailblame.time.Scheduler;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,46 +24,61 @@ import org.jspecify.annotations.Nullable;
  * batch, and leave at the first of: a wait on one of the page's futures, {@link #send}, {@link
  * #close}, or 1 ms. A page may go on to further lookups at any time, from any thread.
  *
- * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}.
+ * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}. Its
+ * value is decoded by the thread that waits for it. Its callbacks run on the cache's callback
+ * threads, or its {@linkplain Tailblame.Builder#executor executor}, and may block.
  */
 public final class Page implements AutoCloseable {
+  /** How long a round gathers lookups. */
+  static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+  /** How often futures that were left for a caller are checked. */
+  static final long LEFT_SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
   private static final long NO_ROUND = Long.MAX_VALUE;
 
   private final Tailblame cache;
   private final Scheduler scheduler;
+  private final boolean endsWithItsLookup;
+
+  /** Also the lock. The engine's threads take it, so it is not the page, which the app can lock. */
   private final io.tailblame.engine.Page trace;
 
-  // Guarded by this.
+  // Guarded by trace.
   private @Nullable Round round;
   private volatile long roundDueNanos = NO_ROUND;
   private boolean timed;
+  private int waiters;
+  private @Nullable List<MissFuture<?>> left;
 
-  /** The thread that is sending misses in order to wait for one. Others may see any old value. */
-  private @Nullable Thread waiter;
-
-  Page(Tailblame cache) {
+  Page(Tailblame cache, boolean endsWithItsLookup) {
     this.cache = cache;
     this.scheduler = cache.engine().scheduler();
+    this.endsWithItsLookup = endsWithItsLookup;
     this.trace = cache.engine().openPage();
   }
 
-  /** Looks up a key. The result is empty if the backend has no such key. */
+  /**
+   * Looks up a key. The result is empty if the backend has no such key.
+   *
+   * @throws IllegalStateException if the page is closed, or the caller is a loader
+   */
   public <V> CompletableFuture<Optional<V>> get(BackendCache<V> from, String key) {
-    checkOwn(from);
+    checkAllowed(from);
     Key bytes = TextKeys.toKey(key);
     sendIfAged();
     try (HitBuffer hit = HitBuffer.take()) {
-      synchronized (this) {
+      synchronized (trace) {
         Round current = round();
         Miss miss = current.lookup(from.backend(), bytes, hit);
         if (miss != null) {
-          return after(List.of(miss), from, current, () -> from.decode(miss));
+          return after(miss, from, current);
         }
       }
       try {
         return CompletableFuture.completedFuture(hit.decode(from.codec));
-      } catch (RuntimeException | Error e) {
-        return CompletableFuture.failedFuture(e);
+      } catch (Throwable failure) {
+        return CompletableFuture.failedFuture(failure);
       }
     }
   }
@@ -74,17 +89,24 @@ public final class Page implements AutoCloseable {
    */
   public <V> CompletableFuture<Map<String, V>> getAll(
       BackendCache<V> from, Collection<String> keys) {
-    checkOwn(from);
+    checkAllowed(from);
     BulkLookup<V> lookup = new BulkLookup<>(from, keys);
     sendIfAged();
-    synchronized (this) {
+    synchronized (trace) {
       Round current = round();
       List<Miss> misses = lookup.start(current);
       if (!misses.isEmpty()) {
-        return after(misses, from, current, lookup::values);
+        var future = new MissFuture<>(this, from, current, misses.size(), lookup::values);
+        misses.forEach(future::follow);
+        sendLater();
+        return future;
       }
     }
-    return complete(new CompletableFuture<>(), lookup::values);
+    try {
+      return CompletableFuture.completedFuture(lookup.values());
+    } catch (Throwable failure) {
+      return CompletableFuture.failedFuture(failure);
+    }
   }
 
   /**
@@ -92,39 +114,32 @@ public final class Page implements AutoCloseable {
    * acknowledged before this call.
    */
   public <V> CompletableFuture<Optional<V>> getFresh(BackendCache<V> from, String key) {
-    checkOwn(from);
+    checkAllowed(from);
     Key bytes = TextKeys.toKey(key);
     sendIfAged();
-    synchronized (this) {
+    synchronized (trace) {
       Round current = round();
-      Miss miss = current.lookupFresh(from.backend(), bytes);
-      return after(List.of(miss), from, current, () -> from.decode(miss));
+      return after(current.lookupFresh(from.backend(), bytes), from, current);
     }
   }
 
   /**
    * Adds the time of a call that is not cached, so that no backend is blamed for a page it slowed.
    */
-  public synchronized void addUncached(Duration time) {
-    trace.addOutsideWait(time.toNanos());
+  public void addUncached(Duration time) {
+    synchronized (trace) {
+      trace.addOutsideWait(time.toNanos());
+    }
   }
 
   /** Sends the misses gathered so far. */
   public void send() {
-    send(takeRound());
-  }
-
-  /** Sends them for a caller that is about to wait. */
-  void sendToWait() {
-    waiter = Thread.currentThread();
-    try {
-      send();
-    } finally {
-      waiter = null;
+    if (roundDueNanos != NO_ROUND) {
+      send(takeRound());
     }
   }
 
-  /** Runs with no lock held, since it may call loaders and other pages' callbacks. */
+  /** Runs with no lock held, since it may end lookups of other pages. */
   private static void send(@Nullable Round gathered) {
     if (gathered != null) {
       gathered.send(() -> {});
@@ -150,9 +165,10 @@ public final class Page implements AutoCloseable {
   @Override
   public void close() {
     Round gathered;
-    synchronized (this) {
+    synchronized (trace) {
       gathered = takeRound();
       trace.close();
+      handOverLeft(future -> true);
     }
     send(gathered);
   }
@@ -165,80 +181,127 @@ public final class Page implements AutoCloseable {
     }
   }
 
+  /** Sends a round that nobody has waited for. Once the cache is closed, no timer would. */
+  void sweepRound() {
+    if (cache.closed) {
+      send();
+    } else {
+      sendIfAged();
+    }
+  }
+
   private Round round() {
     if (round == null) {
       round = trace.round();
-      roundDueNanos = round.beganNanos() + SendTimer.GATHER_NANOS;
+      roundDueNanos = round.beganNanos() + GATHER_NANOS;
     }
     return round;
   }
 
-  private synchronized @Nullable Round takeRound() {
-    Round gathered = round;
-    round = null;
-    roundDueNanos = NO_ROUND;
-    if (gathered != null && timed) {
-      cache.sendTimer.remove(gathered);
-      timed = false;
+  private @Nullable Round takeRound() {
+    synchronized (trace) {
+      Round gathered = round;
+      round = null;
+      roundDueNanos = NO_ROUND;
+      if (timed) {
+        cache.unsent.remove(this);
+        timed = false;
+      }
+      return gathered;
     }
-    return gathered;
   }
 
-  /** Returns a future that the cache's executor completes once the misses have ended. */
-  private <T> CompletableFuture<T> after(
-      List<Miss> misses, BackendCache<?> from, Round current, Supplier<T> result) {
-    CompletableFuture<T> future = new SendingFuture<>(this);
-    Supplier<T> resultIfFresh =
-        () -> {
-          T value = result.get();
-          current.checkStillFresh(from.backend());
-          return value;
-        };
-    AtomicInteger waiting = new AtomicInteger(misses.size());
-    Runnable ended =
-        () -> {
-          if (waiting.decrementAndGet() == 0) {
-            completeLater(future, resultIfFresh);
-          }
-        };
-    misses.forEach(miss -> miss.whenEnded(ended));
+  private <V> CompletableFuture<Optional<V>> after(Miss miss, BackendCache<V> from, Round current) {
+    var future = new MissFuture<>(this, from, current, 1, () -> from.decode(miss));
+    future.follow(miss);
+    sendLater();
+    return future;
+  }
+
+  private void sendLater() {
     if (!timed) {
       timed = true;
-      cache.sendTimer.add(current, this);
+      cache.unsent.add(this);
+      if (cache.closed) {
+        send();
+      }
     }
-    return future;
+  }
+
+  /** Notes that every miss of one call has ended. */
+  void lookupEnded() {
+    if (endsWithItsLookup) {
+      close();
+    }
+  }
+
+  /** Notes that a caller is about to wait for one of the page's futures. */
+  void beginWait() {
+    synchronized (trace) {
+      waiters++;
+    }
+  }
+
+  void endWait() {
+    synchronized (trace) {
+      waiters--;
+    }
   }
 
   /**
-   * An answer that comes at once to a waiting caller, and has no callbacks, needs no other thread.
+   * Keeps a ready future for the caller that is waiting on this page, and returns true. If there is
+   * none, or no time, it returns false.
    */
-  private <T> void completeLater(CompletableFuture<T> future, Supplier<T> result) {
-    Runnable completion =
-        () -> {
-          var unused = complete(future, result);
-        };
-    if (Thread.currentThread().equals(waiter) && future.getNumberOfDependents() == 0) {
-      completion.run();
+  boolean leaveForCaller(MissFuture<?> future) {
+    synchronized (trace) {
+      if (waiters == 0 || isDue(future)) {
+        return false;
+      }
+      if (left == null) {
+        left = new ArrayList<>();
+        cache.leftForCallers.add(this);
+      }
+      left.add(future);
+    }
+    if (cache.closed) {
+      sweepLeft();
+    }
+    return true;
+  }
+
+  /** Hands over what the caller has not come for, or has passed to {@code allOf} meanwhile. */
+  void sweepLeft() {
+    synchronized (trace) {
+      handOverLeft(future -> isDue(future) || future.getNumberOfDependents() > 0);
+    }
+  }
+
+  private boolean isDue(MissFuture<?> future) {
+    return cache.closed || scheduler.nanos() + LEFT_SWEEP_NANOS > future.handOverNanos();
+  }
+
+  private void handOverLeft(Predicate<MissFuture<?>> due) {
+    if (left == null) {
       return;
     }
-    try {
-      cache.executor.execute(completion);
-    } catch (RejectedExecutionException e) {
-      future.completeExceptionally(e);
+    left.removeIf(
+        future -> {
+          if (future.unclaimed()) {
+            if (!due.test(future)) {
+              return false;
+            }
+            future.handOver();
+          }
+          return true;
+        });
+    if (left.isEmpty()) {
+      left = null;
+      cache.leftForCallers.remove(this);
     }
   }
 
-  private static <T> CompletableFuture<T> complete(
-      CompletableFuture<T> future, Supplier<T> result) {
-    try {
-      future.complete(result.get());
-    } catch (RuntimeException | Error e) {
-      future.completeExceptionally(e);
-    }
-    return future;
-  }
-
-  private void checkOwn(BackendCache<?> from) {
+  private void checkAllowed(BackendCache<?> from) {
+    LoaderThread.refuseLookup(from);
     if (from.cache != cache) {
       throw new IllegalArgumentException("backend " + from.name() + " belongs to another cache");
     }

@@ -5,7 +5,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** A future that sends its page's misses before anyone waits for it, or for one derived from it. */
+/** A future derived from a miss's. It sends its page's misses before anyone waits for it. */
 final class SendingFuture<T> extends CompletableFuture<T> {
   private final Page page;
 
@@ -20,20 +20,20 @@ final class SendingFuture<T> extends CompletableFuture<T> {
 
   @Override
   public T join() {
-    page.sendToWait();
+    page.send();
     return super.join();
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    page.sendToWait();
+    page.send();
     return super.get();
   }
 
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    page.sendToWait();
+    page.send();
     return super.get(timeout, unit);
   }
 }

@@ -1,14 +1,19 @@
 package io.tailblame;
 
 import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.jvm.MemoryCheck;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.time.SystemScheduler;
+import io.tailblame.time.Tasks;
 import java.security.SecureRandom;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -33,19 +38,34 @@ import org.jspecify.annotations.Nullable;
  * each other.
  */
 public final class Tailblame implements AutoCloseable {
+  /** So many callbacks of one backend may block before its other callbacks wait. */
+  private static final int MAX_CALLBACK_THREADS = 256;
+
+  private static final long CLOSE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   @SuppressWarnings("ThreadLocalUsage") // A page belongs to one cache.
   final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
 
-  final Executor executor;
-  final SendTimer sendTimer;
+  final @Nullable Executor executor;
+  final PageSweeper unsent;
+  final PageSweeper leftForCallers;
+  volatile boolean closed;
 
   private final SystemScheduler scheduler;
   private final Engine engine;
+  private final AppThreads loaderThreads = new AppThreads(LoaderThread::new);
+  private final AppThreads callbackThreads = new AppThreads(Tasks.daemons("tailblame-callback"));
 
-  private Tailblame(ArenaStore store, Executor executor) {
+  /** The calls to the app's code that each backend makes. */
+  private final Map<String, List<AppCalls>> appCalls = new ConcurrentHashMap<>();
+
+  private Tailblame(ArenaStore store, @Nullable Executor executor) {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
-    this.sendTimer = new SendTimer(scheduler);
+    this.unsent =
+        new PageSweeper(scheduler, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound);
+    this.leftForCallers =
+        new PageSweeper(scheduler, Page.LEFT_SWEEP_NANOS, Page.LEFT_SWEEP_NANOS, Page::sweepLeft);
     this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
   }
 
@@ -74,14 +94,21 @@ public final class Tailblame implements AutoCloseable {
     return new BackendCache<>(this, backend, codec, true);
   }
 
-  /** Removes a backend and frees its space. Its lookups fail from now on. */
+  /**
+   * Removes a backend and frees its space. Its lookups fail from now on, and its loaders are
+   * interrupted.
+   */
   public void removeBackend(String name) {
+    List<AppCalls> calls = appCalls.remove(name);
     engine.removeBackend(name);
+    if (calls != null) {
+      calls.forEach(AppCalls::close);
+    }
   }
 
   /** Opens a page, which starts now. Close it when its response is ready. */
   public Page openPage() {
-    return new Page(this);
+    return new Page(this, /* endsWithItsLookup= */ false);
   }
 
   /** Returns the page that is {@linkplain Page#bind bound} to the calling thread. */
@@ -95,13 +122,35 @@ public final class Tailblame implements AutoCloseable {
   }
 
   /**
-   * Fails the lookups that are waiting, and stops. Sources and feeds stay the caller's to close.
+   * Fails the lookups that are waiting, interrupts the loaders, and waits up to 1 s for its threads
+   * to end. Sources and feeds stay the caller's to close.
    */
   @Override
   public void close() {
     engine.close();
-    sendTimer.close();
+    closed = true;
+    unsent.visitAll();
+    leftForCallers.visitAll();
+    appCalls.keySet().forEach(this::removeBackend);
     scheduler.close();
+    long untilNanos = System.nanoTime() + CLOSE_WAIT_NANOS;
+    loaderThreads.retire(untilNanos);
+    callbackThreads.retire(untilNanos);
+  }
+
+  /** Adds a backend that makes these calls, which end when it is removed. */
+  Backend addBackend(BackendSettings settings, List<AppCalls> calls) {
+    Backend backend = engine.addBackend(settings);
+    appCalls.put(settings.name(), calls);
+    return backend;
+  }
+
+  AppCalls newCalls(int maxThreads) {
+    return new AppCalls(new Lane(loaderThreads, maxThreads));
+  }
+
+  Lane callbackLane() {
+    return new Lane(callbackThreads, MAX_CALLBACK_THREADS);
   }
 
   /** Describes a cache. Only the capacity must be given. */
@@ -122,8 +171,8 @@ public final class Tailblame implements AutoCloseable {
     }
 
     /**
-     * Sets where the futures of misses are completed, and so where their callbacks run. The default
-     * is a pool of the cache's own.
+     * Sets where the callbacks of misses run. By default they run on threads of the cache's own, on
+     * which up to 256 for each backend may block before another waits.
      */
     public Builder executor(Executor executor) {
       this.executor = executor;
@@ -136,14 +185,18 @@ public final class Tailblame implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Builds the cache. Its threads take the calling thread's context class loader, and no thread's
+     * inheritable thread-locals.
+     *
+     * @throws IllegalStateException if the capacity does not fit in memory beside the largest heap
+     */
     public Tailblame build() {
       if (capacityBytes <= 0) {
         throw new IllegalStateException("set capacityBytes to the memory that the cache may use");
       }
       MemoryCheck.requireRoomFor(capacityBytes);
-      int threads = Math.max(2, Runtime.getRuntime().availableProcessors());
-      return new Tailblame(
-          store.apply(capacityBytes), executor == null ? new ForkJoinPool(threads) : executor);
+      return new Tailblame(store.apply(capacityBytes), executor);
     }
   }
 }

@@ -20,10 +20,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -236,23 +238,25 @@ class TailblameTest {
   }
 
   @Test
-  void anAnswerThatComesAtOnceUsesTheExecutorOnlyForCallbacks() {
-    List<Runnable> tasks = new CopyOnWriteArrayList<>();
-    try (Tailblame own = Tailblame.builder().capacityBytes(1 << 20).executor(tasks::add).build()) {
+  void onlyCallbacksNeedTheExecutor() {
+    BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+    try (Tailblame own = Tailblame.builder().capacityBytes(1 << 20).executor(tasks::add).build();
+        Page page = own.openPage()) {
+      CountDownLatch attached = new CountDownLatch(1);
       BackendCache<String> echo =
           own.backend("echo", Codec.utf8())
               .deadline(Duration.ofSeconds(1))
-              .buildAsync(keys -> CompletableFuture.completedFuture(rows));
-      // The timer can send a page first, if this thread is held up. Its answers take the executor.
-      for (boolean sentByCaller = false; !sentByCaller; tasks.clear()) {
-        try (Page page = own.openPage()) {
-          var plain = page.getFresh(echo, "a");
-          var withCallback = page.getFresh(echo, "b").thenApply(Optional::orElseThrow);
-          page.sendToWait();
-          sentByCaller = plain.isDone();
-          assertThat(withCallback).isNotDone();
-        }
+              .buildBulk(keys -> attached.await(30, SECONDS) ? rows : Map.of());
+      var plain = page.getFresh(echo, "a");
+      var withCallback = page.getFresh(echo, "b").thenApply(Optional::orElseThrow);
+      attached.countDown();
+
+      assertThat(plain.join()).contains("1");
+      assertThat(withCallback).isNotDone();
+      while (!withCallback.isDone()) {
+        Optional.ofNullable(tasks.poll()).ifPresent(Runnable::run);
       }
+      assertThat(withCallback).isCompletedWithValue("2");
     }
   }
 

@@ -26,7 +26,7 @@ public interface ChangeFeed {
   static CompletableFuture<Changes> ask(ChangeFeed feed, @Nullable Position since) {
     try {
       return feed.changesSince(since);
-    } catch (RuntimeException e) {
+    } catch (Throwable e) {
       return CompletableFuture.failedFuture(e);
     }
   }

@@ -2,6 +2,7 @@ package io.tailblame.source;
 
 import io.tailblame.data.Key;
 import io.tailblame.time.Clock;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A process may mirror any number of backends, so its mirrors also have a bound in common: they
  * keep only the latest changes that together fit a quarter of the heap.
  */
-public final class ChangeLog implements ChangeFeed {
+public final class ChangeLog implements ChangeFeed, NonBlocking {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int RECENT_SLOTS = 1 << 14;
@@ -68,6 +69,11 @@ public final class ChangeLog implements ChangeFeed {
     this.capacityBytes = capacityBytes;
   }
 
+  /** Returns a log for an app that makes every write itself, in one process. It keeps 8 MB. */
+  public static ChangeLog origin() {
+    return origin(new SecureRandom().nextLong(), 8 << 20);
+  }
+
   /** Returns a log that sees every write. The epoch must differ each time the backend starts. */
   public static ChangeLog origin(long epoch, long capacityBytes) {
     ChangeLog log = new ChangeLog(null, capacityBytes, new Window(Long.MAX_VALUE));
@@ -101,8 +107,42 @@ public final class ChangeLog implements ChangeFeed {
     return head;
   }
 
-  /** Adds one change at the next offset, and returns its position. */
-  public synchronized Position append(Key key) {
+  /**
+   * A write to a backend.
+   *
+   * @param <E> what it may throw
+   */
+  @FunctionalInterface
+  public interface Write<E extends Exception> {
+    void run() throws E;
+  }
+
+  /**
+   * Makes a write, and then adds its change as {@link #append(Key)} does. It does so even if the
+   * write throws, since that may have taken effect.
+   *
+   * @param write includes the commit, unless the transaction is one that {@link Transactions} knows
+   */
+  public <E extends Exception> void write(String key, Write<E> write) throws E {
+    try {
+      write.run();
+    } finally {
+      append(Key.of(key));
+    }
+  }
+
+  /**
+   * Adds one change at the next offset, and returns its position. Reads must already see the write,
+   * or caches would fetch the old value again and keep it. Inside one of the {@link Transactions}
+   * that the cache knows of, such as Spring's, the change is added again when that ends.
+   */
+  public Position append(Key key) {
+    Position position = appendNext(key);
+    Transactions.afterAny(() -> appendNext(key));
+    return position;
+  }
+
+  private synchronized Position appendNext(Key key) {
     return append(started().offset() + 1, List.of(key));
   }
 

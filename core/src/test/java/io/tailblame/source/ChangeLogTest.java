@@ -1,8 +1,10 @@
 package io.tailblame.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,6 +19,24 @@ class ChangeLogTest {
   private static final Key A = Key.of("a");
   private static final Key B = Key.of("b");
   private static final long CHANGE_BYTES = 65;
+
+  @Test
+  void announcesAWriteOnlyOnceItHasEndedEvenIfItThrew() {
+    ChangeLog log = ChangeLog.origin();
+    Position start = log.head();
+
+    assertThatThrownBy(
+            () ->
+                log.write(
+                    "a",
+                    () -> {
+                      assertThat(log.read(start).keys()).isEmpty();
+                      throw new IOException("the commit's outcome is unknown");
+                    }))
+        .isInstanceOf(IOException.class);
+
+    assertThat(log.read(start).keys()).containsExactly(Key.of("a"));
+  }
 
   @Test
   void givesTheChangesAfterAPosition() {

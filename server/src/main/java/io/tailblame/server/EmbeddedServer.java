@@ -6,6 +6,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.FleetWatcher;
 import io.tailblame.time.SystemScheduler;
+import io.tailblame.time.Tasks;
 import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -76,7 +77,7 @@ public final class EmbeddedServer implements AutoCloseable {
   /** Leaves the fleet, and closes the file's backends and the cache. */
   @Override
   public void close() {
-    resources.close();
+    Tasks.runOnOwnThread(resources::close);
   }
 
   /** What differs from server to server. Each option matches a flag of {@code tailblame server}. */
@@ -146,7 +147,8 @@ public final class EmbeddedServer implements AutoCloseable {
     public EmbeddedServer open() {
       ServerOptions options =
           new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "");
-      return Resources.opening(resources -> new EmbeddedServer(file, id, options, resources));
+      return Tasks.callOnOwnThread(
+          () -> Resources.opening(resources -> new EmbeddedServer(file, id, options, resources)));
     }
   }
 }

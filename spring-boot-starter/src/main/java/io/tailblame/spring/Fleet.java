@@ -12,6 +12,7 @@ import io.tailblame.cluster.link.Tls;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.time.Tasks;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -93,6 +94,10 @@ public final class Fleet implements AutoCloseable {
 
   @Override
   public void close() {
+    Tasks.runOnOwnThread(this::leave);
+  }
+
+  private void leave() {
     if (relays != null) {
       relays.close();
     }

@@ -8,6 +8,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.Tailblame;
 import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.server.EmbeddedServer;
+import io.tailblame.time.Tasks;
 import java.util.Optional;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
@@ -45,7 +46,8 @@ public class TailblameAutoConfiguration {
   @ConditionalOnProperty("tailblame.name")
   @ConditionalOnMissingBean(type = "io.tailblame.server.EmbeddedServer")
   Fleet tailblameFleet(Tailblame cache, TailblameProperties properties) {
-    return new Fleet(cache.engine(), requireNonNull(properties.name()), properties);
+    return Tasks.callOnOwnThread(
+        () -> new Fleet(cache.engine(), requireNonNull(properties.name()), properties));
   }
 
   /** Spring reads nested classes first, so these beans displace the two above. */

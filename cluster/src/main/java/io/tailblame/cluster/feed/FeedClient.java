@@ -17,6 +17,7 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -99,7 +100,7 @@ public final class FeedClient implements AutoCloseable {
     return new Feed(Topic.of(backend, ""));
   }
 
-  private final class Feed implements ChangeFeed {
+  private final class Feed implements ChangeFeed, NonBlocking {
     private final Topic topic;
 
     Feed(Topic topic) {

@@ -1,4 +1,4 @@
-/** What the cache needs of the JVM that it shares with an app: memory and threads. */
+/** What the cache needs of the JVM and the machine that it runs in. */
 @NullMarked
 package io.tailblame.internal.jvm;
 

@@ -1,9 +1,7 @@
 package io.tailblame.shop;
 
-import io.tailblame.data.Key;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
-import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -14,7 +12,7 @@ final class Table {
   private static final long READ_MILLIS = 20;
 
   private final Map<String, String> rows;
-  private final ChangeLog changes = ChangeLog.origin(new SecureRandom().nextLong(), 1 << 20);
+  private final ChangeLog changes = ChangeLog.origin();
 
   Table(Map<String, String> rows) {
     this.rows = new ConcurrentHashMap<>(rows);
@@ -29,8 +27,7 @@ final class Table {
 
   /** A change is logged after reads can see it, and before the writer is told that it is done. */
   void put(String id, String value) {
-    rows.put(id, value);
-    changes.append(Key.of(id));
+    changes.write(id, () -> rows.put(id, value));
   }
 
   ChangeFeed changes() {

@@ -19,6 +19,8 @@ import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.NonBlocking;
+import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -53,7 +55,11 @@ final class EngineContender implements Contender {
                 keepingArrays ? Arrays.copyOf(buffer, length) : Digest.of(buffer, length));
     for (int i = 0; i < backendCount; i++) {
       ChangeLog feed = ChangeLog.origin(1, 1 << 20);
-      typed.add(cache.backend("backend" + i, codec).feed(feed).buildOn(this::fetch));
+      typed.add(
+          cache
+              .backend("backend" + i, codec)
+              .feed(feed)
+              .buildOn((Source & NonBlocking) this::fetch));
     }
     backends = engine.backends().toArray(Backend[]::new);
     double[] equal = new double[backendCount];

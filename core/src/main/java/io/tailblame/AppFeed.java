@@ -1,0 +1,34 @@
+package io.tailblame;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A feed that the app wrote, called off the engine's threads. */
+record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed {
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    CompletableFuture<Changes> answer = new CompletableFuture<>();
+    Runnable cancel =
+        calls.<Changes>start(
+            () -> inner.changesSince(since),
+            changes -> answer.complete(Objects.requireNonNull(changes, "the feed answered null")),
+            answer::completeExceptionally);
+    var unused =
+        answer.whenComplete(
+            (changes, failure) -> {
+              if (answer.isCancelled()) {
+                cancel.run();
+              }
+            });
+    return answer;
+  }
+
+  @Override
+  public ChangeFeed of(String dataset) {
+    return new AppFeed(inner.of(dataset), calls);
+  }
+}

@@ -1,0 +1,249 @@
+package io.tailblame;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Round;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The result of a lookup that missed. Completing it runs the app's codec and callbacks, so the
+ * engine's thread only marks it ready. Then one of these completes it:
+ *
+ * <ul>
+ *   <li>The thread that waits for it or asks about it, if it has no callbacks. That caller depends
+ *       on no pool, however many callbacks are blocked.
+ *   <li>One of its backend's callback threads, otherwise.
+ * </ul>
+ *
+ * <p>A caller that is waiting for one future of a page is about to ask for the rest. So those are
+ * {@linkplain Page#leaveForCaller left for it} for a while, which saves waking a thread for each.
+ */
+final class MissFuture<T> extends CompletableFuture<T> {
+  @SuppressWarnings("rawtypes") // A class literal has no type arguments.
+  private static final AtomicIntegerFieldUpdater<MissFuture> STATE =
+      AtomicIntegerFieldUpdater.newUpdater(MissFuture.class, "state");
+
+  private static final int READY = 0;
+  private static final int CLAIMED = -1;
+
+  private final Page page;
+  private final BackendCache<?> from;
+  private final Round round;
+  private final Supplier<T> decode;
+
+  /** How many of its misses have yet to end, which falls to READY, and then becomes CLAIMED. */
+  private volatile int state;
+
+  /** What waiting threads block on. The first of them makes it. */
+  private volatile @Nullable CompletableFuture<Boolean> gate;
+
+  MissFuture(Page page, BackendCache<?> from, Round round, int misses, Supplier<T> decode) {
+    this.page = page;
+    this.from = from;
+    this.round = round;
+    this.state = misses;
+    this.decode = decode;
+  }
+
+  /** Follows one of its misses, which has not been sent yet. */
+  void follow(Miss miss) {
+    miss.whenEnded(this::missEnded);
+  }
+
+  /** Runs on the engine's thread. */
+  private void missEnded() {
+    if (STATE.decrementAndGet(this) != READY) {
+      return;
+    }
+    page.lookupEnded();
+    if (getNumberOfDependents() > 0 || !page.leaveForCaller(this)) {
+      handOver();
+    }
+    openGate();
+  }
+
+  /** Returns whether it is ready, and nobody has started to complete it. */
+  boolean unclaimed() {
+    return state == READY;
+  }
+
+  /** Returns the time by which another thread must take it, to complete it within its deadline. */
+  long handOverNanos() {
+    return round.beganNanos() + from.backend().settings().deadlineNanos() / 2;
+  }
+
+  /** Has another thread complete it, unless its caller does so first. */
+  void handOver() {
+    from.callbacks.execute(this::finishOnExecutor);
+  }
+
+  /** The app's executor is its own code too: it may block, or run a task on the calling thread. */
+  private void finishOnExecutor() {
+    Executor executor = from.cache.executor;
+    if (executor == null) {
+      finish();
+      return;
+    }
+    try {
+      executor.execute(this::finish);
+    } catch (Throwable refused) {
+      completeExceptionally(refused);
+    }
+  }
+
+  private void finish() {
+    if (!STATE.compareAndSet(this, READY, CLAIMED)) {
+      return;
+    }
+    T value;
+    try {
+      value = decode.get();
+      round.checkStillFresh(from.backend());
+    } catch (Throwable failure) {
+      completeExceptionally(failure);
+      return;
+    }
+    complete(value);
+  }
+
+  /** Completes it on this thread if it is ready, unless that would run somebody's callbacks. */
+  private void finishIfFree() {
+    if (unclaimed() && getNumberOfDependents() == 0) {
+      finish();
+    }
+  }
+
+  /** Returns a future that completes once this one is ready, or is done in some other way. */
+  private CompletableFuture<Boolean> gate() {
+    CompletableFuture<Boolean> made;
+    synchronized (decode) { // Not this, which the app can lock.
+      made = gate;
+      if (made == null) {
+        made = new CompletableFuture<>();
+        gate = made;
+      }
+    }
+    if (!mustWait()) {
+      made.complete(true);
+    }
+    return made;
+  }
+
+  private void openGate() {
+    CompletableFuture<Boolean> made = gate;
+    if (made != null) {
+      made.complete(true);
+    }
+  }
+
+  private boolean mustWait() {
+    return state > READY && !super.isDone();
+  }
+
+  /** A way of waiting for the gate. */
+  private interface Wait<E extends Exception> {
+    void on(CompletableFuture<Boolean> gate) throws E, ExecutionException, TimeoutException;
+  }
+
+  private <E extends Exception> void sendAndWait(Wait<E> wait) throws E {
+    if (!mustWait()) {
+      page.send();
+      finishIfFree();
+      return;
+    }
+    page.beginWait();
+    try {
+      page.send();
+      if (mustWait()) {
+        wait.on(gate());
+      }
+    } catch (ExecutionException | TimeoutException e) {
+      return; // The gate never fails, and the caller's own wait reports a timeout.
+    } finally {
+      page.endWait();
+    }
+    finishIfFree();
+  }
+
+  @Override
+  public T join() {
+    sendAndWait(CompletableFuture::join);
+    return super.join();
+  }
+
+  @Override
+  public T get() throws InterruptedException, ExecutionException {
+    this.<InterruptedException>sendAndWait(CompletableFuture::get);
+    return super.get();
+  }
+
+  @Override
+  public T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    long startNanos = System.nanoTime();
+    this.<InterruptedException>sendAndWait(opened -> opened.get(timeout, unit));
+    long waitedNanos = System.nanoTime() - startNanos;
+    return super.get(Math.max(unit.toNanos(timeout), 0) - waitedNanos, NANOSECONDS);
+  }
+
+  @Override
+  public T getNow(T valueIfAbsent) {
+    finishIfFree();
+    return super.getNow(valueIfAbsent);
+  }
+
+  @Override
+  public boolean isDone() {
+    finishIfFree();
+    return super.isDone();
+  }
+
+  @Override
+  public boolean isCompletedExceptionally() {
+    finishIfFree();
+    return super.isCompletedExceptionally();
+  }
+
+  /** Every stage that is added to this future asks for one of these first. */
+  @Override
+  public <U> CompletableFuture<U> newIncompleteFuture() {
+    finishIfFree();
+    return new SendingFuture<>(page);
+  }
+
+  /** A stage that is composed with this future calls this first. */
+  @Override
+  public CompletableFuture<T> toCompletableFuture() {
+    finishIfFree();
+    return this;
+  }
+
+  @Override
+  public boolean complete(T value) {
+    boolean first = super.complete(value);
+    openGate();
+    return first;
+  }
+
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    boolean first = super.completeExceptionally(failure);
+    openGate();
+    return first;
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterrupt) {
+    boolean cancelled = super.cancel(mayInterrupt);
+    openGate();
+    return cancelled;
+  }
+}

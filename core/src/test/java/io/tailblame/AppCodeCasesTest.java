@@ -1,0 +1,415 @@
+package io.tailblame;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.tailblame.engine.LookupException;
+import io.tailblame.source.ChangeLog;
+import java.lang.management.ManagementFactory;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
+
+/**
+ * Whatever the app's code throws, blocks on or looks up, it hurts only its own lookup. Code that
+ * blocks here does so until the test ends, so a lookup that waited for it would never return.
+ */
+@Timeout(value = 30, threadMode = ThreadMode.SEPARATE_THREAD)
+@SuppressWarnings("FutureReturnValueIgnored")
+class AppCodeCasesTest {
+  private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
+  private final Semaphore blocked = new Semaphore(0);
+  private Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
+
+  @AfterEach
+  void close() {
+    testEnded.complete(true);
+    cache.close();
+  }
+
+  @Test
+  void anErrorFromALoaderFailsOneLookupWithItsCause() {
+    Error error = new NoClassDefFoundError("Review");
+    Runnable once = throwingOnce(error);
+    BackendCache<String> flaky =
+        backend("flaky")
+            .buildAsync(
+                keys -> {
+                  once.run();
+                  return completedFuture(echo(keys));
+                });
+    BackendCache<String> healthy = healthy();
+
+    try (Page page = cache.openPage()) {
+      var failed = page.get(flaky, "a");
+      var sibling = page.get(healthy, "b");
+      assertThatThrownBy(failed::join).cause().isInstanceOf(LookupException.class).hasCause(error);
+      assertThat(sibling.join()).contains("b");
+    }
+    assertThat(flaky.get("a")).contains("a");
+  }
+
+  @Test
+  void anErrorFromAnEncoderFailsItsKeyAlone() {
+    Error error = new StackOverflowError();
+    Runnable once = throwingOnce(error);
+    BackendCache<String> flaky =
+        backend("flaky", codec(text -> after(once, text), text -> text))
+            .buildBulk(keys -> echo(keys));
+
+    assertThatThrownBy(() -> flaky.get("a")).isInstanceOf(LookupException.class).hasCause(error);
+    assertThat(flaky.get("a")).contains("a");
+  }
+
+  @Test
+  void aCheckedExceptionFromADecoderFailsItsLookup() {
+    Exception checked = new Exception("as Kotlin or Lombok may throw");
+    Runnable once = throwingOnce(checked);
+    BackendCache<String> flaky =
+        backend("flaky", codec(text -> text, text -> after(once, text))).build(key -> key);
+
+    assertThatThrownBy(() -> flaky.getAsync("a").thenApply(Optional::isPresent).join())
+        .hasCause(checked);
+    assertThat(flaky.get("a")).contains("a");
+  }
+
+  @Test
+  void aLoaderThatAnswersNullFailsAtOnce() {
+    for (var broken :
+        List.of(
+            backend("map").buildBulk(keys -> null), backend("future").buildAsync(keys -> null))) {
+      assertThatThrownBy(() -> broken.get("a")).hasCauseInstanceOf(NullPointerException.class);
+    }
+  }
+
+  @Test
+  void blockedCallbacksHoldUpNoOtherLookup() throws Exception {
+    BackendCache<String> slow = healthy("slow");
+    blockCallbacks(slow, 100);
+
+    assertServed(slow);
+    assertServed(healthy());
+  }
+
+  @Test
+  void aBackendWhoseCallbackThreadsAreAllTakenStillServesCallersThatWait() throws Exception {
+    BackendCache<String> slow = healthy("slow");
+    blockCallbacks(slow, 256);
+
+    assertThat(slow.get("waited for")).contains("waited for");
+    assertServed(healthy());
+  }
+
+  @Test
+  void aCallbackThatBlocksOnADirectExecutorHoldsUpNoOtherLookup() throws Exception {
+    cache.close();
+    cache = Tailblame.builder().capacityBytes(16 << 20).executor(Runnable::run).build();
+    BackendCache<String> hung = backend("hung").buildAsync(keys -> new CompletableFuture<>());
+    hung.getAsync("a").whenComplete((value, failure) -> block());
+    blocked.acquire();
+
+    assertServed(healthy());
+    assertFailsAtDeadline(hung);
+  }
+
+  @Test
+  void anAsyncLoaderThatBlocksHoldsUpNoOtherBackend() {
+    assertHurtsOnlyItself(
+        backend("stuck").buildAsync(keys -> completedFuture(after(this::block, echo(keys)))));
+  }
+
+  @Test
+  void aSourceThatBlocksHoldsUpNoOtherBackend() {
+    assertHurtsOnlyItself(backend("stuck").buildOn(batch -> block()));
+  }
+
+  @Test
+  void anEncoderThatBlocksHoldsUpNoOtherBackend() {
+    assertHurtsOnlyItself(
+        backend("stuck", codec(text -> after(this::block, text), text -> text))
+            .buildAsync(keys -> completedFuture(echo(keys))));
+  }
+
+  @Test
+  void aDecoderThatBlocksHoldsUpNoSibling() throws Exception {
+    BackendCache<String> stuck =
+        backend("stuck", codec(text -> text, text -> after(this::block, text))).build(key -> key);
+    BackendCache<String> healthy = healthy();
+
+    try (Page page = cache.openPage()) {
+      keys(100).forEach(key -> page.get(stuck, key));
+      assertThat(page.get(healthy, "a").join()).contains("a");
+    }
+    blocked.acquire(100);
+    assertServed(healthy);
+  }
+
+  @Test
+  void aFeedThatBlocksStopsNoTimer() throws Exception {
+    backend("stuck").feed(since -> after(this::block, new CompletableFuture<>())).build(key -> key);
+    blocked.acquire(2);
+
+    assertFailsAtDeadline(backend("hung").buildAsync(keys -> new CompletableFuture<>()));
+  }
+
+  @Test
+  void codeThatBlocksWhenAFetchIsCancelledStopsNoTimer() throws Exception {
+    CompletableFuture<Map<String, String>> load = new CompletableFuture<>();
+    load.whenComplete((values, failure) -> block());
+    Duration brief = Duration.ofMillis(10);
+    backend("loader").fetchLifetime(brief).buildAsync(keys -> load).getAsync("a");
+    backend("source")
+        .fetchLifetime(brief)
+        .buildOn(batch -> batch.onExpiry(this::block))
+        .getAsync("a");
+    blocked.acquire(2);
+
+    assertFailsAtDeadline(backend("hung").buildAsync(keys -> new CompletableFuture<>()));
+  }
+
+  @Test
+  void anAppThatLocksItsPageStillGetsItsLookups() {
+    BackendCache<String> healthy = healthy();
+    try (Page page = cache.openPage()) {
+      synchronized (page) {
+        assertThat(CompletableFuture.anyOf(page.get(healthy, "a")).join())
+            .isEqualTo(Optional.of("a"));
+      }
+    }
+  }
+
+  @Test
+  void appCodeHasTheAppsClassLoaderWhoeverLooksUp() throws Exception {
+    Set<ClassLoader> seen = ConcurrentHashMap.newKeySet();
+    Runnable note = () -> seen.add(Thread.currentThread().getContextClassLoader());
+    ClassLoader own = Thread.currentThread().getContextClassLoader();
+    try (URLClassLoader apps = new URLClassLoader(new URL[0])) {
+      cache.close();
+      Thread.currentThread().setContextClassLoader(apps);
+      cache = Tailblame.builder().capacityBytes(16 << 20).build();
+      Thread.currentThread().setContextClassLoader(own);
+      CompletableFuture<Map<String, String>> load = new CompletableFuture<>();
+      CountDownLatch loading = new CountDownLatch(1);
+      BackendCache<String> rows =
+          backend("rows", codec(text -> after(note, text), text -> after(note, text)))
+              .buildAsync(keys -> after(loading::countDown, after(note, load)));
+
+      CountDownLatch called = new CountDownLatch(1);
+      rows.getAsync("a").thenRun(note).thenRun(called::countDown);
+      loading.await();
+      load.complete(Map.of("a", "1"));
+      called.await();
+
+      assertThat(seen).containsExactly(apps);
+    }
+  }
+
+  @Test
+  void aLoaderSeesNoCallersTenant() {
+    InheritableThreadLocal<String> tenant = new InheritableThreadLocal<>();
+    BackendCache<String> blocking = backend("blocking").build(key -> String.valueOf(tenant.get()));
+    BackendCache<String> async =
+        backend("async")
+            .buildAsync(keys -> completedFuture(Map.of(keys.iterator().next(), "" + tenant.get())));
+
+    for (String key : keys(100)) {
+      tenant.set(key);
+      assertThat(List.of(blocking.get(key), async.get(key))).containsOnly(Optional.of("null"));
+    }
+  }
+
+  @Test
+  void aLoaderThatInterruptsItselfDisturbsNoLaterOne() {
+    BackendCache<String> rows =
+        backend("rows")
+            .build(key -> after(Thread.currentThread()::interrupt, "" + Thread.interrupted()));
+
+    assertThat(rows.getAll(keys(200)).values()).containsOnly("false");
+  }
+
+  @Test
+  void aLoaderThatReadsTheCacheIsRefusedByName() {
+    BackendCache<String> prices = healthy("prices");
+    prices.get("0");
+    Function<String, String> swallowing =
+        key -> {
+          try {
+            return prices.get(key).orElseThrow();
+          } catch (RuntimeException e) {
+            return "price unknown";
+          }
+        };
+    for (var cards :
+        List.of(
+            backend("plain").build(key -> prices.get(key).orElseThrow()),
+            backend("async").buildAsync(prices::getAllAsync),
+            backend("swallowing").build(swallowing::apply),
+            backend("encoder", codec(swallowing::apply, text -> text)).build(key -> key))) {
+      assertThatThrownBy(() -> cards.getAll(keys(100)))
+          .isInstanceOf(LookupException.class)
+          .hasMessageContainingAll(cards.name(), "a loader looked up backend prices");
+    }
+    assertServed(prices);
+  }
+
+  @Test
+  void aCallbackMayWaitForAnotherLookup() {
+    BackendCache<String> rows = healthy();
+    List<CompletableFuture<Optional<String>>> results = new ArrayList<>();
+    for (String key : keys(100)) {
+      results.add(rows.getAsync(key).thenApply(first -> rows.get("then " + key)));
+    }
+
+    assertThat(results).allSatisfy(result -> assertThat(result.join()).isPresent());
+  }
+
+  @Test
+  void removingABackendInterruptsItsLoaders() throws Exception {
+    CountDownLatch interrupted = new CountDownLatch(1);
+    backend("hung")
+        .fetchLifetime(Duration.ofHours(1))
+        .build(
+            key -> {
+              try {
+                blocked.release();
+                return testEnded.get().toString();
+              } finally {
+                interrupted.countDown();
+              }
+            })
+        .getAsync("a");
+    blocked.acquire();
+
+    cache.removeBackend("hung");
+
+    assertThat(interrupted.await(20, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aCacheThatFitsOnlyWithoutTheHeapIsRefused() {
+    long totalBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    var builder =
+        Tailblame.builder().capacityBytes(totalBytes - Runtime.getRuntime().maxMemory() / 2);
+
+    assertThatThrownBy(builder::build).hasMessageContainingAll("does not fit", "heap", "-Xmx");
+  }
+
+  /** A callback that is attached too late runs on this thread, and does not count. */
+  private void blockCallbacks(BackendCache<String> from, int count) throws InterruptedException {
+    for (int i = 0; blocked.availablePermits() < count; i++) {
+      Thread caller = Thread.currentThread();
+      Semaphore ran = new Semaphore(0);
+      from.getAsync("blocked " + i)
+          .thenRun(
+              () -> {
+                boolean elsewhere = !Thread.currentThread().equals(caller);
+                blocked.release(elsewhere ? 1 : 0);
+                ran.release();
+                if (elsewhere) {
+                  testEnded.join();
+                }
+              });
+      ran.acquire();
+    }
+  }
+
+  private void assertHurtsOnlyItself(BackendCache<String> stuck) {
+    BackendCache<String> healthy = healthy();
+    try (Page page = cache.openPage()) {
+      var own = page.get(stuck, "a");
+      assertThat(page.get(healthy, "a").join()).contains("a");
+      assertThatThrownBy(own::join).hasMessageContaining("deadline");
+    }
+    assertServed(healthy);
+  }
+
+  private static void assertServed(BackendCache<String> from) {
+    assertThat(from.get("waited for")).contains("waited for");
+    assertThat(from.getAsync("called back").thenApply(Optional::orElseThrow).join())
+        .isEqualTo("called back");
+  }
+
+  private static void assertFailsAtDeadline(BackendCache<String> hung) {
+    assertThatThrownBy(() -> hung.get("another")).hasMessageContaining("deadline");
+  }
+
+  private void block() {
+    blocked.release();
+    testEnded.join();
+  }
+
+  private BackendBuilder<String> backend(String name) {
+    return backend(name, Codec.utf8());
+  }
+
+  private BackendBuilder<String> backend(String name, Codec<String> codec) {
+    return cache
+        .backend(name, codec)
+        .feed(ChangeLog.origin(1, 1024))
+        .deadline(Duration.ofSeconds(1));
+  }
+
+  private BackendCache<String> healthy() {
+    return healthy("healthy");
+  }
+
+  private BackendCache<String> healthy(String name) {
+    return backend(name).build(key -> key);
+  }
+
+  private static Codec<String> codec(UnaryOperator<String> encode, UnaryOperator<String> decode) {
+    return Codec.of(
+        text -> encode.apply(text).getBytes(UTF_8),
+        bytes -> decode.apply(new String(bytes, UTF_8)));
+  }
+
+  private static Map<String, String> echo(Set<String> keys) {
+    return keys.stream().collect(toMap(key -> key, key -> key));
+  }
+
+  private static List<String> keys(int count) {
+    return IntStream.range(0, count).mapToObj(Integer::toString).toList();
+  }
+
+  private static <T> T after(Runnable step, T result) {
+    step.run();
+    return result;
+  }
+
+  private static Runnable throwingOnce(Throwable thrown) {
+    AtomicBoolean first = new AtomicBoolean(true);
+    return () -> {
+      if (first.getAndSet(false)) {
+        AppCodeCasesTest.<RuntimeException>throwUnchecked(thrown);
+      }
+    };
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void throwUnchecked(Throwable thrown) throws T {
+    throw (T) thrown;
+  }
+}
