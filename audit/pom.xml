@@ -17,7 +17,6 @@
     <dependency>
       <groupId>redis.clients</groupId>
       <artifactId>jedis</artifactId>
-      <version>8.0.2</version>
     </dependency>
     <dependency>
       <groupId>info.picocli</groupId>

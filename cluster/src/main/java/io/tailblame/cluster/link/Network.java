@@ -9,14 +9,12 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.IoEventLoopGroup;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
-import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollEventLoopGroup;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
@@ -52,8 +50,8 @@ public final class Network implements AutoCloseable {
    */
   private static final int ACCEPTS_A_TURN = 256;
 
-  private final IoEventLoopGroup loops;
-  private final IoEventLoopGroup upkeep;
+  private final EventLoopGroup loops;
+  private final EventLoopGroup upkeep;
   private final Security security;
   private final Dns dns;
   private final AtomicReference<Identity> identity = new AtomicReference<>(Identity.UNKNOWN);
@@ -81,11 +79,13 @@ public final class Network implements AutoCloseable {
     this.upkeep = newLoops("tailblame-upkeep", 1);
   }
 
-  private static IoEventLoopGroup newLoops(String name, int threads) {
-    return new MultiThreadIoEventLoopGroup(
-        threads,
-        new DefaultThreadFactory(name, true),
-        Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  /** Netty 4.1, which Spring Boot 3 brings, has no other way to make them. */
+  @SuppressWarnings("deprecation")
+  private static EventLoopGroup newLoops(String name, int threads) {
+    DefaultThreadFactory factory = new DefaultThreadFactory(name, true);
+    return Epoll.isAvailable()
+        ? new EpollEventLoopGroup(threads, factory)
+        : new NioEventLoopGroup(threads, factory);
   }
 
   /**
@@ -102,7 +102,7 @@ public final class Network implements AutoCloseable {
   }
 
   /** Returns the event loops, so that a process can run its other sockets on the same threads. */
-  public IoEventLoopGroup loops() {
+  public EventLoopGroup loops() {
     return loops;
   }
 
@@ -117,6 +117,7 @@ public final class Network implements AutoCloseable {
     return bind(loops, address, setUp);
   }
 
+  @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
   Bound bind(EventLoopGroup on, Address address, Consumer<Channel> setUp) {
     ChannelFuture bound =
         new ServerBootstrap()
@@ -125,7 +126,7 @@ public final class Network implements AutoCloseable {
                 Epoll.isAvailable() ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
+                ChannelOption.RCVBUF_ALLOCATOR,
                 new ServerChannelRecvByteBufAllocator()
                     .respectMaybeMoreData(false)
                     .maxMessagesPerRead(ACCEPTS_A_TURN))

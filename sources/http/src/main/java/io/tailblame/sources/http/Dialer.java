@@ -11,8 +11,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
@@ -79,9 +78,10 @@ final class Dialer implements AutoCloseable {
     return new Dialer(loops, channelType, false);
   }
 
+  @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 brings, has no other way.
   static Dialer onItsOwnLoop() {
     DefaultThreadFactory thread = new DefaultThreadFactory("tailblame-http", true);
-    EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, thread, NioIoHandler.newFactory());
+    EventLoopGroup loop = new NioEventLoopGroup(1, thread);
     return new Dialer(loop, NioSocketChannel.class, true);
   }
 
@@ -132,6 +132,7 @@ final class Dialer implements AutoCloseable {
     return engine;
   }
 
+  @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
   private void connect(
       EventLoop loop,
       List<InetAddress> addresses,
@@ -147,7 +148,7 @@ final class Dialer implements AutoCloseable {
             .channel(channelType)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
             .option(
-                ChannelOption.RECVBUF_ALLOCATOR,
+                ChannelOption.RCVBUF_ALLOCATOR,
                 new FixedRecvByteBufAllocator(BYTES_A_TURN).maxMessagesPerRead(1))
             .handler(new UntilOpened(opened))
             .connect(addresses.get(0), port);
