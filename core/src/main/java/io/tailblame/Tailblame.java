@@ -4,6 +4,7 @@ import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.jvm.MemoryCheck;
+import io.tailblame.internal.jvm.RecordCaches;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.time.SystemScheduler;
 import io.tailblame.time.Tasks;
@@ -136,6 +137,7 @@ public final class Tailblame implements AutoCloseable {
     long untilNanos = System.nanoTime() + CLOSE_WAIT_NANOS;
     loaderThreads.retire(untilNanos);
     callbackThreads.retire(untilNanos);
+    RecordCaches.evict();
   }
 
   /** Adds a backend that makes these calls, which end when it is removed. */

@@ -62,6 +62,7 @@ public class TailblameAutoConfiguration {
               requireNonNull(properties.fleetFile()), requireNonNull(properties.name()));
       ofNullable(properties.capacity()).map(DataSize::toBytes).ifPresent(server::capacityBytes);
       ofNullable(properties.stateDirectory()).ifPresent(server::stateDirectory);
+      ofNullable(properties.sharedMemory()).ifPresent(server::sharedMemory);
       Optional<TailblameProperties.Cell> cell = ofNullable(properties.cell());
       cell.map(TailblameProperties.Cell::name).ifPresent(server::cell);
       cell.map(TailblameProperties.Cell::listen).ifPresent(server::peerListen);

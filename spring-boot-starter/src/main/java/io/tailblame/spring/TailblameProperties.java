@@ -20,6 +20,7 @@ import org.springframework.util.unit.DataSize;
  * @param controllers the addresses of the fleet's controllers
  * @param relays the addresses of the fleet's relays
  * @param stateDirectory where to keep the last policy
+ * @param sharedMemory with a fleet file, the directory in a tmpfs where the cache outlives the app, or {@code off}
  * @param secret the fleet's shared secret, which any address off loopback needs
  * @param secondSecret one more that is accepted, while the fleet changes its secret
  * @param tls turns on TLS for every link
@@ -34,6 +35,7 @@ public record TailblameProperties(
     @DefaultValue List<String> controllers,
     @DefaultValue List<String> relays,
     @Nullable Path stateDirectory,
+    @Nullable String sharedMemory,
     @Nullable String secret,
     @Nullable String secondSecret,
     @Nullable TlsFiles tls,
@@ -47,15 +49,11 @@ public record TailblameProperties(
     }
     boolean hasAddresses =
         !controllers.isEmpty() || !relays.isEmpty() || (cell != null && !cell.seeds().isEmpty());
-    if (fleetFile != null
-        && (hasAddresses
-            || fleetName != null
-            || secret != null
-            || secondSecret != null
-            || tls != null)) {
+    // A secret may be here by chance: Spring binds TAILBLAME_SECRET, which the file often names.
+    if (fleetFile != null && (hasAddresses || fleetName != null || tls != null)) {
       throw new IllegalArgumentException(
-          "with tailblame.fleet-file, set the fleet's name, controllers, relays, cell seeds,"
-              + " secrets and TLS in that file alone");
+          "with tailblame.fleet-file, set the fleet's name, controllers, relays, cell seeds and"
+              + " TLS in that file alone");
     }
   }
 

@@ -83,6 +83,7 @@ class TailblameAutoConfigurationTest {
   @Test
   void opensAServerFromTheFleetFile(@TempDir Path directory) throws IOException {
     app.withPropertyValues("tailblame.name=a", "tailblame.fleet-file=" + fleetFile(directory))
+        .withPropertyValues("tailblame.secret=as Spring binds TAILBLAME_SECRET")
         .run(
             context -> {
               Tailblame cache = context.getBean(Tailblame.class);
