@@ -39,13 +39,15 @@ import org.junit.jupiter.api.Timeout.ThreadMode;
 @Timeout(value = 30, threadMode = ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("FutureReturnValueIgnored")
 class AppCodeCasesTest {
-  private final CompletableFuture<Boolean> testEnded = new CompletableFuture<>();
+  /** Not a future, since a fork-join pool would see that wait and add a thread. */
+  private final Semaphore testEnded = new Semaphore(0);
+
   private final Semaphore blocked = new Semaphore(0);
   private Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
 
   @AfterEach
   void close() {
-    testEnded.complete(true);
+    testEnded.release(Integer.MAX_VALUE);
     cache.close();
   }
 
@@ -294,7 +296,8 @@ class AppCodeCasesTest {
             key -> {
               try {
                 blocked.release();
-                return testEnded.get().toString();
+                testEnded.acquire();
+                return key;
               } finally {
                 interrupted.countDown();
               }
@@ -329,7 +332,7 @@ class AppCodeCasesTest {
                 blocked.release(elsewhere ? 1 : 0);
                 ran.release();
                 if (elsewhere) {
-                  testEnded.join();
+                  testEnded.acquireUninterruptibly();
                 }
               });
       ran.acquire();
@@ -358,7 +361,7 @@ class AppCodeCasesTest {
 
   private void block() {
     blocked.release();
-    testEnded.join();
+    testEnded.acquireUninterruptibly();
   }
 
   private BackendBuilder<String> backend(String name) {

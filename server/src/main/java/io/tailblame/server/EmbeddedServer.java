@@ -25,6 +25,12 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedServer implements AutoCloseable {
   private static final int EVENT_LOOPS = 2;
 
+  static {
+    // Or Netty gives the JDK's flight recorder a listener, which keeps a closed app's classes
+    // loaded.
+    System.getProperties().putIfAbsent("io.netty.jfr.enabled", "false");
+  }
+
   private final Resources resources;
   private final Tailblame cache;
   private final FleetServer server;
