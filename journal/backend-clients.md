@@ -109,3 +109,25 @@ use it: its source is one link to each simulated backend. Run at the same moment
 (`bench larkspur-quick.yaml --servers 3 --pool off --warmup 40s --duration 30s`), `8b7c7d6` took 0.62 and 0.65 cores and `d517d37` 0.67 and 0.71,
 with 4% more misses. So the code accounts for about 9 of the 45 points, and the rest was probably the machine. Such a server does 91% of its work on
 its one loop, so there is no hand-off to remove; 29% is the kernel, and the Java, on the quick compiler only, is flat.
+
+## Speed in 0.4.0
+
+Thousands of keys fetched a second, with no cache in front. In brackets is a bare client that makes none of the checks
+above: the JDK's HTTP client, JDBC or Jedis, with a connection for each caller.
+
+| backend | value | 1 caller, 1 key | 16 callers, 1 key | 16 callers, 16 keys |
+| --- | --- | --- | --- | --- |
+| HTTP | 100 B | 13 (4.6) | 11 (7.5) | 67 (66) |
+| HTTP | 100 KB | 5.4 (1.8) | 11 (4.5) | 8.7 (6.7) |
+| PostgreSQL | 100 B | 6.8 (11) | 60 (57) | 566 (776) |
+| PostgreSQL | 100 KB | 4.0 (5.0) | 10 (7.2) | 13 (12) |
+| Redis | 100 B | 6.8 (14) | 72 (113) | 555 (883) |
+| Redis | 100 KB | 4.7 (7.4) | 16 (26) | 13 (15) |
+
+One run of `taskset -c 0,1 examples/three-backends/run time` at `7165526`: client and backend share two cores of an AMD EPYC virtual
+machine, on Java 17, PostgreSQL 15 and Redis 7.0. The machine was shared and busy, and such figures have moved by up to three times between runs.
+
+Redis, and PostgreSQL with one caller or small values, are mostly slower than their bare clients. A bare caller blocks on its own socket, which a lookup
+must not do, so each fetch is handed to a thread and back: under 0.1 ms here. The sources also use 4 connections, not 16.
+
+The tests then passed on PostgreSQL 15 and 18, Redis 7.0 and 8.8, and Valkey 9.1.

@@ -27,7 +27,7 @@ followed left null. After a table's description, that delete now holds the key i
 ## The long run
 
 15 seeds (2401 to 2406, 2501 to 2505, 2601 to 2602, 2701 to 2702), on commits from `26a9c12` to `f7b6130`, with a 512 MB heap. Each was
-[the documented command](../docs/security.md#tests), cut down to the tests that fuzz, and took about 11 minutes on one core of an AMD EPYC.
+[the command below](#a-longer-run), cut down to the tests that fuzz, and took about 11 minutes on one core of an AMD EPYC.
 
 | input | million cases |
 | --- | --- |
@@ -67,3 +67,11 @@ timer of 200 ms closed the channel in mid-case. It now freezes time and renews t
 Not fuzzed: what Netty, Jedis, the JDBC driver and Jackson parse for us, a few one-line splits such as `pg_current_snapshot()`, and the
 messages between the lab's own processes. 6,296 damaged requests to the five ports of a live server and controller left both
 serving, with no error logged.
+
+## A longer run
+
+This takes about 12 minutes on one core:
+
+```sh
+mvn test -pl lab -am -Dtest='io.tailblame.cluster.**.*Test,*FuzzTest,PgOutputTest' -Dfuzz.cases=1000000 -Dfuzz.seed=2
+```

@@ -1,5 +1,13 @@
 package io.tailblame.cluster.feed;
 
+import io.tailblame.source.Batch;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.atomic.AtomicReference;
+import io.tailblame.data.Value;
+import io.tailblame.source.Source;
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -367,6 +375,35 @@ class FeedTest {
     assertThat(ask(remote.of("SELECT a"), START).ageNanos()).isZero();
     assertThatThrownBy(remote.of("SELECT a JOIN b").changesSince(START)::join)
         .hasMessageContaining("the relay follows another source for reviews");
+  }
+
+  @Test
+  void anEmbeddedCacheIsNotRenewedByARelayThatFollowsAnotherQuery() throws InterruptedException {
+    server.offer("catalog", "SELECT a", log);
+    AtomicReference<String> joined = new AtomicReference<>("old");
+    Source withJoin =
+        new Source() {
+          @Override
+          public void fetch(Batch batch) {
+            batch.answer(0, Value.wrap(joined.get().getBytes(UTF_8)));
+          }
+
+          @Override
+          public String dataset() {
+            return "SELECT a JOIN b";
+          }
+        };
+    ChangeFeed relayed = read("catalog", server.address());
+    ask(relayed, START);
+    try (Tailblame cache = Tailblame.builder().capacityBytes(8 << 20).build()) {
+      BackendCache<String> catalog =
+          cache.backend("catalog", Codec.utf8()).feed(relayed).buildOn(withJoin);
+      SECONDS.sleep(1); // An entry is renewed only if the feed had begun before it was fetched.
+      assertThat(catalog.get("1")).contains("old");
+      joined.set("new"); // The relay does not watch the joined table.
+      SECONDS.sleep(2);
+      assertThat(catalog.get("1")).contains("new");
+    }
   }
 
   @Test

@@ -104,6 +104,9 @@ public final class Yaml {
     if (problem.contains("(TAB)")) {
       return "; indent with spaces";
     }
+    if (problem.contains("'`'")) {
+      return "; remove any ``` lines that were pasted with it";
+    }
     return problem.startsWith("mapping values are not allowed")
         ? "; put quotes round a value that ends with ':' or holds ': ', as in prefix: \"stock:\", or"
             + " else line this field up with its neighbours"

@@ -72,6 +72,7 @@ class YamlTest {
             FILE + "deadline: 2s", "deadline: cannot use '2s'; write a duration from 1ms to 1.5s"),
         Arguments.of(FILE + "max_connections: 10,000", "with no commas"),
         Arguments.of(FILE + "version: 2", "version: cannot use '2'"),
+        Arguments.of("```yaml\n" + FILE + "```", "remove any ``` lines"),
         Arguments.of(FILE + "fleet: stock:\n", "put quotes round a value that ends with ':'"),
         Arguments.of(FILE + "cells: {a: b:c: d}", "put quotes round any value"),
         Arguments.of(FILE + "fleet: \u201cshop\u201d", "fleet: this starts with a curly quote"),
