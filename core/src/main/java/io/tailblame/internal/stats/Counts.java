@@ -10,19 +10,25 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A controller holds two reports of every server, and reads them all each round. So a row stays
  * as it is on the wire, an eighth of the size: without the zeros at either end, and seven bits to a
- * byte. It is quick to read in order, and slow to read by index.
+ * byte. It is quick to read in order, and slow to read by index. The rows of one report share its
+ * bytes.
  */
 public final class Counts {
-  public static final Counts NONE = new Counts(0, 0, new byte[0]);
+  public static final Counts NONE = new Counts(0, 0, new byte[0], 0, 0);
 
   private final int from;
   private final int to;
-  private final byte[] packed;
+  private final byte[] bytes;
+  private final int start;
+  private final int end;
 
-  Counts(int from, int to, byte[] packed) {
+  /** Takes whole numbers, from {@code start} to {@code end} of bytes that never change. */
+  Counts(int from, int to, byte[] bytes, int start, int end) {
     this.from = from;
     this.to = to;
-    this.packed = packed;
+    this.bytes = bytes;
+    this.start = start;
+    this.end = end;
   }
 
   public static Counts of(long... all) {
@@ -41,7 +47,7 @@ public final class Counts {
     for (int i = from; i < to; i++) {
       MeasurementsCodec.put(out, all[i]);
     }
-    return new Counts(from, to, Arrays.copyOf(out.array(), out.position()));
+    return new Counts(from, to, Arrays.copyOf(out.array(), out.position()), 0, out.position());
   }
 
   /** Returns the first index whose count may not be zero. */
@@ -59,12 +65,12 @@ public final class Counts {
     return to <= length ? this : of(IntStream.range(0, length).mapToLong(this::get).toArray());
   }
 
-  byte[] packed() {
-    return packed;
+  ByteBuffer packed() {
+    return ByteBuffer.wrap(bytes, start, end - start);
   }
 
   public long get(int index) {
-    return index < from ? 0 : new Cursor(packed).skip(index - from).next();
+    return index < from ? 0 : new Cursor(this).skip(index - from).next();
   }
 
   /**
@@ -72,8 +78,8 @@ public final class Counts {
    * returns the total added.
    */
   public double addGrowthTo(double[] sums, Counts earlier, double weight) {
-    Cursor now = new Cursor(packed);
-    Cursor before = new Cursor(earlier.packed).skip(from - earlier.from);
+    Cursor now = new Cursor(this);
+    Cursor before = new Cursor(earlier).skip(from - earlier.from);
     long total = 0;
     for (int i = from; i < to; i++) {
       long growth = Math.max(0, now.next() - (i < earlier.from ? 0 : before.next()));
@@ -88,7 +94,7 @@ public final class Counts {
   }
 
   private long[] values() {
-    Cursor cursor = new Cursor(packed);
+    Cursor cursor = new Cursor(this);
     return IntStream.range(from, to).mapToLong(index -> cursor.next()).toArray();
   }
 
@@ -112,10 +118,13 @@ public final class Counts {
   /** Reads numbers in turn, and zeros after the last. */
   private static final class Cursor {
     private final byte[] bytes;
+    private final int end;
     private int at;
 
-    Cursor(byte[] bytes) {
-      this.bytes = bytes;
+    Cursor(Counts counts) {
+      bytes = counts.bytes;
+      at = counts.start;
+      end = counts.end;
     }
 
     Cursor skip(int numbers) {
@@ -126,7 +135,7 @@ public final class Counts {
     }
 
     long next() {
-      if (at == bytes.length) {
+      if (at == end) {
         return 0;
       }
       byte next = bytes[at++];
@@ -135,7 +144,7 @@ public final class Counts {
         next = bytes[at++];
         number |= (next & 0x7fL) << shift;
       }
-      return number;
+      return number & Long.MAX_VALUE; // A damaged one may be too long.
     }
   }
 }

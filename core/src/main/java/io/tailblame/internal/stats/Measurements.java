@@ -42,7 +42,7 @@ public record Measurements(
   }
 
   /**
-   * Reads what {@link #toBytes} wrote.
+   * Reads what {@link #toBytes} wrote, and keeps the array.
    *
    * @throws IllegalArgumentException if the bytes are damaged or of another format version
    */

@@ -6,7 +6,6 @@ import io.tailblame.internal.store.Usage;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -77,7 +76,8 @@ final class MeasurementsCodec {
 
   private MeasurementsCodec put(Counts counts) {
     put(counts.from()).put(counts.to() - counts.from());
-    reserve(counts.packed().length).put(counts.packed());
+    ByteBuffer packed = counts.packed();
+    reserve(packed.remaining()).put(packed);
     return this;
   }
 
@@ -166,12 +166,17 @@ final class MeasurementsCodec {
     int from = atMost(length);
     int to = from + atMost(length - from);
     int start = buffer.position();
-    for (int i = from; i < to; i++) {
-      number();
+    int left = to - from;
+    // A number ends at a byte whose top bit is clear, so eight bytes can be passed at a time.
+    while (left > Long.BYTES) {
+      left -= Long.bitCount(~buffer.getLong() & 0x8080808080808080L);
+    }
+    while (left > 0) {
+      left -= buffer.get() >= 0 ? 1 : 0;
     }
     return from == to
         ? Counts.NONE
-        : new Counts(from, to, Arrays.copyOfRange(buffer.array(), start, buffer.position()));
+        : new Counts(from, to, buffer.array(), start, buffer.position());
   }
 
   private int atMost(int limit) {
