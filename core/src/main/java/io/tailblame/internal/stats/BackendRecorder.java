@@ -14,20 +14,30 @@ public final class BackendRecorder {
   /** A backend that holds little still remembers enough to tell what a fair share would do. */
   private static final int LEAST_SPAN_DIVISOR = 16;
 
+  // The counters and three histograms lie in one row, in this order.
+  private static final int COUNTERS = Counter.values().length;
+  private static final int BUCKETS = LatencyScale.BUCKETS;
+  private static final int BLOCKED = COUNTERS;
+  private static final int ALSO_BLOCKED = BLOCKED + BUCKETS;
+  private static final int FETCH_LATENCY = ALSO_BLOCKED + BUCKETS;
+
   final String name;
 
   /** Its place in the recorder's tables, which a later backend may take over. */
   final int slot;
 
-  final KeySample homeKeys;
-  final KeySample copyKeys;
+  // Copies of the samples' filters, so that a lookup of any other key reads only this object. One
+  // that is out of date lets more keys through, and the sample checks again.
+  private final long salt;
+  private byte homeShift;
+  private byte copyShift;
+
+  private final KeySample homeKeys;
+  private final KeySample copyKeys;
 
   private final Recorder recorder;
   private final long opening;
-  private final StripedCounts counters = new StripedCounts(Counter.values().length);
-  private final StripedCounts blocked = new StripedCounts(LatencyScale.BUCKETS);
-  private final StripedCounts alsoBlocked = new StripedCounts(LatencyScale.BUCKETS);
-  private final StripedCounts fetchLatency = new StripedCounts(LatencyScale.BUCKETS);
+  private final StripedCounts counts = new StripedCounts(FETCH_LATENCY + BUCKETS);
   private final Map<Condition, String> conditions = new ConcurrentHashMap<>();
   private volatile long feedAgeNanos = -1;
 
@@ -39,6 +49,7 @@ public final class BackendRecorder {
     this.name = name;
     this.slot = slot;
     this.opening = opening;
+    this.salt = salt;
     this.homeKeys = new KeySample(salt);
     this.copyKeys = new KeySample(salt);
   }
@@ -49,14 +60,29 @@ public final class BackendRecorder {
     if (hitSizeBytes >= 0) {
       count(Counter.HOME_HITS);
     }
+    use(keyHash, Tier.HOME, hitSizeBytes);
+  }
 
-    homeKeys.use(keyHash, hitSizeBytes);
+  void use(long keyHash, Tier tier, int hitSizeBytes) {
+    if (mayBeSampled(keyHash, tier)) {
+      sample(tier).use(keyHash, hitSizeBytes);
+    }
+  }
+
+  private boolean mayBeSampled(long keyHash, Tier tier) {
+    return KeySample.depth(keyHash, salt) >= (tier == Tier.HOME ? homeShift : copyShift);
+  }
+
+  private KeySample sample(Tier tier) {
+    return tier == Tier.HOME ? homeKeys : copyKeys;
   }
 
   /** Notes that a value arrived, whether or not the store kept it. */
   public void filled(long keyHash, Tier tier, int sizeBytes) {
     add(Counter.FILLED_BYTES, sizeBytes);
-    (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
+    if (mayBeSampled(keyHash, tier)) {
+      sample(tier).filled(keyHash, sizeBytes);
+    }
   }
 
   /** Notes that the feed named a key. */
@@ -76,7 +102,7 @@ public final class BackendRecorder {
       count(Counter.FETCH_FAILURES);
     } else {
       add(Counter.FETCH_MICROS, latencyNanos / 1000);
-      fetchLatency.add(LatencyScale.bucket(latencyNanos), 1);
+      counts.add(FETCH_LATENCY + LatencyScale.bucket(latencyNanos), 1);
     }
   }
 
@@ -107,27 +133,29 @@ public final class BackendRecorder {
 
   /** Counts several events at once. */
   public void add(Counter counter, long amount) {
-    counters.add(counter.index(), amount);
+    counts.add(counter.index(), amount);
   }
 
   /** Returns a count. Those of pages' lookups are as of the last measurement. */
   public long total(Counter counter) {
-    return counters.sum(counter.index());
+    return counts.sum(counter.index());
   }
 
   void heldUp(int bucket, boolean longest) {
-    (longest ? blocked : alsoBlocked).add(bucket, 1);
+    counts.add((longest ? BLOCKED : ALSO_BLOCKED) + bucket, 1);
   }
 
   BackendMeasurements measure(Usage usage, long capacityBytes, long nowNanos) {
     long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
     homeKeys.ageEvery(Math.max(leastBytes, usage.heldBytes() - usage.copyBytes()));
     copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
+    homeShift = homeKeys.shift();
+    copyShift = copyKeys.shift();
     List<Counts> series =
         List.of(
-            blocked.sums(),
-            alsoBlocked.sums(),
-            fetchLatency.sums(),
+            counts.sums(BLOCKED, BUCKETS),
+            counts.sums(ALSO_BLOCKED, BUCKETS),
+            counts.sums(FETCH_LATENCY, BUCKETS),
             homeKeys.usesByHeat(),
             copyKeys.usesByHeat(),
             homeKeys.bytesByHeat(),
@@ -138,6 +166,6 @@ public final class BackendRecorder {
       copyKeys.expireAll();
     }
     return new BackendMeasurements(
-        opening, counters.sums(), series, usage, feedAgeNanos, conditions);
+        opening, counts.sums(0, COUNTERS), series, usage, feedAgeNanos, conditions);
   }
 }

@@ -108,7 +108,8 @@ public enum Counter {
           PEER_BYPASSES,
           FAILED_LOOKUPS,
           REFETCHES,
-          SPOT_CHECKS ->
+          SPOT_CHECKS,
+          TAKEN_FROM_PEERS ->
           true;
       default -> !isShown();
     };

@@ -79,8 +79,8 @@ public final class Recorder {
         store.capacityBytes(),
         Counts.of(pages),
         failedPages.sum(),
-        blockedByPeers.sums(),
-        blockedOutside.sums(),
+        blockedByPeers.sums(0, LatencyScale.BUCKETS),
+        blockedOutside.sums(0, LatencyScale.BUCKETS),
         measured);
   }
 

@@ -1,11 +1,15 @@
 package io.tailblame.internal.stats;
 
-import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A row of counts that any thread may add to. Threads write to copies of their own, made when first
  * needed, so that a miss does not have to fetch each count from the core that last changed it.
+ *
+ * <p>The copies are plain arrays. At a few hundred pages a second the processor's caches are cold,
+ * and each object on the way to a count is one more wait for memory.
  */
 final class StripedCounts {
   private static final int STRIPES = 16;
@@ -13,7 +17,10 @@ final class StripedCounts {
   /** Unused counts at each end, which keep other objects off the row's cache lines. */
   private static final int PADDING = 8;
 
-  private final AtomicReferenceArray<AtomicLongArray> rows = new AtomicReferenceArray<>(STRIPES);
+  private static final VarHandle ROW = MethodHandles.arrayElementVarHandle(long[][].class);
+  private static final VarHandle COUNT = MethodHandles.arrayElementVarHandle(long[].class);
+
+  private final long[][] rows = new long[STRIPES][];
   private final int length;
 
   StripedCounts(int length) {
@@ -22,29 +29,34 @@ final class StripedCounts {
 
   void add(int index, long amount) {
     int stripe = Recorder.threadNumber() & (STRIPES - 1);
-    if (rows.get(stripe) == null) {
-      rows.compareAndSet(stripe, null, new AtomicLongArray(length + 2 * PADDING));
+    if (row(stripe) == null) {
+      ROW.compareAndSet(rows, stripe, null, new long[length + 2 * PADDING]);
     }
-    rows.get(stripe).addAndGet(PADDING + index, amount);
+    COUNT.getAndAdd(row(stripe), PADDING + index, amount);
   }
 
   long sum(int index) {
     long sum = 0;
     for (int stripe = 0; stripe < STRIPES; stripe++) {
-      AtomicLongArray row = rows.get(stripe);
-      sum += row == null ? 0 : row.get(PADDING + index);
+      long[] row = row(stripe);
+      sum += row == null ? 0 : (long) COUNT.getAcquire(row, PADDING + index);
     }
     return sum;
   }
 
-  Counts sums() {
-    long[] sums = new long[length];
+  /** Returns {@code count} counts, starting at an index. */
+  Counts sums(int first, int count) {
+    long[] sums = new long[count];
     for (int stripe = 0; stripe < STRIPES; stripe++) {
-      AtomicLongArray row = rows.get(stripe);
-      for (int index = 0; row != null && index < length; index++) {
-        sums[index] += row.get(PADDING + index);
+      long[] row = row(stripe);
+      for (int i = 0; row != null && i < count; i++) {
+        sums[i] += (long) COUNT.getAcquire(row, PADDING + first + i);
       }
     }
     return Counts.of(sums);
+  }
+
+  private long @Nullable [] row(int stripe) {
+    return (long[]) ROW.getAcquire(rows, stripe);
   }
 }
