@@ -26,14 +26,8 @@ public final class BackendRecorder {
   /** Its place in the recorder's tables, which a later backend may take over. */
   final int slot;
 
-  // Copies of the samples' filters, so that a lookup of any other key reads only this object. One
-  // that is out of date lets more keys through, and the sample checks again.
-  private final long salt;
-  private byte homeShift;
-  private byte copyShift;
-
-  private final KeySample homeKeys;
-  private final KeySample copyKeys;
+  final KeySample homeKeys;
+  final KeySample copyKeys;
 
   private final Recorder recorder;
   private final long opening;
@@ -49,7 +43,6 @@ public final class BackendRecorder {
     this.name = name;
     this.slot = slot;
     this.opening = opening;
-    this.salt = salt;
     this.homeKeys = new KeySample(salt);
     this.copyKeys = new KeySample(salt);
   }
@@ -60,29 +53,13 @@ public final class BackendRecorder {
     if (hitSizeBytes >= 0) {
       count(Counter.HOME_HITS);
     }
-    use(keyHash, Tier.HOME, hitSizeBytes);
-  }
-
-  void use(long keyHash, Tier tier, int hitSizeBytes) {
-    if (mayBeSampled(keyHash, tier)) {
-      sample(tier).use(keyHash, hitSizeBytes);
-    }
-  }
-
-  private boolean mayBeSampled(long keyHash, Tier tier) {
-    return KeySample.depth(keyHash, salt) >= (tier == Tier.HOME ? homeShift : copyShift);
-  }
-
-  private KeySample sample(Tier tier) {
-    return tier == Tier.HOME ? homeKeys : copyKeys;
+    homeKeys.use(keyHash, hitSizeBytes);
   }
 
   /** Notes that a value arrived, whether or not the store kept it. */
   public void filled(long keyHash, Tier tier, int sizeBytes) {
     add(Counter.FILLED_BYTES, sizeBytes);
-    if (mayBeSampled(keyHash, tier)) {
-      sample(tier).filled(keyHash, sizeBytes);
-    }
+    (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
   }
 
   /** Notes that the feed named a key. */
@@ -149,8 +126,6 @@ public final class BackendRecorder {
     long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
     homeKeys.ageEvery(Math.max(leastBytes, usage.heldBytes() - usage.copyBytes()));
     copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
-    homeShift = homeKeys.shift();
-    copyShift = copyKeys.shift();
     List<Counts> series =
         List.of(
             counts.sums(BLOCKED, BUCKETS),

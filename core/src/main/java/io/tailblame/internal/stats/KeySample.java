@@ -59,7 +59,7 @@ final class KeySample {
 
   /** Notes a lookup. The size is negative if the lookup missed. */
   void use(long keyHash, int sizeBytes) {
-    long mixed = mix(keyHash, salt);
+    long mixed = mix(keyHash);
     if (!isSampled(mixed)) {
       return;
     }
@@ -82,14 +82,14 @@ final class KeySample {
   }
 
   void filled(long keyHash, int sizeBytes) {
-    long mixed = mix(keyHash, salt);
+    long mixed = mix(keyHash);
     if (isSampled(mixed)) {
       update(tag(mixed), sizeBytes, false);
     }
   }
 
   void changed(long keyHash) {
-    long mixed = mix(keyHash, salt);
+    long mixed = mix(keyHash);
     if (isSampled(mixed)) {
       update(tag(mixed), -1, true);
     }
@@ -134,17 +134,7 @@ final class KeySample {
     return Counts.of(bytesByHeat);
   }
 
-  /** Returns the least {@link #depth} of a sampled key. Only {@link #ageEvery} lowers it. */
-  synchronized byte shift() {
-    return (byte) shift;
-  }
-
-  /** Returns how often the sample can halve before it loses a key. */
-  static int depth(long keyHash, long salt) {
-    return Long.numberOfLeadingZeros(mix(keyHash, salt));
-  }
-
-  private static long mix(long keyHash, long salt) {
+  private long mix(long keyHash) {
     return (keyHash ^ salt) * 0x9E3779B97F4A7C15L;
   }
 
