@@ -54,7 +54,7 @@ final class Notices {
       String how =
           backend.failureRatio() >= BackendStatus.FAILING_RATIO
               ? Text.percent(backend.failureRatio()) + " of its fetches fail, and it fails " + pages
-              : "it fails " + pages + " by not answering in time";
+              : "its lookups time out on " + pages;
       double size = backend.failureRatio() + backend.failedPageRatio();
       add("failing", Level.ALARM, name, size, name + " is failing: " + how);
     }
