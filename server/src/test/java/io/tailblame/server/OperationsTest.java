@@ -207,6 +207,23 @@ class OperationsTest {
   }
 
   @Test
+  void aServerThatJoinsIsOnTheTimelineWithWhatWasHandedOverToIt() throws Exception {
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "");
+    write(backend("a", "") + "controllers: [" + controller.address().port() + "]\n");
+    Running first = start(new ServerCommand(), "");
+    RawClient client = running.own(new RawClient(first.address().port()));
+    eventually(() -> status(controller).contains("leading"));
+    for (int i = 0; i < 100; i++) {
+      client.call("GET", "a:k" + i);
+    }
+    start(new ServerCommand(), "");
+
+    eventually(() -> get(controller, "/history", null).body().contains("handed over: "));
+    assertThat(get(controller, "/history", null).body()).contains("server node3 started");
+  }
+
+  @Test
   void aStandbyLinksToTheLeadersDashboard() throws Exception {
     write(backend("a", ""));
     List<Running> both =

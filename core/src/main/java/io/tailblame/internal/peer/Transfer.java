@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.internal.stats.Counter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -68,6 +69,7 @@ final class Transfer {
       Waiting next = waiting.remove();
       waitingBytes -= next.bytes();
       batch.add(next.hint());
+      next.hint().backend().recorder.count(Counter.HANDED_OVER);
     }
     Hint.write(batch, MessageKind.TRANSFER, frame);
     network.send(to.name, frame);

@@ -80,7 +80,10 @@ public enum Counter {
   REATTACHED,
 
   /** Entries taken from a peer with no lookup waiting: spares, and keys that have moved here. */
-  TAKEN_FROM_PEERS;
+  TAKEN_FROM_PEERS,
+
+  /** Entries offered to a new home, because a server came or went. */
+  HANDED_OVER;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
