@@ -182,9 +182,11 @@ public final class FeedClient implements AutoCloseable {
         open.remove(inquiry.subject);
         continue;
       }
-      if (servers.size() > 1
-          && (inquiry.polls - inquiry.refusals >= MAX_ASKED_AT_ONCE
-              || route(inquiry).isWorkingTowards(inquiry, nowNanos - patienceNanos))) {
+      boolean enoughAsked =
+          servers.size() > 1 && inquiry.polls - inquiry.refusals >= MAX_ASKED_AT_ONCE;
+      if (enoughAsked
+          || (!servers.isEmpty()
+              && route(inquiry).isWorkingTowards(inquiry, nowNanos - patienceNanos))) {
         continue;
       }
       if (!servers.isEmpty()) {

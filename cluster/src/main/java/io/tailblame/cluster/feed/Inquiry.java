@@ -70,6 +70,7 @@ final class Inquiry {
       long ageNanos = Math.min(changes.ageNanos(), Changes.NO_EVIDENCE - laterNanos) + laterNanos;
       caller.result().complete(changes.withAgeNanos(ageNanos));
     }
+    callers.clear(); // A repeated poll may outlive the answer, and must not keep its keys.
   }
 
   void fail(String reason) {

@@ -94,7 +94,7 @@ final class FanOutCommand implements Callable<Integer> {
         Network relay = new Network(Security.NONE, 2)) {
       FeedServer offers = new FeedServer(relay, Address.loopback(0));
       for (int i = 0; i < backends; i++) {
-        logs.add(ChangeLog.origin(1, 4 << 20));
+        logs.add(ChangeLog.origin(1, 1 << 20));
         offers.offer("backend-" + i, Mirror.follow("backend-" + i, logs.get(i), scheduler));
       }
       for (int i = 0; i < servers; i++) {
