@@ -49,7 +49,7 @@ One rehearsal cut a server off from the machine that sent its pages, and had 24 
 
 ## Forty machines at 0.2.0
 
-The run in [the manual](../docs/scale.md#forty-machines) was made twice before the work on [cold starts](cold-start.md). With that work it had 7 windows over the goal
+The run in [the record](runs-on-many-machines.md#forty-machines) was made twice before the work on [cold starts](cold-start.md). With that work it had 7 windows over the goal
 and 67 late pages, between these two. Its hosts withheld about 0.36 of each restarted machine's 2 cores.
 
 | p99 of a 5 s window | run 1, `35e6eb9` | run 2, `c699a20` | why |

@@ -133,7 +133,7 @@ Two of the ten pooled runs of forty servers at `883c062`, `f7b6130` and `c699a20
 | most processor time lost to the host in 5 s | 30% | 12% | 7% |
 | the load kept up | no | yes | yes |
 
-The eight pooled `tail-blame` runs at `640d217` and `e1e7acc` all met their targets; seven are in [the results](../docs/bench-results.md). One of
+The eight pooled `tail-blame` runs at `640d217` and `e1e7acc` all met their targets; seven are in [the results](runs-on-one-machine.md). One of
 `larkspur-quick` waited 417 vCPU-seconds for its host and was unharmed, so the total alone does not explain the miss above. We did not keep when that
 wait fell. No run of `lost-servers` lost over 3%.
 

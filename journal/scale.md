@@ -1,7 +1,7 @@
 # Getting to 1,000 servers
 
 All runs are `scenarios/thousand.yaml`: 100 backends and 20,000 writes a second. The current figures and
-the machines are in [the manual](../docs/scale.md). None of the runs here, however badly it went, served a
+the machines are in [the record](runs-on-many-machines.md). None of the runs here, however badly it went, served a
 stale or wrong value.
 
 ## The load had to come down

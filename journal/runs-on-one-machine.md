@@ -1,6 +1,9 @@
-# Results on real processes
+# Runs on one machine, up to 0.4.0
 
-These are runs of [`bench`](bench.md) on Java 17. All processes shared one 32-vCPU AMD EPYC virtual machine that ran nothing else.
+These are past runs, kept as a record. Where processes outnumbered cores, `bench` then ran servers with only the quick compiler.
+
+
+These are runs of [`bench`](../docs/bench.md) on Java 17. All processes shared one 32-vCPU AMD EPYC virtual machine that ran nothing else.
 Its host had other tenants; the processor time lost to it is the steal column of `vmstat 5`. **No run had a violation, and the load kept up in all.**
 
 Runs are at `f72281b`, which is 0.4.0, unless they name a commit or are marked †, which is `640d217`.
@@ -25,7 +28,7 @@ The target is at most 0.3% of windows over the goal, with a tenth of the slow pa
 against `shared-lru` below, which ran with seed 1 only, they have about a hundredth of the slow pages and a quarter of the p99.
 
 The margin in processor time is thin: the busiest 5 s left 6 to 16% of the machine idle. An earlier commit
-[missed the goal](../journal/real-processes.md#a-machine-that-is-nearly-full) on a busy host, and nothing since is known to prevent that.
+[missed the goal](real-processes.md#a-machine-that-is-nearly-full) on a busy host, and nothing since is known to prevent that.
 
 ## Allocation and pooling
 
@@ -45,8 +48,8 @@ The same command with `--policy P --pool on|off`, one run each, with seed 1, at 
 
 - Pooling costs the servers 57 to 67% more processor time, and spares the backends nearly three quarters of theirs. It halves p50, since
   fewer pages wait for a backend.
-- Pooling alone meets the goal here. [`crowded.yaml`](results.md) is the case that needs the allocator.
-- That unpooled `tail-blame` run is only level with `shared-lru`, perhaps through [a fault since mended](../journal/usual-latency.md).
+- Pooling alone meets the goal here. [`crowded.yaml`](../docs/results.md) is the case that needs the allocator.
+- That unpooled `tail-blame` run is only level with `shared-lru`, perhaps through [a fault since mended](usual-latency.md).
 
 `simulate` should agree within 5 points of windows and 5% of the miss ratio. That is met above, within half a point and 3%. It is met too by the allocator of 0.4.0
 (`a3deeec`), with `--pool off --duration 4m` on another such machine:
@@ -75,7 +78,7 @@ The same command with `--policy P --pool on|off`, one run each, with seed 1, at 
 
 The target is no window over the goal for healthy servers' pages, and all four runs meet it. The three windows for all pages are the pause and the one after.
 
-The scenario needs 27 to 28 of the 32 cores, 23 of them for the servers. An earlier commit [missed the target](../journal/real-processes.md#a-machine-that-is-nearly-full)
+The scenario needs 27 to 28 of the 32 cores, 23 of them for the servers. An earlier commit [missed the target](real-processes.md#a-machine-that-is-nearly-full)
 when the host took 30%. These runs were on quiet hosts, so they do not show that cured.
 
 ## Hits at a peer
@@ -98,4 +101,4 @@ By those bytes, about two lookups in three were answered by a peer, and the othe
 | `tail-blame` | 18%: the first 15 s of the slowdown | 0.41% | 104 ms, and 21 to 36 ms in the last 40 s |
 | `static`, at `e1e7acc` | 94% | 16% | 298 ms |
 
-Runs on several machines, and `larkspur.yaml` in real time, are in [At scale](scale.md).
+Runs on several machines, and `larkspur.yaml` in real time, are in [At scale](runs-on-many-machines.md).

@@ -1,4 +1,7 @@
-# At scale
+# Runs on many machines, up to 0.4.0
+
+These are past runs, kept as a record. Where processes outnumbered cores, `bench` then ran servers with only the quick compiler.
+
 
 Real processes on many machines: [forty servers under faults](#forty-machines), [`larkspur.yaml` in real time](#larkspuryaml-in-real-time),
 and [1,000 servers](#a-thousand-servers). All use `tail-blame` and the pool. The only violations in any run were late pages: none served a stale or wrong value.
@@ -24,7 +27,7 @@ They were AMD EPYC virtual machines on shared hosts, with 4 GB a core and Java 1
 hour to the next. Their network is a tunnel with one thread on each machine, and a round trip takes at least 1.6 ms. When a machine is busy,
 its host also withholds about a fifth of its cores. So the latencies measure the machines as much as the cache.
 
-Each run is [`up --as` on every machine and `bench` on one](bench.md#on-several-machines), with the flags in its section. Pages are sent
+Each run is [`up --as` on every machine and `bench` on one](../docs/bench.md), with the flags in its section. Pages are sent
 from beside each server, as an app's would be. `scripts/fleet-cost` gives a machine's cores, sockets and memory by role.
 
 ## Forty machines
@@ -60,7 +63,7 @@ This is one run, at `e1e7acc`.
 
 `bench` listed nine of the late pages. Seven were sent in the first 3 s of the warm-up, and two to a restarted server during the split. Each time
 the machine had almost no idle time. The senders fell behind in the warm-up, and kept up after it.
-[Two runs of 0.2.0](../journal/many-machines.md#forty-machines-at-020) lie on either side of this one, so it shows no gain from the work on cold starts.
+[Two runs of 0.2.0](many-machines.md#forty-machines-at-020) lie on either side of this one, so it shows no gain from the work on cold starts.
 In those a server used about 0.2 cores at 250,000 lookups a second, and 0.31 to 0.33 at 600,000.
 
 ### Until it breaks
@@ -155,7 +158,7 @@ This is arithmetic, and was not run. It is 15,000 a second for each server, whic
 
 ## Limits
 
-- **Leave servers spare CPU**, most of all when they start. One that is short of it [sheds pages](sidecar.md#overload). Bring a restarted server's traffic back gradually.
+- **Leave servers spare CPU**, most of all when they start. One that is short of it [sheds pages](../docs/sidecar.md). Bring a restarted server's traffic back gradually.
 - **Leave relays spare CPU.** Servers that have fallen behind catch up only with what is left over. After both relays of 100 servers were frozen for 40 s, all had caught up in 18 s. That took all of the CPU of the servers' machines, and 41 pages were late. Relays with a third of a core each caught up only after the writes had stopped.
 - Every server reads every change, so its cost grows with the fleet's writes, not with its own share of them.
 - Every controller hears every server; there is no tier of collectors. Reports slow down to one in 3 s as the fleet grows to 3,000 servers, and the cost rises again beyond that.
