@@ -13,6 +13,7 @@ import picocli.CommandLine.ParameterException;
     subcommands = {
       EmbeddedCommand.class,
       FullCommand.class,
+      ColdCommand.class,
       EvictionCommand.class,
       FanOutCommand.class,
       StormCommand.class
