@@ -129,7 +129,7 @@ final class ArenaPartition implements Partition {
     }
   }
 
-  /** Evicts one entry for the sake of {@code writer} and returns its size, or 0 if none may go. */
+  /** Evicts for the sake of {@code writer}, and returns the bytes freed, or 0 if none may go. */
   private int evictFor(Account writer) {
     Account donor = ledger.donor(writer);
     int bytes = donor.partition.evict(donor.tier);
@@ -173,8 +173,7 @@ final class ArenaPartition implements Partition {
     if (!closed()) {
       table.resize();
       table.ranking.sweep();
-      table.pickVictim(0);
-      table.pickVictim(1);
+      table.reviewVictims();
     }
   }
 

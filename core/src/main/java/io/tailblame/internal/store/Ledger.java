@@ -48,6 +48,11 @@ final class Ledger {
     return capacityBytes;
   }
 
+  /** Returns the most that is worth evicting at once, beyond what is needed. */
+  long batchBytes() {
+    return reserveBytes / 4;
+  }
+
   Account[] accounts() {
     return accounts;
   }

@@ -11,8 +11,8 @@ import java.util.function.DoubleSupplier;
  * guards it.
  */
 final class Ranking {
-  private static final int SAMPLE_ENTRIES = 32;
-  private static final int MAX_SAMPLE_BUCKETS = 64;
+  private static final int SAMPLE_ENTRIES_EACH = 16;
+  private static final int SAMPLE_BUCKETS_AN_ENTRY = 2;
   private static final int RARE_TIER_SAMPLE_ENTRIES = 8;
   private static final int MAX_OWED_ROUNDS = 4;
   private static final int SWEEP_RUN_BUCKETS = 64;
@@ -139,18 +139,21 @@ final class Ranking {
     sweptSinceLesson = 0;
   }
 
-  /** Returns the position of the least worthy of a sample of a tier's entries, if it has any. */
-  long pickVictim(int tier) {
+  /**
+   * Picks up to {@code wanted} victims from a sample of a tier's entries. The least n of 16(n + 1)
+   * are on average as poor as the least one of 32.
+   */
+  void pickVictims(int tier, int wanted, Victims victims) {
+    victims.restart(wanted);
     if (slabs.entries(tier) == 0) {
-      return Index.NONE;
+      return;
     }
     Demand demand = demands[tier];
     float[] perByte = PER_BYTE[tier];
-    long victim = Index.NONE;
-    float least = Float.POSITIVE_INFINITY;
+    int entries = SAMPLE_ENTRIES_EACH * (wanted + 1);
     int seen = 0;
     int buckets = index.buckets();
-    for (int n = Math.min(buckets, MAX_SAMPLE_BUCKETS); n > 0 && seen < SAMPLE_ENTRIES; n--) {
+    for (int n = Math.min(buckets, SAMPLE_BUCKETS_AN_ENTRY * entries); n > 0 && seen < entries; n--) {
       sampleBucket = sampleBucket + 1 < buckets ? sampleBucket + 1 : 0;
       long address = index.address(Index.start(sampleBucket));
       ByteBuffer chunk = index.memory.chunk(address);
@@ -164,20 +167,14 @@ final class Ranking {
         seen += (bits - INFINITY_BITS) >>> 31;
         best = Math.min(best, (bits & -Index.BUCKET_SLOTS) | i);
       }
-      if (Float.intBitsToFloat(best) < least) {
-        least = Float.intBitsToFloat(best);
-        victim = Index.start(sampleBucket) + (long) (best % Index.BUCKET_SLOTS) * Long.BYTES;
-      }
+      victims.offer(
+          Index.start(sampleBucket) + (long) (best % Index.BUCKET_SLOTS) * Long.BYTES,
+          Float.intBitsToFloat(best));
     }
-    for (; seen < Math.min(RARE_TIER_SAMPLE_ENTRIES, slabs.entries(tier)); seen++) {
+    for (; seen < Math.min(RARE_TIER_SAMPLE_ENTRIES * wanted, slabs.entries(tier)); seen++) {
       long position = slabs.randomPosition(tier, random, index);
-      float worth = worth(index.get(position));
-      if (worth < least) {
-        least = worth;
-        victim = position;
-      }
+      victims.offer(position, worth(index.get(position)));
     }
-    return victim;
   }
 
   /** Returns the position of the bucket's least worthy live slot, or {@link Index#NONE}. */

@@ -2,6 +2,7 @@ package io.tailblame.internal.store;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.SplittableRandom;
@@ -71,9 +72,16 @@ final class Slabs {
     return Slot.of(key.hash(), id, ordinal, history);
   }
 
-  /** Loads what {@link #free} will need of an entry and of the one that will take its place. */
-  void warmToFree(long slot) {
-    Warmer.warmKeys(memory, this, new long[] {slot, Slot.withOrdinal(slot, of(slot).count() - 1)});
+  /** Loads what {@link #free} will need of entries, and of those that will take their places. */
+  void warmToFree(long[] slots) {
+    long[] both = Arrays.copyOf(slots, 2 * slots.length);
+    for (int i = 0; i < slots.length; i++) {
+      Slab slab = find(slots[i]);
+      if (slab != null) {
+        both[slots.length + i] = Slot.withOrdinal(slots[i], slab.count() - 1);
+      }
+    }
+    Warmer.warmKeys(memory, this, both);
   }
 
   /** Frees the entry of a slot that {@code index} no longer holds. */

@@ -22,14 +22,19 @@ final class Table {
   /** The longest chain of slots that are moved to make room in a bucket. */
   private static final int MAX_MOVES = 2;
 
+  private static final int ENTRIES_A_VICTIM = 256;
+
+  /** Allows for the rounding of a victim's worth. */
+  private static final float SAME_WORTH = 1.001f;
+
   final Slabs slabs;
   final Index index;
   final Ranking ranking;
 
   private final Ledger ledger;
   private final Account[] accounts;
-  private final long[] victimPositions = {Index.NONE, Index.NONE};
-  private final long[] victimSlots = new long[2];
+  private final Victims[] victims = {new Victims(), new Victims()};
+  private int reviews;
   private int targetBuckets;
   private long evictions;
   private int writes;
@@ -78,8 +83,8 @@ final class Table {
     } else {
       overwrite(position, slot);
     }
-    if (victimPositions[tier] == Index.NONE) {
-      pickVictim(tier);
+    if (victims[tier].count() == 0) {
+      pickVictims(tier);
     }
     return Outcome.STORED;
   }
@@ -153,7 +158,6 @@ final class Table {
   /** Frees a live slot's entry, and leaves a ghost if there is a place for one. */
   void remove(long position) {
     long slot = index.get(position);
-    slabs.warmToFree(slot);
     long hash = slabs.keyHash(slot);
     long ghost = Slot.ghost(hash, Slot.tier(slot), Slot.history(slot));
     index.replace(position, ghost);
@@ -165,32 +169,61 @@ final class Table {
     slabs.free(slot, index);
   }
 
-  /** Evicts an entry of little worth and returns its size, or 0 if the tier has none. */
+  /** Evicts a few entries of little worth and returns their size, or 0 if the tier has none. */
   int evict(int tier) {
-    long position = victimPositions[tier];
-    if (position == Index.NONE
-        || position >= Index.start(index.buckets())
-        || index.get(position) != victimSlots[tier]) {
-      position = pickVictim(tier);
-    }
-    int bytes = 0;
-    if (position != Index.NONE) {
-      bytes = SizeClass.bytes(Slot.sizeClass(victimSlots[tier]));
-      evictions++;
-      remove(position);
-      pickVictim(tier);
+    int bytes = evictVictims(tier);
+    pickVictims(tier);
+    if (bytes == 0) {
+      bytes = evictVictims(tier);
+      pickVictims(tier);
     }
     return bytes;
   }
 
-  /** Chooses the tier's next victim, and makes its worth known. */
-  long pickVictim(int tier) {
-    long position = ranking.pickVictim(tier);
-    victimPositions[tier] = position;
-    victimSlots[tier] = position == Index.NONE ? Slot.EMPTY : index.get(position);
-    accounts[tier].victimWorth =
-        position == Index.NONE ? Float.POSITIVE_INFINITY : ranking.worth(victimSlots[tier]);
-    return position;
+  /** Spares a victim that has been used since it was picked, or whose place a better one has. */
+  private int evictVictims(int tier) {
+    Victims picked = victims[tier];
+    long end = Index.start(index.buckets());
+    long[] slots = new long[picked.count()];
+    for (int i = 0; i < slots.length; i++) {
+      slots[i] = picked.position(i) < end ? index.get(picked.position(i)) : Slot.EMPTY;
+    }
+    slabs.warmToFree(slots);
+    int bytes = 0;
+    for (int i = 0; i < slots.length && bytes <= ledger.batchBytes(); i++) {
+      long slot = picked.position(i) < end ? index.get(picked.position(i)) : Slot.EMPTY;
+      if (Slot.isLive(slot)
+          && Slot.tier(slot) == tier
+          && ranking.worth(slot) <= picked.mostWorth() * SAME_WORTH) {
+        bytes += SizeClass.bytes(Slot.sizeClass(slot));
+        evictions++;
+        remove(picked.position(i));
+      }
+    }
+    return bytes;
+  }
+
+  /** Chooses the tier's next victims, and makes their worth known. */
+  private void pickVictims(int tier) {
+    ranking.pickVictims(tier, batchSize(tier), victims[tier]);
+    accounts[tier].victimWorth = victims[tier].typicalWorth();
+  }
+
+  /** A batch is a small part of the tier's entries, and of the space that is kept free. */
+  private int batchSize(int tier) {
+    long entries = slabs.entries(tier);
+    long fitting = ledger.batchBytes() * entries / Math.max(1, accounts[tier].heldBytes);
+    return (int) Math.max(1, Math.min(Victims.MOST, Math.min(fitting, entries / ENTRIES_A_VICTIM)));
+  }
+
+  /** Looks again at what would be evicted next. A larger sample is drawn less often. */
+  void reviewVictims() {
+    reviews++;
+    for (int tier = 0; tier < victims.length; tier++) {
+      if (reviews % Math.max(1, victims[tier].count()) == 0) {
+        pickVictims(tier);
+      }
+    }
   }
 
   /** Takes a few steps toward the right size of index, and returns whether it took any. */
