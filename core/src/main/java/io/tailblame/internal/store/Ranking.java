@@ -153,7 +153,9 @@ final class Ranking {
     int entries = SAMPLE_ENTRIES_EACH * (wanted + 1);
     int seen = 0;
     int buckets = index.buckets();
-    for (int n = Math.min(buckets, SAMPLE_BUCKETS_AN_ENTRY * entries); n > 0 && seen < entries; n--) {
+    for (int n = Math.min(buckets, SAMPLE_BUCKETS_AN_ENTRY * entries);
+        n > 0 && seen < entries;
+        n--) {
       sampleBucket = sampleBucket + 1 < buckets ? sampleBucket + 1 : 0;
       long address = index.address(Index.start(sampleBucket));
       ByteBuffer chunk = index.memory.chunk(address);
@@ -171,7 +173,7 @@ final class Ranking {
           Index.start(sampleBucket) + (long) (best % Index.BUCKET_SLOTS) * Long.BYTES,
           Float.intBitsToFloat(best));
     }
-    for (; seen < Math.min(RARE_TIER_SAMPLE_ENTRIES * wanted, slabs.entries(tier)); seen++) {
+    for (; seen < Math.min((long) RARE_TIER_SAMPLE_ENTRIES * wanted, slabs.entries(tier)); seen++) {
       long position = slabs.randomPosition(tier, random, index);
       victims.offer(position, worth(index.get(position)));
     }
