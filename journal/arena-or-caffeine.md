@@ -6,7 +6,7 @@ Caffeine is the best-kept cache in Java, and using it would have saved 2,400 lin
 pause, and must move gigabytes between backends while it serves. So both were built behind one interface
 (`EngineContender` and `CaffeineContender`, commit edbdd1c) and run side by side. Caffeine gets a cache for each backend,
 huge pages for its heap, its values in place with no copy, and the common pool's threads for its evictions. It does no
-freshness check or attribution. The current figures are in [the manual](../docs/store.md#measured).
+freshness check or attribution. Later figures are in [the store's runs](store-runs.md).
 
 ## What decided it
 
