@@ -74,7 +74,8 @@ public final class BackendBuilder<V> {
 
   /**
    * Names the form of the values. Change it whenever the loader or the codec starts to give other
-   * bytes for the same data: servers with different versions do not read from each other.
+   * bytes for the same data: servers with different versions do not read from each other. A
+   * loader's entries outlive a restart of the server only if it has a version, and it is unchanged.
    */
   public BackendBuilder<V> version(String version) {
     this.version = version;

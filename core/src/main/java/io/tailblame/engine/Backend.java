@@ -42,7 +42,7 @@ public final class Backend {
 
   Backend(BackendSettings settings, Store store, BackendRecorder recorder, Scheduler scheduler) {
     this.settings = settings;
-    long dataset = Key.of(settings.source().dataset()).hash();
+    String dataset = settings.source().dataset();
     this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
     this.scheduler = scheduler;

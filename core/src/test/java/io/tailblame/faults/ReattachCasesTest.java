@@ -112,6 +112,19 @@ class ReattachCasesTest {
   }
 
   @Test
+  @SuppressWarnings("UnnecessaryMethodReference") // It hides the dataset.
+  void aSourceThatNamesNoDatasetKeepsNothing() {
+    UnaryOperator<BackendSettings> unnamed = s -> s.withSource(s.source()::fetch);
+    restart(() -> {}, unnamed);
+    time.pass(SECOND);
+    server.read(origin, "same");
+    assertThat(server.read(origin, "same").hit).isTrue();
+    restart(() -> {}, unnamed);
+    time.pass(SECOND);
+    assertThat(server.read(origin, "same").hit).isFalse();
+  }
+
+  @Test
   void entriesOutliveTwoRestartsWithNoReplayBetween() {
     restart(() -> origin.write("changed"), s -> s.withFeed(since -> new CompletableFuture<>()));
     restart(() -> {}, settings -> settings);

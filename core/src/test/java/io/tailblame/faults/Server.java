@@ -239,6 +239,11 @@ final class Server {
       }
 
       @Override
+      public String dataset() {
+        return origin.name;
+      }
+
+      @Override
       public boolean sameHistory(long epoch, long otherEpoch) {
         return Origin.sameHistory(epoch, otherEpoch);
       }

@@ -53,8 +53,8 @@ final class FleetServer {
     Map<String, Plan> plans = OpenBackends.plan(node, fleet);
     FleetSettings membership = options.membership(node);
     long capacityBytes = options.capacityBytes(fleet);
-    CacheMemory memory =
-        node.own(CacheMemory.open(options.sharedMemory(), node.id(), capacityBytes));
+    var owner = CacheMemory.Owner.of(node.id(), fleet.security().fleetName(), fleet.controllers());
+    CacheMemory memory = node.own(CacheMemory.open(options.sharedMemory(), owner, capacityBytes));
     engine = newEngine.apply(memory.store());
     node.network().identify(membership.identity());
     relays =

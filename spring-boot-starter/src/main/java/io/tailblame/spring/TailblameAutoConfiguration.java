@@ -32,14 +32,19 @@ public class TailblameAutoConfiguration {
   private static final DataSize DEFAULT_CAPACITY = DataSize.ofMegabytes(64);
 
   @Bean
+  ServerMemory tailblameMemory(TailblameProperties properties) {
+    return new ServerMemory(properties);
+  }
+
+  @Bean
   @ConditionalOnMissingBean
-  Tailblame tailblame(TailblameProperties properties) {
+  Tailblame tailblame(TailblameProperties properties, ServerMemory memory) {
     if (properties.fleetFile() != null) {
       throw new IllegalStateException(
           FLEET_FILE + " needs a dependency on io.tailblame:tailblame-server");
     }
     DataSize capacity = requireNonNullElse(properties.capacity(), DEFAULT_CAPACITY);
-    return Tailblame.builder().capacityBytes(capacity.toBytes()).build();
+    return Tailblame.builder().capacityBytes(capacity.toBytes()).store(memory::open).build();
   }
 
   @Bean

@@ -20,8 +20,7 @@ import org.springframework.util.unit.DataSize;
  * @param controllers the addresses of the fleet's controllers
  * @param relays the addresses of the fleet's relays
  * @param stateDirectory where to keep the last policy
- * @param sharedMemory with a fleet file, the directory in a tmpfs where the cache outlives the app,
- *     or {@code off}
+ * @param sharedMemory the tmpfs in which a named server's cache outlives a clean stop, or off
  * @param secret the fleet's shared secret, which any address off loopback needs
  * @param secondSecret one more that is accepted, while the fleet changes its secret
  * @param tls turns on TLS for every link

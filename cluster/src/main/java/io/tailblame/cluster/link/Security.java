@@ -93,7 +93,8 @@ public final class Security {
     return new Security(secrets, tls, name);
   }
 
-  String fleetName() {
+  /** Returns the fleet's name, which is empty if it has none. */
+  public String fleetName() {
     return fleetName;
   }
 

@@ -101,7 +101,7 @@ final class CacheDirectory {
     }
   }
 
-  long freeBytes() throws IOException {
+  long freeBytes() {
     return directory.toFile().getUsableSpace();
   }
 

@@ -1,9 +1,11 @@
 package io.tailblame.cluster.memory;
 
+import io.tailblame.cluster.link.Address;
 import io.tailblame.internal.store.ArenaStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -30,6 +32,23 @@ public final class CacheMemory implements AutoCloseable {
   private final ArenaStore store;
   private @Nullable Attachment attachment;
 
+  /**
+   * The server that a cache belongs to.
+   *
+   * @param id names the file
+   * @param fleet tells it from a server of another fleet that has the same id
+   */
+  public record Owner(String id, String fleet) {
+    /** A fleet with no name is known by its controllers. */
+    public static Owner of(String id, String fleetName, List<Address> controllers) {
+      return new Owner(
+          id,
+          fleetName.isEmpty()
+              ? controllers.stream().map(Address::toString).sorted().toList().toString()
+              : fleetName);
+    }
+  }
+
   private record Attachment(SharedFile file, Trailer trailer) {}
 
   private CacheMemory(ArenaStore store, @Nullable Attachment attachment) {
@@ -42,13 +61,12 @@ public final class CacheMemory implements AutoCloseable {
    *
    * @param place a directory in a tmpfs, or {@link #OFF}. Null is the usual one: that in {@link
    *     #VARIABLE}, or else /dev/shm.
-   * @param server its id, which names the file
    */
-  public static CacheMemory open(@Nullable String place, String server, long capacityBytes) {
+  public static CacheMemory open(@Nullable String place, Owner owner, long capacityBytes) {
     String chosen = place != null ? place : Objects.toString(System.getenv(VARIABLE), "/dev/shm");
     if (!chosen.equals(OFF)) {
       try {
-        return attach(new CacheDirectory(Path.of(chosen)), server, capacityBytes);
+        return attach(new CacheDirectory(Path.of(chosen)), owner, capacityBytes);
       } catch (IOException | LinkageError e) {
         LOG.warn(
             "The cache starts empty and will not outlive this process, since the shared memory in"
@@ -60,12 +78,12 @@ public final class CacheMemory implements AutoCloseable {
     return new CacheMemory(new ArenaStore(capacityBytes), null);
   }
 
-  private static CacheMemory attach(CacheDirectory directory, String server, long capacityBytes)
+  private static CacheMemory attach(CacheDirectory directory, Owner owner, long capacityBytes)
       throws IOException {
     long arenaBytes =
         (capacityBytes + SharedFile.HUGE_PAGE_BYTES - 1) & -SharedFile.HUGE_PAGE_BYTES;
-    Trailer trailer = Trailer.of(server);
-    SharedFile file = directory.lock(server);
+    Trailer trailer = Trailer.of(owner.id() + " " + owner.fleet());
+    SharedFile file = directory.lock(owner.id());
     try {
       byte[] layout = takeLayout(file, trailer, arenaBytes);
       long neededBytes = arenaBytes - Math.min(arenaBytes, file.length());

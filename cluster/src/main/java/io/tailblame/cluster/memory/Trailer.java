@@ -15,7 +15,7 @@ import java.util.zip.CRC32C;
  * without one is in use, or its server crashed.
  *
  * <pre>
- * release | boot | server | the store's layout | CRC-32C of those | "TBLM"
+ * release | boot | server and fleet | the store's layout | CRC-32C of those | "TBLM"
  * </pre>
  *
  * <p>The first four each begin with their length. Only the release that wrote a file reads it,

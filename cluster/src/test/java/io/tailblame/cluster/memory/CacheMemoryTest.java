@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.tailblame.cluster.memory.CacheMemory.Owner;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -50,7 +51,7 @@ class CacheMemoryTest {
   Path place;
 
   private CacheMemory open(String server) {
-    return CacheMemory.open(place.toString(), server, CAPACITY_BYTES);
+    return CacheMemory.open(place.toString(), new Owner(server, ""), CAPACITY_BYTES);
   }
 
   private Path file(String server) {
@@ -181,9 +182,19 @@ class CacheMemoryTest {
   void anotherCapacityStartsEmpty() {
     for (int capacityBytes : new int[] {1 << 20, 4 << 20}) {
       stopCleanly("a");
-      try (CacheMemory memory = CacheMemory.open(place.toString(), "a", capacityBytes)) {
+      try (CacheMemory memory =
+          CacheMemory.open(place.toString(), new Owner("a", ""), capacityBytes)) {
         assertThat(inherited(memory.store())).isZero();
       }
+    }
+  }
+
+  @Test
+  void aNamesakeInAnotherFleetStartsEmpty() {
+    stopCleanly("a");
+    Owner namesake = new Owner("a", "staging");
+    try (CacheMemory memory = CacheMemory.open(place.toString(), namesake, CAPACITY_BYTES)) {
+      assertThat(inherited(memory.store())).isZero();
     }
   }
 
@@ -251,7 +262,7 @@ class CacheMemoryTest {
     private Crowded() {}
 
     public static void main(String[] arguments) throws IOException {
-      try (CacheMemory memory = CacheMemory.open(arguments[0], "a", 8 << 20)) {
+      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 8 << 20)) {
         Partition partition = memory.store().open("stock");
         for (int key = 0; key < 10_000; key++) {
           partition.write(Key.of("key-" + key), Value.wrap(new byte[1000]), 1, Tier.HOME);

@@ -3,6 +3,7 @@ package io.tailblame.internal.freshness;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
@@ -18,6 +19,9 @@ import java.util.concurrent.atomic.LongAdder;
  * stamped as renewable and too old to serve, so it can be a hit only once the feed has been
  * replayed to the present without naming its key. Every other entry is stamped as never renewable,
  * and so is one with a time to live, since the downtime is not measured.
+ *
+ * <p>Nothing is kept of a source that names no dataset, such as an app's loader with no version:
+ * the next process may be a deploy that changes what it gives.
  */
 public final class KeptEntries {
   private static final long GOOD =
@@ -32,24 +36,27 @@ public final class KeptEntries {
 
   private final Partition partition;
   private final Freshness freshness;
-  private final long dataset;
+  private final String dataset;
   private final long openedNanos;
   private final boolean resumed;
 
   /**
    * Opens a backend's partition, with the last process's entries if they came from this dataset.
    */
-  public static Partition open(Store store, String backend, long dataset, boolean hasFeed) {
+  public static Partition open(Store store, String backend, String dataset, boolean hasFeed) {
     return store.reopen(
         backend,
-        note -> hasFeed && note.length == NOTE_BYTES && ByteBuffer.wrap(note).getLong() == dataset);
+        note ->
+            hasFeed
+                && note.length == NOTE_BYTES
+                && ByteBuffer.wrap(note).getLong() == hash(dataset));
   }
 
   /** Puts the feed back where the partition's last process left it, before it is first asked. */
   public KeptEntries(
       Partition partition,
       Freshness freshness,
-      long dataset,
+      String dataset,
       BackendRecorder recorder,
       long nowNanos) {
     this.partition = partition;
@@ -77,7 +84,7 @@ public final class KeptEntries {
     freshness.whileFeedStandsStill(
         feed -> {
           Position position = feed.position();
-          if (position == null || feed.trust() != Trust.BELIEVED) {
+          if (position == null || dataset.isEmpty() || feed.trust() != Trust.BELIEVED) {
             partition.close();
             return;
           }
@@ -94,9 +101,13 @@ public final class KeptEntries {
         });
   }
 
+  private static long hash(String dataset) {
+    return Key.of(dataset).hash();
+  }
+
   private byte[] note(Position position, long entries) {
     return ByteBuffer.allocate(NOTE_BYTES)
-        .putLong(dataset)
+        .putLong(hash(dataset))
         .putLong(position.epoch())
         .putLong(position.offset())
         .putLong(entries)

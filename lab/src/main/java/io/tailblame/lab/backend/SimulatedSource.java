@@ -48,6 +48,11 @@ final class SimulatedSource implements Source, AutoCloseable {
   }
 
   @Override
+  public String dataset() {
+    return "simulated";
+  }
+
+  @Override
   public void fetch(Batch batch) {
     int number = lastNumber.incrementAndGet();
     sent.put(number, new Sent(batch));

@@ -69,7 +69,9 @@ final class ColdCommand implements Callable<Integer>, ValueSink {
     Scenario read = ScenarioReader.read(file);
     Scenario scenario = read.withRun(read.seed(), 0, ScenarioReader.MAX_RUN_NANOS);
     pages = new PageGenerator(scenario, new Timeline(read), 0, 1);
-    try (CacheMemory memory = CacheMemory.open(sharedMemory, "micro-cold", read.cacheBytes())) {
+    try (CacheMemory memory =
+        CacheMemory.open(
+            sharedMemory, new CacheMemory.Owner("micro-cold", ""), read.cacheBytes())) {
       store = memory.store();
       partitions = scenario.backends().stream().map(spec -> store.open(spec.name())).toList();
       store.allocate(lending(scenario));

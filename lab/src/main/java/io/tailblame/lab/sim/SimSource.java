@@ -54,6 +54,11 @@ final class SimSource implements Source, ChangeFeed {
     return answer;
   }
 
+  @Override
+  public String dataset() {
+    return backend.spec.name();
+  }
+
   /** A value is read before its fetch queues, so that it is as old as it can be. */
   @Override
   public void fetch(Batch batch) {

@@ -7,6 +7,7 @@ import io.tailblame.server.config.Field;
 import io.tailblame.server.config.SourceType;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 
 /** A backend that makes the values of {@link Data} on the spot, and whose feed has no changes. */
@@ -26,8 +27,10 @@ public final class GeneratedType implements SourceType {
   @Override
   public Connector configure(Field source) {
     Data data = new Data((int) source.get("value_bytes").integer(Long.BYTES, Value.MAX_BYTES));
+    Source made = batch -> answer(data, batch);
     return new DirectConnector(
-        wiring -> batch -> answer(data, batch), wiring -> ChangeLog.origin(1, 0));
+        wiring -> made.withDatasetPart(data.valueBytes + " bytes"),
+        wiring -> ChangeLog.origin(1, 0));
   }
 
   private static void answer(Data data, Batch batch) {
