@@ -26,6 +26,11 @@ final class FeedJudge {
   private static final int MAX_LOGGED_KEYS = 20;
   private static final int MAX_LOGGED_KEY_CHARS = 200;
 
+  private static final String REASON =
+      "spot checks found changes that it omitted, so entries last under 2 s. The servers that found"
+          + " them have logged the keys. Make the feed name every change; it is believed again"
+          + " after 10 minutes with no omission";
+
   private final String backend;
   private final BackendRecorder recorder;
   private long omissions;
@@ -84,11 +89,9 @@ final class FeedJudge {
       LOG.info("The feed of {} is believed again", backend);
       return;
     }
-    String reason =
-        "spot checks on %s server found changes that the feed omitted, so entries last under 2 s. That server's log has the keys. Make the feed name every change; it is believed again after 10 minutes with no omission"
-            .formatted(trust == Trust.CAUGHT_HERE ? "this" : "another");
-    recorder.begin(Condition.FEED_NOT_BELIEVED, reason);
-    LOG.error("The feed of {} is no longer believed: {}", backend, reason);
+    recorder.begin(Condition.FEED_NOT_BELIEVED, REASON);
+    String onWhoseWord = trust == Trust.CAUGHT_HERE ? "" : ", on a peer's word";
+    LOG.error("The feed of {} is no longer believed{}: {}", backend, onWhoseWord, REASON);
   }
 
   /** A key is a client's text, and must not be able to forge a line of the log. */
