@@ -8,7 +8,6 @@ import io.tailblame.lab.Lab;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.IntSummaryStatistics;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -47,14 +46,13 @@ class QuietBackendTest {
     assertThat(exit).isZero();
     JsonNode scores = new ObjectMapper().readTree(json.toFile());
     assertThat(scores.get("windows_over_goal").asDouble()).isZero();
-    IntSummaryStatistics fetchesASecond =
-        Files.readAllLines(trace).stream()
-            .map(row -> row.split(",", -1))
-            .filter(row -> row[1].equals("quiet") && Double.parseDouble(row[0]) > 360)
-            .mapToInt(row -> Integer.parseInt(row[7]))
-            .summaryStatistics();
-    // Each of the 35 servers may spot-check the feed in the same second.
-    assertThat(fetchesASecond.getMax()).isBetween(0, 35 + 9);
-    assertThat(fetchesASecond.getAverage()).isLessThan(2);
+    assertThat(
+            Files.readAllLines(trace).stream()
+                .map(row -> row.split(",", -1))
+                .filter(row -> row[1].equals("quiet") && Double.parseDouble(row[0]) > 360)
+                .map(row -> Integer.parseInt(row[7])))
+        .as("its fetches in each second")
+        .isNotEmpty()
+        .allMatch(fetches -> fetches < 10);
   }
 }
