@@ -68,4 +68,4 @@ from before this drop" did not, in 2 seeds of 1,000. A peer's age is now lengthe
 Changes were applied under the lock that every arriving value needs. In a write storm batches of 8,192 keys follow each other, so an
 event loop could wait for one batch for each value. Late pages in chaos runs clustered around storms, which is why we looked; we did
 not catch the stall in a profile. Now only the marking of the 4,096 slots is under that lock, and entries are restamped outside it.
-[Promises](../docs/promises.md) has the runs since.
+[The checker](checker.md#the-campaigns-of-040) has the runs since. The slots were later [replaced](bulk-loss.md#changes-to-other-keys).
