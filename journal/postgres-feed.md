@@ -1,5 +1,7 @@
 # Proving that a PostgreSQL row has not changed
 
+The checks, the slot and the failover guard below are those of 0.4.0. [A proof](postgres-proof.md) has replaced them.
+
 ## The problem
 
 A stream that is quiet proves nothing: it may be stuck, or may never have been going to carry the change. A feed has to
