@@ -17,7 +17,7 @@ what is shown to be safe.
 | **`debug_print_rewritten`, sent to the client** | Any user may set it. It is the tree that a fetch runs, with views and row security written out. |
 
 The tree also goes to the server's log, so a proof is kept until its fingerprint changes. The format is not a stable interface, which an
-allow-list turns into a refusal and not a wrong answer: versions 14, 15 and 18 differ in eight node names and one kind of range table entry.
+allow-list turns into a refusal and not a wrong answer: versions 14, 15 and 18 differ in nine node names and one kind of range table entry.
 A describe-only request was tried first, but the driver drops its notices. The query now goes as an unused `WITH` clause.
 
 ## The three parts

@@ -11,6 +11,7 @@ import io.tailblame.sources.support.OpenSource;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Properties;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -138,7 +139,8 @@ public final class PostgresBackend {
    * Returns every setting that decides the values or their feed. Under row security a user does.
    */
   public String dataset() {
-    String login = requireNonNullElse(user, System.getProperty("user.name"));
+    String login =
+        urlOption(PGProperty.USER, requireNonNullElse(user, System.getProperty("user.name")));
     return Arrays.asList(
             "postgres",
             url,
@@ -163,9 +165,14 @@ public final class PostgresBackend {
   }
 
   private Session session() {
-    String searchPath =
-        PGProperty.CURRENT_SCHEMA.getOrNull(requireNonNull(Driver.parseURL(url, null)));
-    return new Session(timeZone, role, searchPath);
+    String searchPath = urlOption(PGProperty.CURRENT_SCHEMA, "");
+    return new Session(timeZone, role, searchPath.isEmpty() ? null : searchPath);
+  }
+
+  private String urlOption(PGProperty option, String otherwise) {
+    Properties defaults = new Properties();
+    option.set(defaults, otherwise);
+    return requireNonNull(option.getOrNull(requireNonNull(Driver.parseURL(url, defaults))));
   }
 
   private String requiredQuery() {

@@ -45,5 +45,8 @@ record Session(String timeZone, @Nullable String role, @Nullable String searchPa
   /** Pins the state for good, so the connection must not be a pooler's. */
   void pin(Connection connection) throws SQLException {
     Database.rows(connection, "SELECT " + PINS.formatted(false), timeZone, role);
+    if (searchPath != null) { // The feed may have a URL of its own.
+      Database.rows(connection, "SELECT set_config('search_path', ?, false)", searchPath);
+    }
   }
 }

@@ -105,9 +105,16 @@ class SessionTest extends EachVersion {
   }
 
   @Test
+  void aUserInTheUrlIsTheOneThatCounts() {
+    String url = db.url() + "?user=reader";
+    assertThat(PostgresBackend.at(url).query(VALUES).watch("p", "id").dataset())
+        .isEqualTo(at(url, VALUES).dataset());
+  }
+
+  @Test
   void theUrlsSchemaIsUsed() {
     db.sql("CREATE SCHEMA live; ALTER TABLE p SET SCHEMA live");
-    PostgresBackend backend = at(db.url() + "?currentSchema=live", VALUES);
+    PostgresBackend backend = at(db.url() + "?currentSchema=live", VALUES).feedUrl(db.url());
     try (OpenFeed feed = backend.openFeed()) {
       assertThat(fetch(backend, feed)).containsExactly("old");
     }
