@@ -36,3 +36,31 @@ What remains cannot be closed from the server's side. Take a primary at position
 stuck at P whose primary gets many. With the feed silent, both send the same bytes at the same times. A server that fetches from
 the first serves the second too. So one assumption stays: while the feed is silent, fetches reach a copy that has every
 acknowledged write. Behind a balancer that also reaches the primary, the window is now the time to the next answer from it.
+
+## A cache on the way
+
+Behind nginx's `proxy_cache`, a plain `GET` was stale for as long as nginx chose, `TB.FRESH` too. nginx ignores `no-cache`, sends no `Age`, and writes a new `Date`.
+
+| option | verdict |
+| --- | --- |
+| Refuse answers with an `Age` or a hit status | Kept, but nginx sends neither. |
+| Add a nonce to every `GET` | Beats any cache that keys on the query. But a service that cuts its key from the raw path would answer 404, or another key's value, where it works today. |
+| Probe with and without a nonce | A stale cache, a changing value and a naive service all look the same, and every backend pays extra fetches. |
+| **Add a nonce once an answer shows a proxy** | Chosen. A service that is reached directly sees the same requests as before. |
+
+The answer that first shows the proxy may itself be old, so it is fetched again. If it had the key and the second gets a 4xx, the lookup fails and names the
+parameter: "not found" could be wrong. nginx with `proxy_pass_header Server` leaves no trace and needs `cache_buster: always`. One that leaves the query out of its key and
+hides its hits cannot be told from the service at all.
+
+An encoded body is refused, not decoded. We ask for `identity`, and inflating on an event loop would hold up other backends.
+
+## Two logs behind one name
+
+An answer from a foreign epoch was never renewed, but one from the feed's own instance was, though writes through the other instance never reached that log.
+A restart also shows two epochs, but never the old one again. So two are rivals if each answered a request sent after the other was seen, on a fetch or
+in the feed. The source then turns each feed answer into a reset, which also discards what was renewed before. The doubt lasts four times the overlap, from 15 s to
+5 minutes, since a balancer can keep a connection on one instance. For the same reason no connection is reused after 10 s, and a feed's first ones are retired much sooner.
+That also makes requests follow a name that moves. A balancer that pins each client to one instance still hides the other log, and only spot checks catch that.
+
+`Authorization` used to be left out of a source's identity. A token can select a tenant, so now its digest counts for pooling. The way back is a header and not a field, so that
+one fleet file serves both releases during an upgrade.

@@ -57,3 +57,30 @@ Two processes have the same 24 bits once in 16 million.
 | Failing such a fetch | The feed may be the one that is behind: Redis has restarted and the relay is down. Lookups must then work as with no feed. For the same reason a connection is kept for 5 s, not replaced at each fetch. |
 | Reconnecting at each new epoch, with no names | A server's cached DNS answer can lead back to the old primary, while a relay has moved. |
 | Knowing our feeds by the epoch's two-bit mark | An app's own feed with a random epoch has it one time in four, and would never renew. The offset's top byte marks them instead. |
+
+## One epoch for all relays
+
+With an epoch for each connection, a server that left a paused relay dropped everything. Real processes, two relays, 2,000 cached keys and one write; keys fetched again:
+
+| event | 0.4.0 | now |
+| --- | --- | --- |
+| Pause either relay for 1 s (four times) | 2,000 each time | 1 |
+| Kill and restart either relay | 2,000 | 1 |
+| Kill both, and start one | 2,000 | 2,000 |
+
+| option | verdict |
+| --- | --- |
+| Redis's clock as the offset | It can step back, and a relay that starts later cannot know. |
+| Ask the next relay for "the last N ms" | Sound, but the engine would have to cross epochs, and relays index their logs by time. |
+| Relays publish markers to each other | Needs a wider ACL, and writes to the replication stream. |
+| **Redis's count of commands** | Passed over above, since `CONFIG RESETSTAT` reuses counts. That was half wrong: the reset counts itself in `commandstats`, so a later connection can see that there has been one. It then takes an epoch of its own, as before. |
+
+An invalidation that arrives after `INFO` may be from either side of the count. So it goes in that round and in the next. A test moves a reader at random
+between two connections under writes, for 2,000 rounds.
+
+With no relay connected nothing can be proved, since Redis keeps no history and no lasting count of writes.
+
+## Writes with no invalidation
+
+`BITFIELD` creates or lengthens its string before it finds that every operation overflows, and then signals nothing. Nothing names the key, so any `BITFIELD` now drops all entries, as
+`SWAPDB` does. That is costly where it is common, and the log says so. `PFDEBUG` and ACL edits are treated alike.

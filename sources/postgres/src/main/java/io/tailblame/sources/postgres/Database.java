@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -53,6 +54,12 @@ final class Database {
       throw new IllegalArgumentException(
           "write jdbc:postgresql://host:port/database, and give the user and password separately");
     }
+  }
+
+  /** Returns a new watch on the names of its hosts. */
+  NameWatch names() {
+    String hosts = PGProperty.PG_HOST.getOrNull(requireNonNull(Driver.parseURL(url, null)));
+    return new NameWatch(requireNonNull(hosts).split(",", -1));
   }
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */

@@ -130,7 +130,9 @@ public final class PostgresBackend {
   public OpenSource openSource() {
     Database database = new Database(url, user, password);
     var links = new QueryLink.Opener(database, session(), requiredQuery(), new Allowance());
-    var source = new FetchThreads("tailblame-postgres", dataset(), connections, links);
+    var source =
+        new FetchThreads(
+            "tailblame-postgres", dataset(), connections, database.names().links(links));
     source.warmUp();
     return source;
   }
@@ -161,7 +163,8 @@ public final class PostgresBackend {
     Watch watch = new Watch(requiredQuery(), keyColumns, publication, session());
     Progress progress = new Progress();
     return Follower.start(
-        database.toString(), log -> new Replication(database, watch, log, progress));
+        database.toString(),
+        database.names().sessions(log -> new Replication(database, watch, log, progress)));
   }
 
   private Session session() {

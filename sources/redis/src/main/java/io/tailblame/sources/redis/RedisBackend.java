@@ -91,7 +91,7 @@ public final class RedisBackend {
             "tailblame-redis",
             dataset(),
             connections,
-            () -> new RedisLink(address(), name.mark(), config, keyPrefix, allowance));
+            name.links(() -> new RedisLink(address(), config, keyPrefix, allowance)));
     threads.warmUp();
     return new RedisSource(threads, feedDataset());
   }
@@ -112,7 +112,7 @@ public final class RedisBackend {
     byte[] keyPrefix = prefix.getBytes(UTF_8);
     NameWatch name = new NameWatch(url.getHost());
     return Follower.start(
-        url.toString(), log -> new Tracking(address(), name, config, keyPrefix, log));
+        url.toString(), name.sessions(log -> new Tracking(address(), config, keyPrefix, log)));
   }
 
   private HostAndPort address() {

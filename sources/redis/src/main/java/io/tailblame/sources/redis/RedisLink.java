@@ -9,7 +9,6 @@ import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
-import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
 import java.io.IOException;
@@ -41,17 +40,10 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   private final byte[] prefix;
   private final Allowance allowance;
   private final ServerRun run;
-  private final NameWatch.Mark host;
   private boolean expectingValues;
 
-  RedisLink(
-      HostAndPort address,
-      NameWatch.Mark host,
-      JedisClientConfig config,
-      byte[] prefix,
-      Allowance allowance) {
+  RedisLink(HostAndPort address, JedisClientConfig config, byte[] prefix, Allowance allowance) {
     super(address, config);
-    this.host = host;
     this.prefix = prefix;
     this.allowance = allowance;
     try {
@@ -182,7 +174,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public boolean straysFrom(@Nullable Position feed) {
-    return run.isForeign(feed) || host.hasMoved();
+    return run.isForeign(feed);
   }
 
   @Override

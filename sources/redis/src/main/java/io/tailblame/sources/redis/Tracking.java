@@ -7,9 +7,7 @@ import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
-import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
-import java.net.UnknownHostException;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -48,29 +46,24 @@ final class Tracking implements Follower.Session {
   }
 
   private final HostAndPort address;
-  private final NameWatch name;
   private final JedisClientConfig config;
   private final byte[] prefix;
   private final ChangeLog log;
   private @Nullable Connection connection;
-  private NameWatch.Mark connectedTo = () -> false;
   private @Nullable RunId runId;
   private @Nullable Statistics last;
   private long history;
   private Heard heard = new Heard();
 
-  Tracking(
-      HostAndPort address, NameWatch name, JedisClientConfig config, byte[] prefix, ChangeLog log) {
+  Tracking(HostAndPort address, JedisClientConfig config, byte[] prefix, ChangeLog log) {
     this.address = address;
-    this.name = name;
     this.config = config;
     this.prefix = prefix;
     this.log = log;
   }
 
   @Override
-  public void start() throws UnknownHostException, Refusal {
-    connectedTo = name.mark();
+  public void start() throws Refusal {
     connection =
         new Connection(address, config) {
           {
@@ -91,9 +84,6 @@ final class Tracking implements Follower.Session {
 
   @Override
   public void catchUp() throws Refusal {
-    if (connectedTo.hasMoved()) {
-      throw new Refusal("its name has moved to another address");
-    }
     Statistics now =
         Statistics.in(new String((byte[]) send(Command.INFO, "stats", "commandstats"), UTF_8));
     Heard earlier = heard;

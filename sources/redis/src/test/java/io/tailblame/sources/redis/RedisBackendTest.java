@@ -14,7 +14,6 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Allowance;
-import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
@@ -243,7 +242,7 @@ class RedisBackendTest {
   }
 
   private Tracking tracking(ChangeLog log) {
-    return new Tracking(address, new NameWatch("127.0.0.1"), config, new byte[0], log);
+    return new Tracking(address, config, new byte[0], log);
   }
 
   @Test

@@ -2,63 +2,121 @@ package io.tailblame.sources.support;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tells a long-lived connection that its host's name has moved to another machine. Any thread may
- * call it. Lookups run in the background, and one that fails changes nothing.
+ * Ends long-lived connections once their host's name has lost an address that it had as they
+ * opened. Any thread may call it. Later lookups run in the background, and one that fails changes
+ * nothing.
  */
 public final class NameWatch {
   private static final long LOOK_EVERY_NANOS = SECONDS.toNanos(2);
   private static final long LOOKING = Long.MAX_VALUE;
 
-  /** What the name stood for as one connection opened. */
-  @FunctionalInterface
-  public interface Mark {
-    /** Returns whether the name has since lost any of those addresses. It does not block. */
-    boolean hasMoved();
-  }
-
-  private final String host;
+  private final List<String> hosts;
+  private final Map<String, List<InetAddress>> latest = new ConcurrentHashMap<>();
   private final AtomicLong nextLookNanos = new AtomicLong(Long.MIN_VALUE);
-  private volatile List<InetAddress> latest = List.of();
 
-  public NameWatch(String host) {
-    this.host = host;
+  public NameWatch(String... hosts) {
+    this.hosts = List.of(hosts);
   }
 
-  /** Looks the name up, which may block. Call it just before connecting. */
-  public Mark mark() throws UnknownHostException {
-    List<InetAddress> then = lookUp();
-    return () -> !current().containsAll(then);
+  /** Returns a connector whose links count as strays after a move, and so are replaced. */
+  public Callable<FetchThreads.Link> links(Callable<FetchThreads.Link> connector) {
+    return () -> {
+      List<InetAddress> then = lookUp();
+      FetchThreads.Link link = connector.call();
+      return new FetchThreads.Link() {
+        @Override
+        public void fetch(Job job) throws Exception {
+          link.fetch(job);
+        }
+
+        @Override
+        public boolean straysFrom(@Nullable Position feed) {
+          return link.straysFrom(feed) || hasLostAny(then);
+        }
+
+        @Override
+        public boolean alive() {
+          return link.alive();
+        }
+
+        @Override
+        public void close() {
+          link.close();
+        }
+      };
+    };
   }
 
-  private List<InetAddress> current() {
+  /** Returns sessions that fail after a move, and so are started again. */
+  public Follower.Sessions sessions(Follower.Sessions sessions) {
+    return log -> {
+      Follower.Session session = sessions.create(log);
+      return new Follower.Session() {
+        private List<InetAddress> then = List.of();
+
+        @Override
+        public void start() throws Exception {
+          then = lookUp();
+          session.start();
+        }
+
+        @Override
+        public void catchUp() throws Exception {
+          if (hasLostAny(then)) {
+            throw new Refusal("its name has moved to another address");
+          }
+          session.catchUp();
+        }
+
+        @Override
+        public void close() {
+          session.close();
+        }
+      };
+    };
+  }
+
+  private boolean hasLostAny(List<InetAddress> addresses) {
     long dueNanos = nextLookNanos.get();
     if (Clock.SYSTEM.nanos() >= dueNanos && nextLookNanos.compareAndSet(dueNanos, LOOKING)) {
       Tasks.daemons("tailblame-dns").newThread(this::lookAgain).start();
     }
-    return latest;
+    return !known().containsAll(addresses);
   }
 
   private void lookAgain() {
     try {
       lookUp();
-    } catch (UnknownHostException e) {
-      // The connection is better than none.
     } finally {
       nextLookNanos.set(Clock.SYSTEM.nanos() + LOOK_EVERY_NANOS);
     }
   }
 
-  private List<InetAddress> lookUp() throws UnknownHostException {
-    List<InetAddress> found = List.of(InetAddress.getAllByName(host));
-    latest = found;
-    return found;
+  private List<InetAddress> lookUp() {
+    for (String host : hosts) {
+      try {
+        latest.put(host, List.of(InetAddress.getAllByName(host)));
+      } catch (UnknownHostException e) {
+        // An open connection is better than none, and a new one reports this itself.
+      }
+    }
+    return known();
+  }
+
+  private List<InetAddress> known() {
+    return latest.values().stream().flatMap(List::stream).toList();
   }
 }

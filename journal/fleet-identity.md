@@ -1,0 +1,28 @@
+# Keeping two fleets apart by default
+
+Staging shared production's secret and cell name, and took a stopped server's address. 89 of 200 production reads got staging's value.
+The handshake proved the secret and nothing else. A `fleet` name settles it, but only for those who set one, so the question was what
+an unnamed fleet can know about itself.
+
+| option | verdict |
+| --- | --- |
+| Require a name | Safe, but it stops every existing fleet, and a copied file copies the name. |
+| A hash of the `controllers` list | The first plan. Our own audit and chaos runs refute it: each server reaches the controllers through its own tunnel, so no two lists agree. It also misses two namespaces that both write `controllers:7400`. |
+| The addresses that the list resolves to | Tells namespaces apart, but not a controller that took over an address, and it needs DNS in every handshake. Not built. |
+| A random id that the first controller mints and servers carry | Controllers have no disk and never talk, so two mint two. A new staging controller is also adopted by whichever servers redial first, and those are production's. Not built. |
+| A hash of the backends | Every edit would split the fleet, and embedded servers have none to hash. |
+| **The controllers that a server has reached, and otherwise the lists** | Chosen. |
+
+Each controller process has a random number, and a server keeps the last 64 that it met. Two servers that have met one in common are of one fleet, whatever
+addresses they used. A server that has met none is judged by its list, so that one restarted with every controller down is still taken back. In that
+window two namespaces look alike, so a link is judged again, before its next frame, whenever its own end learns more.
+
+Links to controllers and relays have only the lists to go on. A controller needs equal lists, since staging's `[A]` overlaps production's `[A, B]`, and a
+server can do without policies while a list is edited. A relay needs only an overlap, since losing feeds multiplies the backends' load, and positions
+already keep a foreign feed of a built-in source from renewing anything. Both ends also send the listener's address as they see it. If those differ there is a tunnel, and
+the lists are not compared.
+
+The first version identified a server as it joined, which was after its link to the relay had opened. `TwoFleetsTest` caught that.
+
+What remains needs a name: two fleets whose files list the very same controllers or seeds, a cell's first server that lists nothing, and a controller or relay
+taken over behind a tunnel. The new fields follow the old hello, which 0.4.0 ignores but signs, so it still links, unjudged.
