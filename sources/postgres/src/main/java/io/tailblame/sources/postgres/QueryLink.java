@@ -8,6 +8,7 @@ import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,9 @@ import org.slf4j.LoggerFactory;
  */
 final class QueryLink implements FetchThreads.Link {
   private static final Logger LOG = LoggerFactory.getLogger(QueryLink.class);
+
+  /** A feed that has just lost its slot may still move on a little. */
+  private static final long WARN_AFTER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   // The room for a statement whose values are of unknown size.
   private static final long GUESS_BYTES_A_KEY = 256 << 10;
@@ -86,8 +91,10 @@ final class QueryLink implements FetchThreads.Link {
   private boolean used;
   private @Nullable Position firstPosition;
 
-  /** Where the feed was when it stopped vouching for this link, or null if it does. */
+  /** Where the feed was at the last fetch, if it did not vouch for that one. */
   private @Nullable Position unvouchedAt;
+
+  private long warnAfterNanos;
 
   private QueryLink(Opener opener, Connection connection) throws SQLException, Refusal {
     this.opener = opener;
@@ -215,8 +222,10 @@ final class QueryLink implements FetchThreads.Link {
       return true;
     }
     if (unvouchedAt == null) {
-      unvouchedAt = feed;
-    } else if (!unvouchedAt.equals(feed) && !opener.warned) {
+      warnAfterNanos = Clock.SYSTEM.nanos() + WARN_AFTER_NANOS;
+    } else if (!unvouchedAt.equals(feed)
+        && Clock.SYSTEM.nanos() > warnAfterNanos
+        && !opener.warned) {
       opener.warned = true;
       LOG.warn(
           "Values from {} last under 2 s, since its feed follows another server, or has other"
@@ -224,6 +233,7 @@ final class QueryLink implements FetchThreads.Link {
           opener.database,
           server.state());
     }
+    unvouchedAt = feed;
     return false;
   }
 
