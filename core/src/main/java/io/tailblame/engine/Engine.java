@@ -186,14 +186,19 @@ public final class Engine implements AutoCloseable {
     return recorder.measure(store, scheduler.nanos());
   }
 
-  /** Starts to pool memory with other servers, under a name that is unique in the cell. */
-  public synchronized Pool joinCell(String self, PeerNetwork network) {
+  /**
+   * Starts to pool memory with other servers, under a name that is unique in the cell.
+   *
+   * @param timers keeps this engine's time, and runs tasks wherever it is cheapest to send from
+   */
+  public synchronized Pool joinCell(String self, PeerNetwork network, Scheduler timers) {
     if (pool != null) {
       throw new IllegalStateException("this server is already in a cell");
     }
-    Pool joined = new Pool(self, random.nextLong(), store, scheduler, network);
+    Pool joined = new Pool(self, random.nextLong(), store, timers, network);
     pool = joined;
     publish(backends);
+    joined.start();
     return joined;
   }
 
@@ -231,10 +236,6 @@ public final class Engine implements AutoCloseable {
     }
     scheduler.schedule(TICK_NANOS, this::tick);
     backends.values().forEach(Backend::tick);
-    Pool current = pool;
-    if (current != null) {
-      current.tick();
-    }
   }
 
   /** Removes every backend and stops the timers. The store may keep their entries. */

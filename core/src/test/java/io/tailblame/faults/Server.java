@@ -107,7 +107,7 @@ final class Server {
     feedRequests = cell.wire();
     feedReplies = cell.wire();
     engine = new Engine(store, host, cell.random.nextLong());
-    pool = engine.joinCell(name, this::sendToPeer);
+    pool = engine.joinCell(name, this::sendToPeer, host);
     for (Origin origin : cell.origins.values()) {
       engine.addBackend(
           settings.apply(

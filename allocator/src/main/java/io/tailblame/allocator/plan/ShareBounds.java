@@ -1,4 +1,5 @@
 package io.tailblame.allocator.plan;
+import io.tailblame.internal.peer.Redundancy;
 
 import io.tailblame.allocator.model.Average;
 import io.tailblame.allocator.model.BackendModel;
@@ -170,7 +171,8 @@ final class ShareBounds {
   double most(double copies) {
     double enough = fetchRatio(1) * (1 + NEGLIGIBLE_CUT);
     double useful = smallestWith(enough, 0, 1);
-    return Math.min(rule.ceiling(), SLACK * useful + SLACK_OF_CACHE + copies);
+    int homes = pooled ? Redundancy.needed(1 / Math.max(1e-6, enough)) : 1;
+    return Math.min(rule.ceiling(), (SLACK + homes - 1) * useful + SLACK_OF_CACHE + copies);
   }
 
   /** Returns what its homes could hold soon, if every arrival were kept, at a pace from 0 to 1. */

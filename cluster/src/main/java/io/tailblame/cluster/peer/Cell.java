@@ -2,6 +2,7 @@ package io.tailblame.cluster.peer;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
@@ -17,6 +18,8 @@ import io.tailblame.cluster.link.Wire;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Scheduler;
+import io.tailblame.time.Tasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,7 +65,7 @@ public final class Cell implements AutoCloseable {
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
-      pool = engine.joinCell(self, router);
+      pool = engine.joinCell(self, router, timersOn(loop, engine.scheduler()));
       try {
         listener = network.listen(loop, settings.listen(), protocol, self, new Links(false));
       } catch (RuntimeException e) {
@@ -88,6 +91,22 @@ public final class Cell implements AutoCloseable {
   /** Starts to pool an engine. It waits for no peer. */
   public static Cell join(Engine engine, Network network, String self, CellSettings settings) {
     return new Cell(engine, network, self, settings);
+  }
+
+  /** A loop runs its timers after reading its sockets, so a reply beats its own timeout. */
+  private static Scheduler timersOn(EventLoop loop, Clock clock) {
+    return new Scheduler() {
+      @Override
+      public long nanos() {
+        return clock.nanos();
+      }
+
+      @Override
+      public Timer schedule(long delayNanos, Runnable task) {
+        Future<?> timer = loop.schedule(() -> Tasks.runLogged(task), delayNanos, NANOSECONDS);
+        return () -> timer.cancel(false);
+      }
+    };
   }
 
   private static String reachableHost(Network network, CellSettings settings) {

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,9 @@ final class Router implements PeerNetwork {
   static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_RELAYED_BYTES = Integer.getInteger("hub.bytes", 16 << 10);
 
+  /** A hub that writes to this many servers in one tick expects as many in the next. */
+  private static final int BUSY_LINKS = Integer.getInteger("hub.busy", 6);
+
   private final EventLoop loop;
   private final Clock clock;
   private final Neighbour self;
@@ -46,7 +50,11 @@ final class Router implements PeerNetwork {
   private final List<PeerLink> held = new ArrayList<>();
   private final Runnable flushUrgent = this::flushUrgent;
   private final Runnable flushHeld = this::flushHeld;
+  private final Runnable endBatch;
+  private final Runnable rest = this::rest;
 
+  private boolean batching;
+  private long batchedNanos;
   private boolean ticking;
   private long sentBytes;
 
@@ -54,6 +62,8 @@ final class Router implements PeerNetwork {
   Router(String name, EventLoop loop, Clock clock) {
     this.loop = loop;
     this.clock = clock;
+    // Queued, so that it follows what the turn has still to do.
+    this.endBatch = () -> loop.execute(flushHeld);
     this.self = new Neighbour(name);
     this.hubs = new HubChoice(self, new SplittableRandom());
   }
@@ -157,8 +167,9 @@ final class Router implements PeerNetwork {
     if (link == null) {
       return null;
     }
-    if (held.isEmpty()) {
-      loop.schedule(flushHeld, BATCH_NANOS, NANOSECONDS);
+    if (!batching) {
+      batching = true;
+      loop.schedule(endBatch, BATCH_NANOS, NANOSECONDS);
     }
     if (!link.held) {
       link.held = true;
@@ -192,7 +203,22 @@ final class Router implements PeerNetwork {
       held.get(i).held = false;
       held.get(i).flush();
     }
+    batching = held.size() >= BUSY_LINKS;
     held.clear();
+    if (batching) {
+      loop.execute(rest);
+    }
+  }
+
+  /**
+   * A busy hub sleeps until its next tick, and then reads all that has come. Being woken by each
+   * message would cost it, and each sender, more than the message does. It delays little else,
+   * since what the loop reads would mostly have had to wait for that tick too.
+   */
+  private void rest() {
+    LockSupport.parkNanos(batchedNanos + BATCH_NANOS - clock.nanos());
+    batchedNanos = clock.nanos();
+    loop.schedule(endBatch, 0, NANOSECONDS);
   }
 
   /** Sends a record of the link's own, with these bytes. */

@@ -9,5 +9,5 @@ public interface KeyHomes {
   Tier tierOf(Key key);
 
   /** Notes that the backend's answer has been stored here. Called with no lock held. */
-  void fetched(Key key);
+  void fetched(Key key, int sizeBytes);
 }

@@ -35,6 +35,9 @@ public final class Freshness {
   /** Changed entries are found this many at a time, so that their waits for memory overlap. */
   private static final int KEYS_A_STEP = 32;
 
+  /** A full store is offered one new copy in this many. */
+  private static final int COPIES_AN_OFFER = Integer.getInteger("copies", 4);
+
   private final Source source;
   private final Partition partition;
   private final Consumer<Key[]> warm;
@@ -49,6 +52,7 @@ public final class Freshness {
   /** Guards the writing of {@link #feed}. It is taken before this object's lock. */
   private final Object applying = new Object();
 
+  private int copies;
   private volatile FeedState feed = FeedState.NONE;
   private volatile boolean lostEntries;
 
@@ -115,10 +119,17 @@ public final class Freshness {
     }
     spotCheck(key, arrival, held);
     refill.arrived(held.present() && before.lost(held.stamp()));
-    partition.write(key, arrival.value(), stamp, tier);
+    if (tier == Tier.HOME || held.present() || isCopyOffered()) {
+      partition.write(key, arrival.value(), stamp, tier);
+    }
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     return best;
+  }
+
+  /** A hot key is soon offered all the same, and most others would only be evicted unread. */
+  private boolean isCopyOffered() {
+    return !partition.isFull() || ++copies % COPIES_AN_OFFER == 0;
   }
 
   private boolean missedNoChange(Key key, Evidenced arrival, FeedState state) {
@@ -169,10 +180,9 @@ public final class Freshness {
     return new Reading(before, partition.peek(key, sink));
   }
 
-  /** Stores a value that has been moved here, and whose key has had this many uses. */
-  public void adopt(Key key, Evidenced arrival, int uses) {
-    partition.credit(key, uses);
-    admit(key, arrival, Lease.FOREVER, Tier.HOME);
+  /** See {@link Partition#wants}. */
+  public boolean wants(Key key, int sizeBytes, int uses) {
+    return partition.wants(key, sizeBytes, uses);
   }
 
   /** What an answer from the feed did. */

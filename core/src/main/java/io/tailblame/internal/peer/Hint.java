@@ -8,21 +8,25 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Tier;
 import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Names an entry that its receiver should hold. The receiver pulls the value if it lacks it. So no
- * value is sent to a server that has it, and every value's age counts from a request of the server
- * that stores it, however long a frame was on its way.
+ * Names an entry that its receiver should hold. The receiver pulls the value if it lacks it and has
+ * room. So no value is sent to a server that has it, and every value's age counts from a request of
+ * the server that stores it, however long a frame was on its way.
  *
  * @param uses how many uses the receiver's store should credit it with
  */
-record Hint(PooledBackend backend, Key key, int uses) {
+record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
   static void write(List<Hint> hints, MessageKind kind, Frame frame) {
     frame.begin(kind);
     for (Hint hint : hints) {
-      frame.putKey(hint.backend, hint.key).putShort((short) Math.min(hint.uses, Short.MAX_VALUE));
+      frame
+          .putKey(hint.backend, hint.key)
+          .putInt(hint.sizeBytes)
+          .putShort((short) Math.min(hint.uses, Short.MAX_VALUE));
     }
   }
 
@@ -33,6 +37,7 @@ record Hint(PooledBackend backend, Key key, int uses) {
       Frame.checkCount(count);
       PooledBackend backend = backends.get(in.getLong());
       Key key = Frame.readKey(in);
+      int sizeBytes = Math.max(0, in.getInt());
       int uses = Math.max(0, in.getShort());
       if (backend == null) {
         continue;
@@ -41,26 +46,25 @@ record Hint(PooledBackend backend, Key key, int uses) {
           uses > 0
               ? backend.freshness.read(key, ValueSink.DISCARD)
               : backend.freshness.peek(key, ValueSink.DISCARD);
-      if (!held.renewed()) {
-        client.ask(MessageKind.PULL, from, new Pull(backend, key, uses, nowNanos), nowNanos);
+      // One that is held still learns of its uses, if it is about to be asked for in earnest.
+      boolean wanted =
+          (uses > 1 || !held.renewed()) && backend.freshness.wants(key, sizeBytes, uses);
+      if (wanted && !held.renewed()) {
+        client.ask(MessageKind.PULL, from, new Pull(backend, key, nowNanos), nowNanos);
       }
     }
   }
 
   /** Nobody waits for it, and it never leads to a fetch. */
   private static final class Pull extends Search {
-    private final int uses;
-
-    Pull(PooledBackend backend, Key key, int uses, long nowNanos) {
+    Pull(PooledBackend backend, Key key, long nowNanos) {
       super(backend, key, nowNanos - Lease.NANOS, nowNanos + Lease.NANOS);
-      this.uses = uses;
     }
 
     @Override
     Evidenced keep(Evidenced arrival) {
       pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
-      pooled.freshness.adopt(key, arrival, uses);
-      return arrival;
+      return pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
     }
 
     @Override

@@ -29,7 +29,10 @@ public enum MessageKind {
    */
   REPLY,
 
-  /** Names entries that the receiver should hold: for each a backend, a key and its uses (2). */
+  /**
+   * Names entries that the receiver should hold: for each a backend, a key, a size (4) and uses
+   * (2).
+   */
   HINT,
 
   /** A hint that must be answered with a pull, however empty, before the next is sent. */

@@ -84,7 +84,7 @@ final class PeerServer {
     if (entry.satisfies(oldestNanos)) {
       backend.recorder.peerLookup(key.hash(), out.sizeBytes());
       found(request, entry.evidenceNanos(), entry.goodAt());
-      spares.used(backend, key);
+      spares.used(backend, key, out.sizeBytes());
       if (backend.needsRefresh(entry, nowNanos)) {
         backend.fetcher().refresh(key, dispatch);
       }

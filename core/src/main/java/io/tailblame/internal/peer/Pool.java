@@ -1,5 +1,7 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.store.Store;
@@ -22,6 +24,8 @@ import java.util.concurrent.CompletionStage;
 public final class Pool {
   /** The most servers in one cell. */
   public static final int MAX_MEMBERS = Ranking.MAX_SERVERS;
+
+  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
 
   private final Object lock = new Object();
   private final Scheduler scheduler;
@@ -47,6 +51,11 @@ public final class Pool {
     server = new PeerServer(lock, network, frame, spares);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
+  }
+
+  /** Starts its timers. */
+  public void start() {
+    scheduler.schedule(TICK_NANOS, () -> owned(this::tick));
   }
 
   /** Names the backends whose keys and values may go to peers. */
@@ -179,19 +188,7 @@ public final class Pool {
     return lifecycle.handedOver;
   }
 
-  /** Must be called about four times a second. */
-  public void tick() {
-    owned(
-        (nowNanos, dispatch) -> {
-          members.tick(nowNanos);
-          client.tick(nowNanos);
-          spares.tick();
-          backends.all.forEach(backend -> backend.redundancy.tick());
-          advance(nowNanos, dispatch);
-        });
-  }
-
-  /** Stops moving entries. */
+  /** Stops its timers. */
   public void close() {
     synchronized (lock) {
       closed = true;
@@ -199,10 +196,22 @@ public final class Pool {
     lifecycle.handedOver.complete(null);
   }
 
-  void fetched(PooledBackend backend, Key key) {
+  void fetched(PooledBackend backend, Key key, int sizeBytes) {
     synchronized (lock) {
-      spares.fetched(backend, key);
+      spares.fetched(backend, key, sizeBytes);
     }
+  }
+
+  private void tick(long nowNanos, Dispatch dispatch) {
+    if (closed) {
+      return;
+    }
+    scheduler.schedule(TICK_NANOS, () -> owned(this::tick));
+    members.tick(nowNanos);
+    client.tick(nowNanos);
+    spares.tick();
+    backends.all.forEach(backend -> backend.redundancy.tick());
+    advance(nowNanos, dispatch);
   }
 
   private void watch() {

@@ -70,10 +70,10 @@ public final class PooledBackend implements KeyHomes {
   }
 
   @Override
-  public void fetched(Key key) {
+  public void fetched(Key key, int sizeBytes) {
     Pool current = pool;
     if (current != null && hasFeed) {
-      current.fetched(this, key);
+      current.fetched(this, key, sizeBytes);
     }
   }
 

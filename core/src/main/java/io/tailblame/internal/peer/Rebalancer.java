@@ -159,12 +159,13 @@ final class Rebalancer {
     List<Peer> had = before.homes().homes(entry.key(), before.count(backend.name));
     for (int rank = 0; rank < homes.size(); rank++) {
       Peer home = homes.get(rank);
-      if (home != members.self && !(isFilled(home) && had.contains(home))) {
+      // A spare may have been evicted, so a key's new first home is told in any case.
+      if (home != members.self && (rank == 0 || !isFilled(home) || !had.contains(home))) {
         int uses = rank == 0 ? Math.max(1, entry.uses()) : entry.uses() / Spares.DISCOUNT;
         current
             .transfers()
             .computeIfAbsent(home, this::newTransfer)
-            .add(new Hint(backend, entry.key(), uses), entry.sizeBytes());
+            .add(new Hint(backend, entry.key(), entry.sizeBytes(), uses));
       }
     }
   }

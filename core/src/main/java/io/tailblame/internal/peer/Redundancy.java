@@ -12,7 +12,7 @@ import io.tailblame.internal.stats.Counter;
  * if the pool seldom hits, and several if it nearly always does. Whether a spare is worth its space
  * is then for the store to judge, by the cost that blame has put on the backend's misses.
  */
-final class Redundancy {
+public final class Redundancy {
   private static final int MAX_HOMES = 5;
   private static final double LOST_PART = 1 / 3.0;
   private static final double BEARABLE_EXTRA_FETCHES = 0.2;
@@ -50,7 +50,8 @@ final class Redundancy {
     homes = Math.max(needed(hitsAFetch), Math.min(homes, needed(2 * hitsAFetch)));
   }
 
-  private static int needed(double hitsAFetch) {
+  /** Returns the homes that a backend needs if the pool has this many hits for each fetch. */
+  public static int needed(double hitsAFetch) {
     int needed = 1;
     double extra = hitsAFetch * LOST_PART;
     for (; extra > BEARABLE_EXTRA_FETCHES && needed < MAX_HOMES; needed++) {

@@ -33,18 +33,18 @@ final class Spares {
   }
 
   /** Notes that this server has fetched a key. */
-  void fetched(PooledBackend backend, Key key) {
+  void fetched(PooledBackend backend, Key key, int sizeBytes) {
     List<Peer> homes = members.receivers().homes(key, backend.redundancy.homes());
     for (int rank = 0; rank < homes.size(); rank++) {
-      add(homes.get(rank), new Hint(backend, key, rank == 0 ? 1 : 0));
+      add(homes.get(rank), new Hint(backend, key, sizeBytes, rank == 0 ? 1 : 0));
     }
   }
 
   /** Notes that this server has answered a peer from memory. */
-  void used(PooledBackend backend, Key key) {
+  void used(PooledBackend backend, Key key, int sizeBytes) {
     int count = backend.redundancy.homes();
     if (count > 1 && backend.hasFeed && random.nextInt(DISCOUNT) == 0) {
-      Hint hint = new Hint(backend, key, 1);
+      Hint hint = new Hint(backend, key, sizeBytes, 1);
       members.receivers().homes(key, count).forEach(home -> add(home, hint));
     }
   }

@@ -22,11 +22,9 @@ final class Transfer {
   private static final int MIN_WAITING = 16;
   private static final long NONE_OUT = Long.MIN_VALUE;
 
-  private record Waiting(Hint hint, int bytes) {}
-
   private final Peer to;
   private final int batchBytes;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Deque<Hint> waiting = new ArrayDeque<>();
   private long waitingBytes;
   private long sentNanos = NONE_OUT;
   private long nextNanos;
@@ -36,9 +34,9 @@ final class Transfer {
     this.batchBytes = batchBytes;
   }
 
-  void add(Hint hint, int sizeBytes) {
-    waiting.add(new Waiting(hint, sizeBytes + ENTRY_BYTES));
-    waitingBytes += sizeBytes + ENTRY_BYTES;
+  void add(Hint hint) {
+    waiting.add(hint);
+    waitingBytes += hint.sizeBytes() + ENTRY_BYTES;
   }
 
   boolean full() {
@@ -66,10 +64,10 @@ final class Transfer {
     }
     List<Hint> batch = new ArrayList<>();
     for (long rest = Math.max(0, waitingBytes - batchBytes); waitingBytes > rest; ) {
-      Waiting next = waiting.remove();
-      waitingBytes -= next.bytes();
-      batch.add(next.hint());
-      next.hint().backend().recorder.count(Counter.HANDED_OVER);
+      Hint next = waiting.remove();
+      waitingBytes -= next.sizeBytes() + ENTRY_BYTES;
+      batch.add(next);
+      next.backend().recorder.count(Counter.HANDED_OVER);
     }
     Hint.write(batch, MessageKind.TRANSFER, frame);
     network.send(to.name, frame);

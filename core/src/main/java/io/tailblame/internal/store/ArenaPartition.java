@@ -68,10 +68,23 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
-  public synchronized void credit(Key key, int uses) {
-    if (index.buckets() > 0) {
-      table.remember(key, History.ofUses(uses));
+  public boolean wants(Key key, int sizeBytes, int uses) {
+    if (sizeBytes > Slab.MAX_VALUE_BYTES) {
+      return false;
     }
+    int sizeClass = SizeClass.of(Slab.HEADER_BYTES + key.length() + sizeBytes);
+    float price = ledger.price(accounts[0], SizeClass.bytes(sizeClass));
+    synchronized (this) {
+      return !closed()
+          && (index.buckets() == 0
+              || table.ranking.worth(0, sizeClass, table.remember(key, History.ofUses(uses)))
+                  >= price);
+    }
+  }
+
+  @Override
+  public boolean isFull() {
+    return !ledger.isHard() && !ledger.hasSpace(0);
   }
 
   @Override

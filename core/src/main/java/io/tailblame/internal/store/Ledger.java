@@ -146,6 +146,11 @@ final class Ledger {
         : freeBytes < reserveBytes;
   }
 
+  /** Returns whether an entry would fit in space that nobody holds. */
+  boolean hasSpace(int entryBytes) {
+    return freeBytes >= 2 * reserveBytes + entryBytes;
+  }
+
   /** Returns the worth that a new entry needs if it is to be let in. */
   float price(Account writer, int entryBytes) {
     long wantedBytes = writer.heldBytes + roundUp(entryBytes);
@@ -154,7 +159,7 @@ final class Ledger {
     Account rival;
     if (isHard()) {
       rival = nearlyFull ? writer : null;
-    } else if (freeBytes >= 2 * reserveBytes + entryBytes) {
+    } else if (hasSpace(entryBytes)) {
       rival = null;
     } else if (allocation.mode() == Mode.SHARED) {
       boolean entitled = writer.tier == Tier.COPY && excessCopyBytes() < -reserveBytes;

@@ -28,10 +28,17 @@ public interface Partition {
   }
 
   /**
-   * Says how many uses to credit a key with if it is written next, in place of the usual one. It
-   * does nothing for a key whose uses the store already knows.
+   * Says how many uses a key has had elsewhere, which counts if it is more than it has had here,
+   * and returns whether a home entry of that size would then be worth its space.
    */
-  default void credit(Key key, int uses) {}
+  default boolean wants(Key key, int sizeBytes, int uses) {
+    return true;
+  }
+
+  /** Returns whether a new entry would have to displace another. */
+  default boolean isFull() {
+    return false;
+  }
 
   /**
    * Offers an entry. Any older entry for the key is gone afterwards, even if the store declines

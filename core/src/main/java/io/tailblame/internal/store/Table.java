@@ -89,12 +89,21 @@ final class Table {
     return Outcome.STORED;
   }
 
-  /** Gives a key that is not known a ghost with this history. */
-  void remember(Key key, int history) {
+  /** Gives a key at least the count of this history, and returns the history that it then has. */
+  int remember(Key key, int history) {
     long hash = key.hash();
-    if (index.find(key) == Index.NONE && index.findGhost(hash) == Index.NONE) {
+    long live = index.find(key);
+    long known = live != Index.NONE ? live : index.findGhost(hash);
+    if (known == Index.NONE) {
       overwrite(ranking.vacancy(index.firstBucket(hash)), Slot.ghost(hash, 0, history));
+      return history;
     }
+    long slot = index.get(known);
+    if (History.uses(Slot.history(slot)) >= History.uses(history)) {
+      return Slot.history(slot);
+    }
+    index.set(known, Slot.withHistory(slot, history));
+    return history;
   }
 
   private void overwrite(long vacancy, long slot) {

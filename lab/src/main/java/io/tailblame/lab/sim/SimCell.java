@@ -22,7 +22,9 @@ final class SimCell {
   }
 
   Pool join(SimServer server, Engine engine) {
-    Pool pool = engine.joinCell(server.name(), (peer, frame) -> send(server, peer, frame));
+    Pool pool =
+        engine.joinCell(
+            server.name(), (peer, frame) -> send(server, peer, frame), engine.scheduler());
     pool.setMembers(members.names(server));
     return pool;
   }
