@@ -1,11 +1,11 @@
 package io.tailblame.allocator.plan;
-import io.tailblame.internal.peer.Redundancy;
 
 import io.tailblame.allocator.model.Average;
 import io.tailblame.allocator.model.BackendModel;
 import io.tailblame.allocator.model.FleetForecast;
 import io.tailblame.allocator.model.MarginalValue;
 import io.tailblame.allocator.model.TailCostModel;
+import io.tailblame.internal.peer.Redundancy;
 import io.tailblame.policy.Share;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

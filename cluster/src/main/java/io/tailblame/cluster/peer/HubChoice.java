@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +30,17 @@ final class HubChoice {
 
   private static final int CANDIDATES = 5;
 
-  /** A candidate is judged by the best of this many probes, so that one stall does not count. */
-  private static final int SAMPLES = 4;
+  /** A candidate is judged by the mean of this many probes, less the worst. */
+  private static final int SAMPLES = 8;
 
-  private static final long SLACK_NANOS = MILLISECONDS.toNanos(3);
-  private static final long UNKNOWN = Long.MAX_VALUE / 2;
+  /** How much slower than the best a hub may be. A probe waits half a tick for a busy one. */
+  private static final long SLACK_NANOS = Router.BATCH_NANOS;
+
+  /** A hub adds a round trip to each request, which is too dear where the quickest take this. */
+  private static final long FAR_NANOS = MILLISECONDS.toNanos(1);
+
+  /** What a probe counts for until it is answered. */
+  private static final long UNKNOWN = TICK_NANOS;
 
   /** The users of a hub would all leave it, and all come back, if they did not take turns. */
   private static final int ODDS_AGAINST_MOVING = 8;
@@ -52,7 +59,12 @@ final class HubChoice {
     }
 
     long lagNanos() {
-      return Arrays.stream(lagNanos).min().orElseThrow();
+      LongSummaryStatistics lags = Arrays.stream(lagNanos).summaryStatistics();
+      return (lags.getSum() - lags.getMax()) / (SAMPLES - 1);
+    }
+
+    boolean isNear() {
+      return Arrays.stream(lagNanos).anyMatch(lag -> lag < FAR_NANOS);
     }
   }
 
@@ -159,7 +171,12 @@ final class HubChoice {
 
   private @Nullable Neighbour best() {
     long leastNanos = candidates.stream().mapToLong(Candidate::lagNanos).min().orElse(UNKNOWN);
-    for (int rank = 0; rank < candidates.size() - 1 && leastNanos < UNKNOWN; rank++) {
+    // A cell that is short of processor time is slow everywhere, and needs its hub the more.
+    boolean near = hub != null || candidates.stream().anyMatch(Candidate::isNear);
+    if (!near || leastNanos > UNKNOWN / SAMPLES) {
+      return null;
+    }
+    for (int rank = 0; rank < candidates.size() - 1; rank++) {
       Candidate candidate = candidates.get(rank);
       if (candidate.server == self || candidate.lagNanos() <= leastNanos + SLACK_NANOS) {
         return candidate.server;
