@@ -117,3 +117,28 @@ In place of the charge for load, a backend is prefetched only if that should cut
 
 On 40 generated scenarios none of this moved anything (a geometric mean of 1.00 against 0.2.0). It was found and chosen with Larkspur in view, and the
 gain there is large only because `pricing` is on an edge.
+
+## Which brakes earn their code?
+
+By 0.4.0 there were three rules for a slow backend (a rest after one slow answer, no ration while answers are brief, a small one when they are long),
+two rations, and a learner of the usual latency with a vote of its own. We took them out in turn. Figures are *windows over goal / slow pages*,
+in percent, for seed 1 and then seed 2.
+
+| | Larkspur, 5 servers, no pool | `larkspur-quick`, 10 servers, no pool | one backend at its ceiling in spells, 40 servers, no pool | 150 ms spells with idle workers, pooled |
+| --- | --- | --- | --- | --- |
+| No refetches | | 0 / 0.037, 0 / 0.042 | 44 / 8.4 | 0 / 0.23, 0 / 0.23 |
+| 0.4.0 | 0 / 0.033, 0 / 0.030 | 0 / 0.033, 0 / 0.036 | 6.2 / 0.76, 4.2 / 0.69 | 0 / 0.0063, 0 / 0.0073 |
+| No rest | 0.4 / 0.032 | 0 / 0.053, 0 / 0.040 | 6.2 / 0.39 | 0 / 0.0012, 0 / 0.0010 |
+| The rest alone | | 0 / 0.035, 0 / 0.041 | 2.1 / 0.24 | 0 / 0.21, 0 / 0.21 |
+| No rule for a slow backend | 0.4 / 0.035, 0 / 0.027 | 0 / 0.032, 0 / 0.034 | 0 / 0.003, 0 / 0.019 | 0 / 0.0012, 0 / 0.0010 |
+| 0.4.0's rules, with a plain mean as the usual latency | 0 / 0.032, 0 / 0.031 | 0 / 0.033, 0 / 0.036 | 0 / 0.009, 0 / 0.017 | 0 / 0.0097, 0 / 0.010 |
+| A ration by hits alone | | 0 / 0.035, 0 / 0.037 | | 0 / 0.0063, 0 / 0.0073 |
+| **One ration, a plain mean, and none while slow but brief** | 0 / 0.028 | 0 / 0.032 | 0 / 0.003 | 0 / 0.0003 |
+
+The last row ran later, with a newer allocator and engine. The last two scenarios are our own.
+
+We expected the brakes to matter most at a ceiling. There they did harm, and the careful learner was the cause: with a plain mean the harm goes. It holds
+to the quickest latency that it has seen, so it probably took the mild queue of calm refetching for a spell, and stopped the refetches that would have
+emptied the next one.
+
+No rule at all would nearly do. We kept one because it lost a window on Larkspur, and because spot checks must know a slow backend anyway.

@@ -43,7 +43,7 @@ The two mistakes are not alike. A usual that is too high costs one spell's insig
 That is also why the count is not saved for a successor, which leaves the learned state in its first format.
 
 Each server keeps its own usual latency, to ration [refetches](refetch.md). It had the same fault, with a milder effect: by its constants, no refetches for about two hours.
-It now uses the same count.
+It then used the same count, and [now uses a plain mean](refetch.md#which-brakes-earn-their-code).
 
 ## Result
 
