@@ -27,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.net.Socket;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -96,7 +97,9 @@ final class Rehearsal {
                   CONNECTIONS,
                   each -> ServerStatus.of(BACKEND, asker, each, 0).info())
               .address();
-      for (int i = 0; i < CONNECTIONS; i++) {
+      // Misses go to the peer only once the cell has formed.
+      CompletableFuture<Void> formed = cell.serving().toCompletableFuture();
+      for (int i = 0, left = CONNECTIONS; left > 0; i++, left -= formed.isDone() ? 1 : 0) {
         changes.append(Key.of(Integer.toString(rank())));
         sendPages(port, i);
       }

@@ -1,0 +1,93 @@
+package io.tailblame.cluster.peer;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class HubChoiceTest {
+  private static final int BUSY = 1000;
+
+  private final List<Neighbour> ranked =
+      IntStream.range(0, 12)
+          .mapToObj(i -> new Neighbour("s" + i))
+          .sorted(Comparator.comparingLong(server -> server.id))
+          .toList();
+  private final HubChoice choice = new HubChoice(ranked.get(11), new SplittableRandom(1));
+  private final Map<Neighbour, Long> lagNanos = new HashMap<>();
+  private long nowNanos;
+
+  HubChoiceTest() {
+    choice.setPeers(ranked.subList(0, 11), 0);
+    ranked.forEach(server -> lagNanos.put(server, MICROSECONDS.toNanos(200)));
+  }
+
+  private Neighbour after(int ticks, int requestsATick) {
+    for (int tick = 0; tick < ticks; tick++) {
+      nowNanos += HubChoice.TICK_NANOS;
+      IntStream.range(0, requestsATick).forEach(unused -> choice.forRequest());
+      List<Neighbour> probed = new ArrayList<>();
+      choice.tick(probed::add, nowNanos);
+      probed.forEach(server -> choice.echoed(server, nowNanos, nowNanos + lagNanos.get(server)));
+    }
+    return choice.hub();
+  }
+
+  private void slow(int servers, long millis) {
+    ranked.subList(0, servers).forEach(it -> lagNanos.put(it, MILLISECONDS.toNanos(millis)));
+  }
+
+  @Test
+  void onlyABusyServerUsesAHub() {
+    assertThat(after(20, 50)).isNull();
+    assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
+    assertThat(after(1, 50)).isNull();
+  }
+
+  @Test
+  void aSmallCellHasNone() {
+    choice.setPeers(ranked.subList(0, 5), 0);
+    assertThat(after(20, BUSY)).isNull();
+  }
+
+  @Test
+  void aSlowNetworkHasNone() {
+    slow(12, 2);
+    assertThat(after(20, BUSY)).isNull();
+  }
+
+  @Test
+  void usersLeaveHubsThatLagUntilTheyGoDirect() {
+    after(20, BUSY);
+    slow(1, 10);
+    assertThat(after(100, BUSY)).isEqualTo(ranked.get(1));
+    slow(4, 10);
+    assertThat(after(100, BUSY)).isNull();
+    slow(4, 0);
+    assertThat(after(100, BUSY)).isEqualTo(ranked.get(0));
+  }
+
+  @Test
+  void aCellThatIsSlowEverywhereKeepsItsHub() {
+    after(20, BUSY);
+    slow(12, 15);
+    assertThat(after(100, BUSY)).isEqualTo(ranked.get(0));
+  }
+
+  @Test
+  void whatWentThroughAHubThatHasGoneIsKnownToBeLost() {
+    after(20, BUSY);
+    choice.setPeers(ranked.subList(1, 11), nowNanos + 10);
+    assertThat(choice.hub()).isEqualTo(ranked.get(1));
+    assertThat(choice.rerouted(nowNanos + 9, false, nowNanos + 20)).isTrue();
+    assertThat(choice.rerouted(nowNanos + 11, false, nowNanos + 20)).isFalse();
+  }
+}

@@ -1,0 +1,147 @@
+package io.tailblame.cluster.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.cluster.Await;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Round;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.source.Batch;
+import io.tailblame.time.SystemScheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A cell on real sockets that is busy enough to use a hub. */
+class HubTest {
+  private final SystemScheduler scheduler = new SystemScheduler();
+  private final List<Server> servers = new ArrayList<>();
+  private int nextKey;
+
+  private final class Server {
+    final String name;
+    final Network network = new Network(Security.NONE, 1);
+    final Engine engine = new Engine(new ArenaStore(1 << 20), scheduler, servers.size());
+    final Backend backend;
+    final Cell cell;
+
+    Server(String name) {
+      this.name = name;
+      backend =
+          engine.addBackend(
+              BackendSettings.of("b", HubTest::fetch)
+                  .withDeadlineNanos(MILLISECONDS.toNanos(1500)));
+      cell = Cell.join(engine, network, name, CellSettings.of("east", Address.loopback(0)));
+      servers.forEach(other -> cell.discover(other.name, other.cell.advertised()));
+    }
+  }
+
+  /** One value in fifty is too large for a hub. */
+  private static String valueOf(Key key) {
+    return key.toString().repeat(key.hash() % 50 == 0 ? 10_000 : 10);
+  }
+
+  private static void fetch(Batch batch) {
+    for (int i = 0; i < batch.keys().size(); i++) {
+      batch.answer(i, Value.wrap(valueOf(batch.keys().get(i)).getBytes(UTF_8)));
+    }
+  }
+
+  @BeforeEach
+  void startABusyCell() {
+    IntStream.range(0, 10)
+        .mapToObj(i -> "s" + i)
+        .sorted(Comparator.comparingLong(Neighbour::idOf))
+        .forEach(name -> servers.add(new Server(name)));
+    readUntil(servers.get(0));
+  }
+
+  @AfterEach
+  void close() {
+    for (Server server : servers) {
+      server.cell.close();
+      server.engine.close();
+      server.network.close();
+    }
+    scheduler.close();
+  }
+
+  @Test
+  void aHubThatLeavesIsReplacedAndNoLookupFails() {
+    List<CompletableFuture<Void>> pages = sendPages();
+    servers.get(0).cell.close();
+    pages.forEach(CompletableFuture::join);
+    readUntil(servers.get(1));
+  }
+
+  @Test
+  void aHubThatFreezesIsReplacedUntilItWakes() {
+    CompletableFuture<Void> woken = new CompletableFuture<>();
+    servers.get(0).network.firstLoop().execute(woken::join);
+    try {
+      readUntil(servers.get(1));
+    } finally {
+      woken.complete(null);
+    }
+    readUntil(servers.get(0));
+  }
+
+  @Test
+  void aCellThatFallsQuietGoesDirect() {
+    Await.until("there is no hub", () -> reader().cell.hub() == null);
+    assertThat(sendPages()).allSatisfy(CompletableFuture::join);
+  }
+
+  private Server reader() {
+    return servers.get(9);
+  }
+
+  private void readUntil(Server hub) {
+    Await.until(
+        hub.name + " is the hub",
+        () -> {
+          boolean chosen = hub.name.equals(reader().cell.hub());
+          sendPages().forEach(CompletableFuture::join);
+          return chosen;
+        });
+  }
+
+  private List<CompletableFuture<Void>> sendPages() {
+    return IntStream.range(0, 10).mapToObj(unused -> sendPage()).toList();
+  }
+
+  private CompletableFuture<Void> sendPage() {
+    Round round = reader().engine.openPage().round();
+    Map<Key, Miss> misses = new LinkedHashMap<>();
+    for (int i = 0; i < 20; i++) {
+      Key key = Key.of("k" + nextKey++);
+      misses.put(key, round.lookup(reader().backend, key, new HeapSink()));
+    }
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    round.send(() -> answered.complete(null));
+    return answered.thenRun(
+        () ->
+            misses.forEach(
+                (key, miss) ->
+                    assertThat(miss.valueOrThrow().bytes())
+                        .isEqualTo(valueOf(key).getBytes(UTF_8))));
+  }
+}
