@@ -211,8 +211,16 @@ class OperationsTest {
     write(backend("a", ""));
     Running controller = start(new ControllerCommand(), "");
     write(backend("a", "") + "controllers: [" + controller.address().port() + "]\n");
-    Running first = start(new ServerCommand(), "");
-    RawClient client = running.own(new RawClient(first.address().port()));
+    start(new ServerCommand(), "");
+    Running second = start(new ServerCommand(), "--http 0");
+    RawClient client = running.own(new RawClient(second.address().port()));
+    AtomicInteger next = new AtomicInteger();
+    // Only servers that already serve as homes have anything to hand over.
+    eventually(
+        () -> {
+          client.call("GET", "a:k" + next.getAndIncrement());
+          return get(second, "/status", null).body().matches("(?s).*\"peer_asks\":[1-9].*");
+        });
     eventually(() -> status(controller).contains("leading"));
     for (int i = 0; i < 100; i++) {
       client.call("GET", "a:k" + i);
@@ -220,7 +228,7 @@ class OperationsTest {
     start(new ServerCommand(), "");
 
     eventually(() -> get(controller, "/history", null).body().contains("handed over: "));
-    assertThat(get(controller, "/history", null).body()).contains("server node3 started");
+    assertThat(get(controller, "/history", null).body()).contains("server node4 started");
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.status.Notice.Level;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,6 +29,7 @@ final class Notices {
     var all = new Notices(fleet);
     all.addServers();
     fleet.backends().forEach(all::addBackend);
+    List.of(Condition.values()).forEach(all::addCondition);
     List.of(Change.values()).forEach(all::addChange);
     List.of(Counter.values()).forEach(all::addIfUnusual);
     return all.notices.stream().sorted(comparing(Notice::level)).toList();
@@ -69,16 +71,36 @@ final class Notices {
           0,
           name + " is overloaded, so servers hold its fetches back");
     }
-    for (Condition condition : Condition.values()) {
-      Reported by = backend.conditions().get(condition.label());
-      if (by != null) {
-        String text =
-            "%s %s on %d of %d servers: %s"
-                .formatted(
-                    name, condition.phrase(), by.servers(), fleet.serversHeard(), by.reason());
-        add(condition.label(), Level.WARNING, name, by.servers(), text);
-      }
-    }
+  }
+
+  /** Backends that give one reason share a notice, or a deploy would raise one for each. */
+  private void addCondition(Condition condition) {
+    Map<Reported, List<String>> groups = new LinkedHashMap<>();
+    fleet
+        .backends()
+        .forEach(
+            (name, backend) -> {
+              Reported by = backend.conditions().get(condition.label());
+              if (by != null) {
+                groups.computeIfAbsent(by, unused -> new ArrayList<>()).add(name);
+              }
+            });
+    boolean planned = condition == Condition.TAKING_OVER || condition == Condition.HANDING_OVER;
+    groups.forEach(
+        (by, names) -> {
+          String subject = (names.size() == 1 ? "" : "each of ") + list(names);
+          String text =
+              "%s %s on %d of %d servers: %s"
+                  .formatted(
+                      subject, condition.phrase(), by.servers(), fleet.serversHeard(), by.reason());
+          notices.add(
+              new Notice(
+                  condition.label() + " " + names.get(0),
+                  planned ? Level.EVENT : Level.WARNING,
+                  names.size() == 1 ? names.get(0) : null,
+                  (double) by.servers() * names.size(),
+                  text));
+        });
   }
 
   private void addChange(Change change) {

@@ -142,6 +142,16 @@ class FleetStatusTest {
   }
 
   @Test
+  void backendsThatRefillForOneReasonShareALine() {
+    fleet.backend("reviews").resetFeed();
+    fleet.backend("stock").resetFeed();
+
+    assertThat(fleet.run(3).describe())
+        .contains("each of reviews, stock is refilling")
+        .containsOnlyOnce("is refilling");
+  }
+
+  @Test
   void readsBackFromItsJson() throws IOException {
     fleet.backend("stock").failing = true;
     fleet.start("s1");
