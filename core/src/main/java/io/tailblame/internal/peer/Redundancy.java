@@ -23,6 +23,12 @@ public final class Redundancy {
   /** Keeps a handful of hits from looking like a backend that never misses. */
   private static final double PRIOR_FETCHES = 4;
 
+  /**
+   * A miss for want of space counts as this many fetches. Spares cause such misses all the time,
+   * and save fetches only while servers are lost, so a backend that is short of space gets none.
+   */
+  private static final int CAPACITY_MISS_WEIGHT = 100;
+
   private final BackendRecorder recorder;
   private long countedHits;
   private long countedFetches;
@@ -40,7 +46,8 @@ public final class Redundancy {
 
   void tick() {
     long allHits = recorder.total(Counter.HOME_HITS);
-    long allFetches = recorder.total(Counter.FETCHES);
+    long allFetches =
+        recorder.total(Counter.FETCHES) + CAPACITY_MISS_WEIGHT * recorder.capacityMisses();
     hits = hits * KEPT + (double) (allHits - countedHits);
     fetches = fetches * KEPT + (double) (allFetches - countedFetches);
     countedHits = allHits;

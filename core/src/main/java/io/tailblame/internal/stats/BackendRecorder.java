@@ -47,6 +47,11 @@ public final class BackendRecorder {
     this.copyKeys = new KeySample(salt);
   }
 
+  /** Returns about how many misses of keys at home here more space would have made hits. */
+  public long capacityMisses() {
+    return homeKeys.capacityMisses();
+  }
+
   /** Notes that a peer asked this server, as home. The size is negative for a miss. */
   public void peerLookup(long keyHash, int hitSizeBytes) {
     count(Counter.HOME_LOOKUPS);

@@ -48,6 +48,7 @@ final class KeySample {
   private int keys;
 
   private long filledBytes;
+  private long capacityMisses;
 
   /** Written only so that the loads which it sums are not dropped. */
   @SuppressWarnings("UnusedVariable")
@@ -124,6 +125,10 @@ final class KeySample {
     }
   }
 
+  synchronized long capacityMisses() {
+    return capacityMisses;
+  }
+
   synchronized Counts usesByHeat() {
     catchUp();
     return Counts.of(usesByHeat);
@@ -181,6 +186,9 @@ final class KeySample {
     }
     int heat = table.isChanged(slot) ? HeatScale.CHANGED : heat(slot);
     usesByHeat[heat] += 1L << shift;
+    if (sizeBytes < 0 && heat != HeatScale.UNSEEN && heat != HeatScale.CHANGED) {
+      capacityMisses += 1L << shift;
+    }
     boolean isNew = table.tag(slot) == 0;
     set(slot, tag, Math.min(HOT_USES, table.uses(slot) + 1), sizeBytes, false);
     if (isNew) {
