@@ -120,7 +120,7 @@ final class CommandLines {
       options.addAll(setup.launch().javaOptions());
     }
     Path jars = setup.launch().jars();
-    if (role.isCache() && jars != null) {
+    if (jars != null) {
       options.addAll(List.of("-cp", jars.toAbsolutePath() + "/*"));
     }
     return options;
