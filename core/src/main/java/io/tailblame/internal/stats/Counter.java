@@ -82,7 +82,7 @@ public enum Counter {
   /** Entries taken from a peer with no lookup waiting: spares, and keys that have moved here. */
   TAKEN_FROM_PEERS,
 
-  /** Entries offered to a new home, because a server came or went. */
+  /** Entries offered to a new home, because servers changed or a backend gained spares. */
   HANDED_OVER;
 
   /** Returns its place in a report. */
