@@ -22,12 +22,6 @@ public final class BackendModel implements Inheritable {
   /** Blame is remembered for about this many pages of the p99 band, however few a second come. */
   private static final double BLAME_PAGES = 150;
 
-  /**
-   * TailCostModel done at a lower fetch ratio counts as done at this one, or a few misses would own
-   * all.
-   */
-  private static final double LEAST_FETCH_RATIO = 0.02;
-
   final MissCurve homes = new MissCurve(Series.HOME_USES, Series.HOME_BYTES);
   final MissCurve copies = new MissCurve(Series.COPY_USES, Series.COPY_BYTES);
   final LatencyModel speed = new LatencyModel();
@@ -66,7 +60,6 @@ public final class BackendModel implements Inheritable {
 
   private final Average fetchRatio = new Average();
   private final Average curveRatio = new Average();
-  private final Average harmPerCubedRatio = new Average();
 
   /** Takes an observation, and whether servers were holding its fetches to a budget. */
   void learn(
@@ -166,11 +159,6 @@ public final class BackendModel implements Inheritable {
     foreseenSeconds += queuedSeconds;
   }
 
-  /** Returns the harm that it has done lately, had it made this many fetches for each lookup. */
-  double pastHarmAt(double ratio) {
-    return harmPerCubedRatio.get() * ratio * ratio * ratio;
-  }
-
   private void learnCurves(
       BackendObservation backend, boolean paced, double seconds, double memorySeconds) {
     double rate = backend.perSecond(Counter.LOOKUPS);
@@ -203,16 +191,11 @@ public final class BackendModel implements Inheritable {
     double kept = Math.exp(-bandPages / BLAME_PAGES);
     double part = Math.min(1, fleet.blame(blocked) + fleet.blame(alsoBlocked));
     urgentBlame.add(part * Math.min(1, fleet.p99Nanos() / goalNanos), bandPages, kept);
-
-    double slow = blocked.perSecondOver(goalNanos) + alsoBlocked.perSecondOver(goalNanos);
-    double harm = TailCostModel.ofSlowPages(Math.min(1, slow / pagesPerSecond));
-    double ratio = Math.max(LEAST_FETCH_RATIO, fetchRatio.get());
-    harmPerCubedRatio.add(harm / Math.pow(ratio, 3), seconds, Average.kept(seconds, USUAL_SECONDS));
   }
 
   @Override
   public void exchange(DoubleUnaryOperator exchange) {
-    List.of(homes, copies, speed, slowdowns, surges, usualLookupsPerSecond, harmPerCubedRatio)
+    List.of(homes, copies, speed, slowdowns, surges, usualLookupsPerSecond)
         .forEach(part -> part.exchange(exchange));
     queuedSeconds = exchange.applyAsDouble(queuedSeconds);
     foreseenSeconds = exchange.applyAsDouble(foreseenSeconds);

@@ -7,7 +7,6 @@ package io.tailblame.allocator.model;
  * @param backends how many share it
  * @param lagSeconds how long a move takes to tell: the caches' turnover, and the age of the reports
  * @param slowdowns the mean backend's {@link SpellHistory#history}
- * @param novelty the chance that the next spell is not a past offender's
  * @param trust how far guesses at unmeasured ceilings have come true, from 0 to 1
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
@@ -18,5 +17,4 @@ public record FleetForecast(
     double pagesPerSecond,
     double lagSeconds,
     double[] slowdowns,
-    double novelty,
     double trust) {}

@@ -12,8 +12,6 @@ import java.util.TreeMap;
 public final class FleetModel {
   private static final double TURNOVER_MEMORY_SECONDS = 30;
   private static final double LONGEST_TURNOVER_SECONDS = 3600;
-  private static final double LEAST_NOVELTY = 0.05;
-  private static final double MOST_NOVELTY = 0.75;
 
   /**
    * Trust is whole if backends queue for a fifth of the time foreseen, since the guesses are wary.
@@ -66,7 +64,6 @@ public final class FleetModel {
         pagesPerSecond.get(),
         turnoverSeconds + observation.ageSeconds() + observation.seconds(),
         meanSlowdowns(all),
-        novelty(all),
         trust(all));
   }
 
@@ -99,18 +96,6 @@ public final class FleetModel {
       Arrays.setAll(mean, degree -> mean[degree] + history[degree] / all.size());
     }
     return mean;
-  }
-
-  /** The Good–Turing estimate: the part of all spells that were their backend's only one. */
-  private static double novelty(List<BackendModel> all) {
-    double spells = 0;
-    double onlyOnes = 0;
-    for (BackendModel model : all) {
-      double count = model.slowdowns.count();
-      spells += count;
-      onlyOnes += count < 1.5 ? count : 0;
-    }
-    return Math.max(LEAST_NOVELTY, Math.min(MOST_NOVELTY, (onlyOnes + 0.5) / (spells + 1)));
   }
 
   private static double trust(List<BackendModel> all) {

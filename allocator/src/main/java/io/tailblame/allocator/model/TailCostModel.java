@@ -15,8 +15,8 @@ import java.util.List;
  * makes slow pages. The present state counts for more when the cache turns over quickly, and when
  * the spell has already lasted long.
  *
- * <p>Three terms need no model, and cover what it gets wrong: the slow pages that the backend has
- * caused, its present blame, and the mean wait, which settles what nothing else does.
+ * <p>Two terms need no model, and cover what it gets wrong: the backend's present blame, and the
+ * mean wait, which settles what nothing else does.
  */
 public final class TailCostModel {
   /** The chance of each {@link SpellHistory degree} of traffic over a day with an ordinary peak. */
@@ -34,9 +34,10 @@ public final class TailCostModel {
   private static final double NEGLIGIBLE_CHANCE = 1e-7;
 
   /** The harm of all pages being slow, on top of the breach itself. */
-  private static final double SLOW_PAGE_WEIGHT = 6;
+  private static final double SLOW_PAGE_WEIGHT = 30;
 
-  private static final double PAST_WEIGHT = 0.2;
+  /** A backend's next slowdowns are as likely to be like the others' as like its own. */
+  private static final double OTHERS_WEIGHT = 0.5;
 
   /** The harm of all the blame, with the p99 at the goal. */
   private static final double BLAME_WEIGHT = 0.02;
@@ -67,7 +68,7 @@ public final class TailCostModel {
         BLAME_WEIGHT * model.urgentBlame.get() / presentRatio
             + ofWaits(model.speed.usualNanos() * model.speed.slowdown());
 
-    double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), outlook.novelty());
+    double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), OTHERS_WEIGHT);
     double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
     double presence = spellSeconds / (spellSeconds + outlook.lagSeconds());
     addPresent(presence, slowdowns);
@@ -79,7 +80,7 @@ public final class TailCostModel {
   }
 
   /** Returns the harm of this part of all pages being over the goal, where 1% is a breach. */
-  static double ofSlowPages(double part) {
+  private static double ofSlowPages(double part) {
     double odds = (part / 0.01) * (part / 0.01);
     return odds / (1 + odds) + SLOW_PAGE_WEIGHT * part;
   }
@@ -93,9 +94,7 @@ public final class TailCostModel {
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
     double ordinaryRatio = Math.min(fetchRatio, ORDINARY * plainRatio);
-    double harm =
-        harmPerRatio * fetchRatio
-            + PAST_WEIGHT * (1 - outlook.novelty()) * model.pastHarmAt(fetchRatio);
+    double harm = harmPerRatio * fetchRatio;
     for (State state : states) {
       double overload =
           ceiling.chanceOfOverload(fetchRatio * state.load)

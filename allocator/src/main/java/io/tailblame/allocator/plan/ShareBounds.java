@@ -36,6 +36,9 @@ final class ShareBounds {
   /** More space, or prefetching, is of no use if it would cut fetches by less than this part. */
   private static final double NEGLIGIBLE_CUT = 0.01;
 
+  /** It is short of space if more would make hits of this part of its lookups. */
+  private static final double SHORT_OF_SPACE = 0.01;
+
   /** It may hold this many times the space that is of use, since the curve is from a sample. */
   private static final double SLACK = 2;
 
@@ -132,6 +135,20 @@ final class ShareBounds {
     return steepest / Math.max(1e-3, model.lookupsPerSecond());
   }
 
+  /** Returns whether it is short of space, and the cost of its misses is only a guess. */
+  boolean isUnprovenDonor() {
+    boolean proven =
+        harm.ceiling().measured()
+            || model.slowSpells() > 0
+            || model.speed().slowdown() > 1
+            || isBlamed();
+    return !proven && model.homes().curableAt(model.homeBytes()) > SHORT_OF_SPACE;
+  }
+
+  private boolean isBlamed() {
+    return model.urgentBlame() > 0.2;
+  }
+
   double fetchesPerSecond() {
     return fetchRatio(held) * model.lookupsPerSecond();
   }
@@ -199,7 +216,7 @@ final class ShareBounds {
 
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
-    return model.urgentBlame() > 0.2 && cutAtTwiceTheSpace() < 0.05;
+    return isBlamed() && cutAtTwiceTheSpace() < 0.05;
   }
 
   /** Returns the part of its fetches that twice the space would save. */

@@ -21,7 +21,7 @@ final class ShareSolver {
 
   final double[] ideal;
 
-  private final List<ShareBounds> claims;
+  private final List<ShareBounds> bounds;
   private final double[] copies;
   private final double[] least;
   private final double[] most;
@@ -30,43 +30,44 @@ final class ShareSolver {
   private final double dearest;
   private final double price;
 
-  ShareSolver(List<ShareBounds> claims, Observation observation) {
-    this.claims = claims;
-    int count = claims.size();
-    Stream<MarginalValue.Lot> homeLots = claims.stream().map(ShareBounds::homeLot);
+  ShareSolver(List<ShareBounds> bounds, Observation observation) {
+    this.bounds = bounds;
+    int count = bounds.size();
+    Stream<MarginalValue.Lot> homeLots = bounds.stream().map(ShareBounds::homeLot);
     List<MarginalValue.Lot> lots =
-        Stream.concat(homeLots, claims.stream().map(ShareBounds::copyLot)).toList();
+        Stream.concat(homeLots, bounds.stream().map(ShareBounds::copyLot)).toList();
     MarginalValue.Sold outcome = MarginalValue.sell(lots, 1);
     double[] sold = outcome.sizes();
     price = outcome.price();
-    ideal = each(i -> Math.min(claims.get(i).rule.ceiling(), sold[i] + sold[count + i]));
+    ideal = each(i -> Math.min(bounds.get(i).rule.ceiling(), sold[i] + sold[count + i]));
 
     double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
-    copies = each(i -> claims.get(i).copiesToward(sold[count + i], pace * observation.seconds()));
+    copies = each(i -> bounds.get(i).copiesToward(sold[count + i], pace * observation.seconds()));
 
     double seconds = pace * (observation.seconds() + observation.ageSeconds());
-    boolean floorWaits = claims.stream().anyMatch(ShareBounds::awaitsIdleFloor);
-    double[] bearable = each(i -> claims.get(i).bearable(seconds, copies[i], floorWaits));
-    least = each(i -> Math.max(bearable[i], claims.get(i).rule.floor()));
+    boolean floorWaits = bounds.stream().anyMatch(ShareBounds::awaitsIdleFloor);
+    double[] bearable = each(i -> bounds.get(i).bearable(seconds, copies[i], floorWaits));
+    least = each(i -> Math.max(bearable[i], bounds.get(i).rule.floor()));
     // If floors ask for more than donors can bear in one step, the floors wait.
     cutToWhole(least, i -> bearable[i]);
-    cutToWhole(least, i -> claims.get(i).granted());
-    most = each(i -> Math.max(least[i], claims.get(i).most(copies[i])));
+    cutToWhole(least, i -> bounds.get(i).granted());
+    most = each(i -> Math.max(least[i], bounds.get(i).most(copies[i])));
 
     shares =
-        each(i -> Math.max(least[i], Math.min(ideal[i], claims.get(i).reach(pace) + copies[i])));
+        each(i -> Math.max(least[i], Math.min(ideal[i], bounds.get(i).reach(pace) + copies[i])));
     cutToWhole(shares, i -> least[i]);
     // Space that is not about to be filled goes to who will want it, and then to all alike.
     fillToWhole(shares, i -> ideal[i]);
-    fillToWhole(shares, i -> claims.get(i).rule.ceiling());
+    fillToWhole(shares, i -> bounds.get(i).rule.ceiling());
     fillToWhole(ideal, i -> shares[i]);
 
-    costs = each(i -> claims.get(i).missCost());
+    costs = each(i -> bounds.get(i).missCost());
+    insureDonors();
     dearest = Arrays.stream(costs).max().orElse(0) + Double.MIN_NORMAL;
   }
 
   Share share(int backend) {
-    ShareBounds claim = claims.get(backend);
+    ShareBounds its = bounds.get(backend);
     int all = Split.millionths(shares[backend]);
     var terms =
         new Terms(
@@ -76,16 +77,36 @@ final class ShareSolver {
     return new Share(
         all,
         Math.min(all, Split.millionths(copies[backend])),
-        claim.pooled,
-        claim.isWorthPrefetching(price),
+        its.pooled,
+        its.isWorthPrefetching(price),
         terms);
   }
 
   /** Returns the cost of a backend's miss, over that of the fleet's mean miss. */
   double costOverMean(int backend) {
-    double misses = claims.stream().mapToDouble(ShareBounds::fetchesPerSecond).sum();
-    double harm = Arrays.stream(each(i -> costs[i] * claims.get(i).fetchesPerSecond())).sum();
-    return harm > 0 ? costs[backend] * misses / harm : 1;
+    double mean = meanCost(IntStream.range(0, costs.length).toArray());
+    return mean > 0 ? costs[backend] / mean : 1;
+  }
+
+  /**
+   * Gives one cost to all the backends that have never shown what their misses cost. Any of them
+   * may be next, so they divide what the others leave as one shared cache would.
+   */
+  private void insureDonors() {
+    int[] donors =
+        IntStream.range(0, costs.length).filter(i -> bounds.get(i).isUnprovenDonor()).toArray();
+    double mean = meanCost(donors);
+    Arrays.stream(donors).forEach(i -> costs[i] = mean);
+  }
+
+  private double meanCost(int[] backends) {
+    double misses = 0;
+    double harm = 0;
+    for (int i : backends) {
+      misses += bounds.get(i).fetchesPerSecond();
+      harm += costs[i] * bounds.get(i).fetchesPerSecond();
+    }
+    return misses > 0 ? harm / misses : 0;
   }
 
   private float relative(double cost) {
@@ -111,6 +132,6 @@ final class ShareSolver {
   }
 
   private double[] each(IntToDoubleFunction value) {
-    return IntStream.range(0, claims.size()).mapToDouble(value).toArray();
+    return IntStream.range(0, bounds.size()).mapToDouble(value).toArray();
   }
 }

@@ -48,19 +48,19 @@ public final class TailBlame implements Allocator {
     }
     FleetForecast outlook =
         fleet.learn(observation, split.names(), current.fetchBudgets().keySet());
-    List<ShareBounds> claims = new ArrayList<>();
+    List<ShareBounds> bounds = new ArrayList<>();
     for (String name : split.names()) {
       Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);
-      var claim =
+      var its =
           new ShareBounds(
               fleet.of(name), settings.rule(name), settings.mayPool(name), share, outlook);
-      claim.foresee(observation.seconds());
-      claims.add(claim);
+      its.foresee(observation.seconds());
+      bounds.add(its);
     }
-    var sale = new ShareSolver(claims, observation);
-    Allocation sold = split.allocation(Mode.LENDING, sale::share);
+    var solver = new ShareSolver(bounds, observation);
+    Allocation sold = split.allocation(Mode.LENDING, solver::share);
     Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
-    return explain(split, claims, sale, current, next);
+    return explain(split, bounds, solver, current, next);
   }
 
   @Override
@@ -89,8 +89,8 @@ public final class TailBlame implements Allocator {
 
   private static Decision explain(
       Split split,
-      List<ShareBounds> claims,
-      ShareSolver sale,
+      List<ShareBounds> bounds,
+      ShareSolver solver,
       Allocation current,
       Allocation next) {
     List<Decision.Move> moves = new ArrayList<>();
@@ -100,13 +100,13 @@ public final class TailBlame implements Allocator {
       String name = split.names().get(i);
       int from = Split.millionths(current, name);
       int to = Split.millionths(next, name);
-      if (from != to || claims.get(i).isBeyondHelp()) {
+      if (from != to || bounds.get(i).isBeyondHelp()) {
         String reason =
-            claims.get(i).reason(Split.part(from), Split.part(to), sale.costOverMean(i));
+            bounds.get(i).reason(Split.part(from), Split.part(to), solver.costOverMean(i));
         moves.add(new Decision.Move(name, from, to, reason));
       }
-      ideal.put(name, Split.millionths(sale.ideal[i]));
-      cuts.put(name, claims.get(i).cutAtTwiceTheSpace());
+      ideal.put(name, Split.millionths(solver.ideal[i]));
+      cuts.put(name, bounds.get(i).cutAtTwiceTheSpace());
     }
     return new Decision(next, moves, ideal, cuts);
   }

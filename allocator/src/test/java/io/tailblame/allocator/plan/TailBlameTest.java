@@ -91,6 +91,18 @@ class TailBlameTest {
   }
 
   @Test
+  void backendsThatHaveNeverBeenSlowCompeteAsInOneSharedCache() {
+    fleet.backend("ads").incurable = 0.6;
+    fleet.backend("media").medianNanos = 2 * MS;
+    fleet.run(60).backend("reviews").slowdown = 5;
+    fleet.run(30);
+
+    assertThat(fleet.terms("ads").missCost())
+        .isEqualTo(fleet.terms("media").missCost())
+        .isLessThan(fleet.terms("reviews").missCost());
+  }
+
+  @Test
   void holdsHeadroomForAPastOffender() {
     fleet.run(60).backend("reviews").slowdown = 5;
     fleet.run(60).backend("reviews").slowdown = 1;
