@@ -192,41 +192,17 @@ public final class Fetcher {
       sent.add(batch);
     }
     batch.send(running);
-    homes.sent(batch.keys(), batch.beganNanos);
-  }
-
-  /** Returns whether someone still waits for a fetch sent by then, with no budget in force. */
-  public synchronized boolean isRunningLong(Key key, long sentNanos) {
-    Flight flight = flights.get(key);
-    return flight != null
-        && flight.stage == Stage.SENT
-        && flight.sentNanos <= sentNanos
-        && !limiter.isOn()
-        && flight.waiters.stream().noneMatch(Waiter::isSecondTry)
-        && flight.stillWanted(clock.nanos());
-  }
-
-  /** Gives a flight's waiters an answer that came by another way. Returns whether any took it. */
-  public synchronized boolean offer(Key key, Evidenced answer, Dispatch dispatch) {
-    Flight flight = flights.get(key);
-    return flight != null && hand(flight, answer, clock.nanos() - flight.sentNanos, dispatch);
-  }
-
-  private static boolean hand(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
-    List<Waiter> waiters = flight.waiters;
-    int before = waiters.size();
-    for (int i = before - 1; i >= 0; i--) {
-      if (answer.evidenceNanos() >= waiters.get(i).oldestNanos) {
-        dispatch.answer(waiters.remove(i), answer, tookNanos);
-      }
-    }
-    return waiters.size() < before;
   }
 
   /** Gives the answer to each waiter for which it is fresh enough, and fetches for the rest. */
   synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
     noteAnswer(tookNanos);
-    hand(flight, answer, tookNanos, dispatch);
+    List<Waiter> waiters = flight.waiters;
+    for (int i = waiters.size() - 1; i >= 0; i--) {
+      if (answer.evidenceNanos() >= waiters.get(i).oldestNanos) {
+        dispatch.answer(waiters.remove(i), answer, tookNanos);
+      }
+    }
     endFetch(flight, dispatch);
     refetchIfIdle(dispatch);
   }

@@ -2,7 +2,6 @@ package io.tailblame.internal.fetch;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.store.Tier;
-import java.util.List;
 
 /** What a {@link Fetcher} knows of the pool. Any thread may call it. */
 public interface KeyHomes {
@@ -10,8 +9,5 @@ public interface KeyHomes {
   Tier tierOf(Key key);
 
   /** Notes that the backend's answer has been stored here. Called with no lock held. */
-  void fetched(Key key, int sizeBytes, long tookNanos);
-
-  /** Notes that a batch has gone to the backend. Called with no lock held. */
-  void sent(List<Key> keys, long sentNanos);
+  void fetched(Key key, int sizeBytes);
 }

@@ -107,7 +107,7 @@ final class SourceBatch implements Batch {
               flight.key, arrival, validForNanos, fetcher.homes.tierOf(flight.key));
       Dispatch dispatch = dispatch();
       fetcher.fetched(flight, answer, tookNanos, dispatch);
-      fetcher.homes.fetched(flight.key, value.sizeBytes(), tookNanos);
+      fetcher.homes.fetched(flight.key, value.sizeBytes());
       finish(dispatch);
     }
   }

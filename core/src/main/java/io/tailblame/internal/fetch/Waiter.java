@@ -24,11 +24,6 @@ public abstract class Waiter {
     return expiresNanos > nowNanos;
   }
 
-  /** Returns whether another fetch is already under way for it. */
-  public boolean isSecondTry() {
-    return false;
-  }
-
   /** Returns whether it may only be asking again for what an earlier waiter asked. */
   public boolean repeats(Waiter earlier) {
     return false;

@@ -132,11 +132,6 @@ final class PeerServer {
       this.index = index;
     }
 
-    @Override
-    public boolean isSecondTry() {
-      return request.kind() == MessageKind.SECOND_ASK;
-    }
-
     /** A peer asks again after two fifths of the deadline. Anything much sooner is a new page. */
     @Override
     public boolean repeats(Waiter earlier) {

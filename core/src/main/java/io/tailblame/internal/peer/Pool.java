@@ -214,19 +214,6 @@ public final class Pool {
     advance(nowNanos, dispatch);
   }
 
-  /** Has a peer try those of a batch's fetches that are still running after a delay. */
-  void hedge(PooledBackend backend, List<Key> keys, long sentNanos, long delayNanos) {
-    Work work =
-        (nowNanos, dispatch) -> {
-          for (Key key : keys) {
-            if (backend.fetcher().isRunningLong(key, sentNanos) && backend.hedger.take()) {
-              client.askSecond(backend.hedger.secondTry(key, sentNanos), nowNanos);
-            }
-          }
-        };
-    scheduler.schedule(delayNanos, () -> owned(work));
-  }
-
   private void watch() {
     owned(client::watch);
   }

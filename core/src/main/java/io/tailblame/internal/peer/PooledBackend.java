@@ -10,7 +10,6 @@ import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
-import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 public final class PooledBackend implements KeyHomes {
   /** With a feed, an entry that is not renewed has changed, so there is little reason to wait. */
   private static final long CHANGED_REFRESH_AGE_NANOS = MILLISECONDS.toNanos(250);
-
-  /** On trial, and so off: run with -Dtailblame.hedging=true. See journal/hedging.md. */
-  private static final boolean HEDGING = Boolean.getBoolean("tailblame.hedging");
 
   public final Freshness freshness;
   public final BackendRecorder recorder;
@@ -33,7 +29,6 @@ public final class PooledBackend implements KeyHomes {
   final boolean hasFeed;
   final RetryGate retries = new RetryGate();
   final Redundancy redundancy;
-  final Hedger hedger = new Hedger(this);
 
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
@@ -75,19 +70,7 @@ public final class PooledBackend implements KeyHomes {
   }
 
   @Override
-  public void sent(List<Key> keys, long sentNanos) {
-    Pool current = pool;
-    long delayNanos = current != null && HEDGING ? hedger.delayNanos() : 0;
-    if (current != null && delayNanos > 0) {
-      current.hedge(this, keys, sentNanos, delayNanos);
-    }
-  }
-
-  @Override
-  public void fetched(Key key, int sizeBytes, long tookNanos) {
-    if (HEDGING) {
-      hedger.answered(tookNanos);
-    }
+  public void fetched(Key key, int sizeBytes) {
     Pool current = pool;
     if (current != null && hasFeed) {
       current.fetched(this, key, sizeBytes);
