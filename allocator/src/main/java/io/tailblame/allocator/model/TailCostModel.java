@@ -11,9 +11,9 @@ import java.util.List;
  * <p>Space fills slowly, so it has to be in place before it is needed. The harm is therefore a mean
  * over the states that the backend may be in while the space lasts: each a slowdown and a rate of
  * lookups. In each state, fetches do harm if they are more than the backend can serve, or if they
- * are just slow. Overload is a breach, but with a {@code FetchBudgetController} only the excess
- * makes slow pages. The present state counts for more when the cache turns over quickly, and when
- * the spell has already lasted long.
+ * are just slow. Overload is a breach, but with a fetch budget only the excess makes slow pages.
+ * The present state counts for more when the cache turns over quickly, and when the spell has
+ * already lasted long.
  *
  * <p>Two terms need no model, and cover what it gets wrong: the backend's present blame, and the
  * mean wait, which settles what nothing else does.

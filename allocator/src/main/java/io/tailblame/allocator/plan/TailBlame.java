@@ -15,11 +15,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code tail-blame} policy: space goes where it removes the most harm to the tail.
  *
- * <p>Each step has three parts. It learns about each backend ({@code BackendModel}). It works out
- * the {@code TailCostModel} of one more miss there, and the bounds that the backend's space must
- * keep to ({@link ShareBounds}). And it sets those out as terms ({@link ShareSolver}). Each
- * server's store then keeps the entries that save the most harm for each byte, so it is the store
- * that picks the donors.
+ * <p>Each step has three parts. {@link FleetModel} learns about each backend. {@link ShareBounds}
+ * works out the cost of one more miss there, and the bounds that its space must keep to. {@link
+ * ShareSolver} sets those out as terms. Each server's store then keeps the entries that save the
+ * most cost for each byte, so it is the store that picks the donors.
  */
 public final class TailBlame implements Allocator {
   /** If no share would move by this much, it is not worth a new policy on every server's disk. */
