@@ -115,6 +115,7 @@ class ProcessSettingsTest {
     command.addAll(List.of("-Djdk.net.hosts.file=" + hosts, "-Dsun.net.inetaddr.ttl=1"));
     command.addAll(java.subList(1, java.size()));
     command.addAll(List.of("server", file.toString(), "--id", "s", "--listen", "" + server.port()));
+    command.addAll(List.of("--shared-memory", "off"));
     server.start(command);
   }
 }

@@ -136,7 +136,8 @@ class TwoFleetsTest {
   }
 
   private Running server(String fleet, String fields, int peerPort) throws IOException {
-    return start(new ServerCommand(), fleet, fields, "--peer-listen " + peerPort, 0);
+    return start(
+        new ServerCommand(), fleet, fields, "--shared-memory off --peer-listen " + peerPort, 0);
   }
 
   private RawClient client(Running server) throws IOException {
