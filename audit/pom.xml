@@ -11,9 +11,20 @@
   </parent>
 
   <artifactId>tailblame-audit</artifactId>
-  <description>A check of the promises from outside. It depends on no other module.</description>
+  <description>A check of the promises from outside. Only the app that it starts uses the product.</description>
 
   <dependencies>
+    <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-server</artifactId>
+      <version>${project.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.micrometer</groupId>
+      <artifactId>micrometer-registry-prometheus</artifactId>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>redis.clients</groupId>
       <artifactId>jedis</artifactId>

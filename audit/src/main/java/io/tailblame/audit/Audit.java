@@ -11,6 +11,7 @@ import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Page;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -39,6 +40,18 @@ public final class Audit implements Callable<Integer> {
     ON,
     OFF
   }
+
+  /** The parts of a run, in their order. */
+  enum Part {
+    FAULTS,
+    DEPLOYS,
+    HUBS,
+    EPISODES,
+    OMISSIONS
+  }
+
+  @Option(names = "--parts", split = ",", description = "Some of ${COMPLETION-CANDIDATES}.")
+  List<Part> parts = List.of(Part.values());
 
   @Option(names = "--seed", description = "Picks the keys and the faults.")
   long seed = 1;
@@ -112,36 +125,41 @@ public final class Audit implements Callable<Integer> {
     if (tls) {
       Certificates.make(root);
     }
-    var fleet = new Fleet(root, pool == Pool.ON, tls, history, verdict);
+    var fleet = new Fleet(root, pool == Pool.ON, tls, upgradeFrom != null, history, verdict);
     fleet.start(release);
     var load = new Load(fleet, history);
-    load.start(seeds.split(), readers);
-    if (upgradeFrom == null) {
-      Faults.run(fleet, history, seeds.split(), seconds, pauseRedis);
-    } else {
-      Upgrade.run(fleet, release, history, seeds.split(), seconds);
+    if (parts.contains(Part.FAULTS) || upgradeFrom != null) {
+      load.start(seeds.split(), readers);
+      if (upgradeFrom == null) {
+        Faults.run(fleet, history, seeds.split(), seconds, pauseRedis);
+      } else {
+        Upgrade.run(fleet, release, history, seeds.split(), seconds);
+      }
+      settle(fleet, load, history, "the faults");
     }
-    settle(fleet, load, history, "the faults");
-    load.start(seeds.split(), readers);
-    SecretChange.run(fleet, history, seeds.split());
-    fleet.leaks.forgetPooled();
-    Faults.blackout(fleet, history, seeds.split());
-    Jam.run(fleet, history, verdict, seeds.split());
-    load.ease();
-    Overload.run(fleet, history, seeds.split());
-    settle(fleet, load, history, "the overloads");
-    Interruptions.run(fleet, history, seeds.split());
-    Herds.run(fleet, history, seeds.split());
-    load.startReading(seeds.split(), readers);
-    Jam.halfMended(fleet, history, seeds.split());
-    load.ease();
-    Fences.run(fleet, history);
-    load.stop();
-    Slowdowns.run(fleet, history, seeds.split());
-    Strangers.run(fleet, history);
+    if (parts.contains(Part.DEPLOYS)) {
+      Deploys.run(fleet, load, history, seeds.split());
+    }
+    if (parts.contains(Part.HUBS) && fleet.pool) {
+      load.start(seeds.split(), readers);
+      load.ease();
+      Hubs.run(fleet, history, seeds.split());
+      settle(fleet, load, history, "the hubs");
+    }
+    if (parts.contains(Part.EPISODES)) {
+      episodes(fleet, load, history, verdict, seeds);
+    }
+    for (Server server : fleet.servers) {
+      Omissions.checkNoneFound(server.child(), verdict);
+    }
+    if (parts.contains(Part.OMISSIONS)) {
+      load.startReading(seeds.split(), readers);
+      load.ease();
+      Omissions.run(fleet, load, history, verdict, seeds.split());
+      load.stop();
+    }
     for (Child child : fleet.product()) {
-      child.end("TERM");
-      fleet.leaks.inFiles(child.directory);
+      fleet.retire(child);
     }
     fleet.redis.end("KILL");
     fleet.postgres.child.end("QUIT");
@@ -155,8 +173,10 @@ public final class Audit implements Callable<Integer> {
     HerdJudge.judge(history, verdict);
     summarise(history);
     System.out.printf(
-        "this process stalled for %.0f ms at most, from %.0f%n",
-        load.longestStallMs, load.longestStallFrom);
+        "this process stalled for %.0f ms at most, from %.0f; the machine's load is %.1f%n",
+        load.longestStallMs,
+        load.longestStallFrom,
+        ManagementFactory.getOperatingSystemMXBean().getSystemLoadAverage());
     verdict.print(System.out);
     if (upgradeFrom != null) {
       var old = new Verdict();
@@ -177,13 +197,35 @@ public final class Audit implements Callable<Integer> {
     return 0;
   }
 
+  private void episodes(
+      Fleet fleet, Load load, History history, Verdict verdict, SplittableRandom seeds)
+      throws Exception {
+    load.start(seeds.split(), readers);
+    SecretChange.run(fleet, history, seeds.split());
+    fleet.leaks.forgetPooled();
+    Faults.blackout(fleet, history, seeds.split());
+    Jam.run(fleet, history, verdict, seeds.split());
+    load.ease();
+    Overload.run(fleet, history, seeds.split());
+    settle(fleet, load, history, "the overloads");
+    Interruptions.run(fleet, history, seeds.split());
+    Herds.run(fleet, history, seeds.split());
+    load.startReading(seeds.split(), readers);
+    Jam.halfMended(fleet, history, seeds.split());
+    load.ease();
+    Fences.run(fleet, history);
+    load.stop();
+    Slowdowns.run(fleet, history, seeds.split());
+    Strangers.run(fleet, history);
+  }
+
   /** Stops the load, and sees what the faults so far have left behind. */
   private static void settle(Fleet fleet, Load load, History history, String after)
       throws Exception {
     Threads.sleep(CALM_MS);
     load.stop();
     new ReadBack(fleet, history).run(after);
-    fleet.leaks.checkPooled();
+    fleet.checkPooled(fleet.servers);
   }
 
   private static void summarise(History history) {

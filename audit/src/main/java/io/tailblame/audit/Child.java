@@ -50,6 +50,15 @@ final class Child {
     builder.environment().putAll(environment);
   }
 
+  String id() {
+    return builder.command().get(builder.command().indexOf("--id") + 1);
+  }
+
+  /** Makes its next process a stranger to the fleet, at the same addresses. */
+  void takeNewId() {
+    builder.command().set(builder.command().indexOf("--id") + 1, name + "-" + starts());
+  }
+
   /** Takes effect at the next start. */
   void use(Release release) {
     builder.command().set(0, release.launcher());
@@ -72,8 +81,12 @@ final class Child {
   }
 
   void awaitAnswer() throws IOException {
+    await(answers);
+  }
+
+  void await(BooleanSupplier condition) throws IOException {
     double giveUp = History.now() + PATIENCE_S * 1000;
-    while (!answers.getAsBoolean()) {
+    while (!condition.getAsBoolean()) {
       if (!process().isAlive() || History.now() > giveUp) {
         throw new IOException(name + " does not answer; see " + directory);
       }

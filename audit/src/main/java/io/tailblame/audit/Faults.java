@@ -70,7 +70,7 @@ final class Faults {
     Child child = server.child();
     String name = child.name;
     double millis = striker.length();
-    switch (striker.random.nextInt(10)) {
+    switch (striker.random.nextInt(13)) {
       case 0 -> striker.end(child, "KILL", Effect.SERVER_DOWN, millis);
       case 1 -> striker.end(child, "TERM", Effect.SERVER_DOWN, millis);
       case 2 -> {
@@ -89,6 +89,11 @@ final class Faults {
       case 8 -> {
         Effect effect = Fleet.refreshes(child) ? Effect.REFRESH_OFF : Effect.REFRESH_ON;
         striker.hold(name, "file edited", effect, 1500, () -> Fleet.toggleRefresh(child), () -> {});
+      }
+      case 9, 10, 11 -> {
+        Restart how = striker.pick(List.of(Restart.values()));
+        striker.hold(
+            name, how.name(), Effect.SERVER_DOWN, millis, () -> how.stop(child), child::restart);
       }
       default -> striker.cut(name, "controllers", server.controllers(), Effect.UNHEARD, millis);
     }

@@ -32,16 +32,28 @@ import redis.clients.jedis.util.SafeEncoder;
  * cut.
  */
 final class Fleet {
+  static final String NAME = "fleet: audit\n";
+
   private static final int SERVERS = 4;
 
   record Server(
       Child child,
+      boolean embedded,
       int port,
       HttpPort http,
       long capacityBytes,
       Link peers,
       List<Link> controllers,
-      List<Link> relays) {}
+      List<Link> relays) {
+    /** Waits as a deploy would. An embedded server cannot say, so it is given a while. */
+    void awaitReady() throws IOException {
+      if (embedded) {
+        Threads.sleep(PageJudge.RECOVERY_MS);
+      } else {
+        child.await(() -> !http.get("/ready").isEmpty());
+      }
+    }
+  }
 
   record Controller(Child child, int port, HttpPort http) {}
 
@@ -54,6 +66,10 @@ final class Fleet {
   final Postgres postgres;
   final Leaks leaks;
   final boolean pool;
+
+  /** Whether it starts on a release that has neither embedded servers nor a name for the fleet. */
+  final boolean upgrading;
+
   final Access oldAccess;
   final Access newAccess;
 
@@ -67,11 +83,13 @@ final class Fleet {
   private volatile Access given;
 
   /** Below any ephemeral range, so that no connection takes a dead process's port. */
-  private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 40;
+  private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 80;
 
-  Fleet(Path root, boolean pool, boolean tls, History history, Verdict verdict) throws IOException {
+  Fleet(Path root, boolean pool, boolean tls, boolean upgrading, History history, Verdict verdict)
+      throws IOException {
     this.root = root;
     this.pool = pool;
+    this.upgrading = upgrading;
     this.verdict = verdict;
     oldAccess = new Access(UUID.randomUUID().toString(), tls);
     newAccess = new Access(UUID.randomUUID().toString(), tls);
@@ -103,7 +121,7 @@ final class Fleet {
     postgres = new Postgres(root.resolve("postgres"), freePort(), verdict);
   }
 
-  void start(Release release) throws IOException, InterruptedException {
+  void start(Release release) throws Exception {
     redis.restart();
     postgres.start(backendPassword);
     for (int i = 0; i < 2; i++) {
@@ -111,7 +129,7 @@ final class Fleet {
       var http = new HttpPort(freePort(), () -> given);
       String flags = "--listen " + port + " --http " + http.port();
       String file = file(List.of(), List.of());
-      Child child = newChild("controller", "controller-" + i, file, flags, http::answers);
+      Child child = newChild(role("controller"), "controller-" + i, file, flags, http::answers);
       controllers.add(new Controller(child, port, http));
     }
     for (int i = 0; i < 2; i++) {
@@ -120,18 +138,43 @@ final class Fleet {
       String flags = "--listen " + port + " --http " + http.port();
       String file = file(List.of(), List.of(new Link("relay-" + i, port, leaks::onLink)));
       relays.add(
-          new Relay(newChild("relay", "relay-" + i, file, flags, http::answers), port, http));
+          new Relay(newChild(role("relay"), "relay-" + i, file, flags, http::answers), port, http));
     }
     for (int i = 0; i < SERVERS; i++) {
-      servers.add(newServer("server-" + i, 8 + 2L * i, file -> file, () -> given));
+      servers.add(newMember(i));
+    }
+    if (upgrading) {
+      product().forEach(child -> child.use(release));
     }
     for (Child child : product()) {
-      child.use(release);
       child.start();
     }
     for (Child child : product()) {
       child.awaitAnswer();
     }
+    Threads.forEach(upgrading ? List.of() : servers, Server::awaitReady).run();
+  }
+
+  /** Every other one is embedded in an app, whose own ports need no TLS. */
+  Server newMember(int index) throws IOException {
+    boolean embedded = index % 2 == 1 && !upgrading;
+    Supplier<Access> access = embedded ? () -> new Access("none", false) : () -> given;
+    long capacityMb = 8 + 2L * (index % SERVERS);
+    return newServer("server-" + index, embedded, capacityMb, file -> file, access);
+  }
+
+  /** Stops a process for good, and looks through what it leaves. */
+  void retire(Child child) throws IOException, InterruptedException {
+    child.end("TERM");
+    leaks.inFiles(child.directory);
+  }
+
+  List<Server> sidecars() {
+    return servers.stream().filter(server -> !server.embedded()).toList();
+  }
+
+  void checkPooled(List<Server> among) {
+    leaks.checkPooled(among.stream().map(server -> server.child().name).toList());
   }
 
   /** Starts a server that is no part of the fleet, on a changed copy of its file. */
@@ -139,13 +182,17 @@ final class Fleet {
     String seeds = addresses(servers.stream().map(Server::peers).toList());
     UnaryOperator<String> seeded =
         file -> change.apply("cells: {default: [" + seeds + "]}\n" + file);
-    Server visitor = newServer(name, 8, seeded, () -> access);
+    Server visitor = newServer(name, false, 8, seeded, () -> access);
     visitor.child().restart();
     return visitor;
   }
 
   private Server newServer(
-      String name, long capacityMb, UnaryOperator<String> change, Supplier<Access> access)
+      String name,
+      boolean embedded,
+      long capacityMb,
+      UnaryOperator<String> change,
+      Supplier<Access> access)
       throws IOException {
     int port = freePort();
     int peerPort = freePort();
@@ -161,11 +208,18 @@ final class Fleet {
       toRelays.add(new Link(name + " to " + relay.child().name, relay.port(), leaks::onLink));
     }
     String flags =
-        "--listen %d --http %d --peer-listen %d --advertise %s --state state --threads 2 --capacity %dMB"
-            .formatted(port, http.port(), peerPort, peers.address(), capacityMb);
+        "--listen %d --http %d --peer-listen %d --advertise %s --state state "
+                .formatted(port, http.port(), peerPort, peers.address())
+            + (embedded ? "--capacity-mb %d" : "--threads 2 --capacity %dMB").formatted(capacityMb);
     String file = change.apply(file(toControllers, toRelays));
-    Child child = newChild("server", name, file, flags, () -> Client.answers(port, access, "INFO"));
-    return new Server(child, port, http, capacityMb << 20, peers, toControllers, toRelays);
+    List<String> command = embedded ? Release.current().app() : role("server");
+    Child child = newChild(command, name, file, flags, () -> Client.answers(port, access, "INFO"));
+    return new Server(
+        child, embedded, port, http, capacityMb << 20, peers, toControllers, toRelays);
+  }
+
+  private static List<String> role(String role) {
+    return List.of(Release.current().launcher(), role);
   }
 
   void giveNewSecret() {
@@ -187,7 +241,7 @@ final class Fleet {
 
   List<HttpPort> httpPorts() {
     return Stream.of(
-            servers.stream().map(Server::http),
+            sidecars().stream().map(Server::http),
             relays.stream().map(Relay::http),
             controllers.stream().map(Controller::http))
         .flatMap(ports -> ports)
@@ -266,12 +320,13 @@ final class Fleet {
         StandardCopyOption.ATOMIC_MOVE);
   }
 
-  private Child newChild(String role, String id, String file, String flags, BooleanSupplier answers)
+  private Child newChild(
+      List<String> program, String id, String file, String flags, BooleanSupplier answers)
       throws IOException {
     Path directory = Files.createDirectories(root.resolve(id));
     Files.writeString(directory.resolve("fleet.yaml"), file);
-    var command =
-        List.of("tailblame %s fleet.yaml --id %s %s".formatted(role, id, flags).split(" "));
+    List<String> command = new ArrayList<>(program);
+    command.addAll(List.of("fleet.yaml --id %s %s".formatted(id, flags).split(" ")));
     var environment =
         Map.of(
             "AUDIT_SECRET",
@@ -280,15 +335,14 @@ final class Fleet {
             newAccess.secret(),
             "AUDIT_PASSWORD",
             backendPassword);
-    var child = new Child(directory, command, environment, answers, verdict);
-    child.use(Release.current());
-    return child;
+    return new Child(directory, command, environment, answers, verdict);
   }
 
   private String file(List<Link> toControllers, List<Link> toRelays) throws IOException {
     try (var template = Objects.requireNonNull(Fleet.class.getResourceAsStream("fleet.yaml"))) {
       String file =
           new String(template.readAllBytes(), StandardCharsets.UTF_8)
+              .replace("@fleet\n", upgrading ? "" : NAME)
               .replace("@secret", given.equals(oldAccess) ? "AUDIT_SECRET" : "AUDIT_NEW_SECRET")
               .replace("@tls\n", given.tls() ? Certificates.setting(Certificates.FLEET) : "")
               .replace("@pool", Boolean.toString(pool))

@@ -2,6 +2,7 @@ package io.tailblame.audit;
 
 import java.util.AbstractList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,9 @@ final class History {
   final Collection<Fault> faults = new ConcurrentLinkedQueue<>();
   final Collection<Reread> rereads = new ConcurrentLinkedQueue<>();
   final Collection<Reread> revivals = new ConcurrentLinkedQueue<>();
+  final Collection<Reread> handovers = new ConcurrentLinkedQueue<>();
+  final Collection<Attachment> attachments = new ConcurrentLinkedQueue<>();
+  final Collection<Traffic> traffic = new ConcurrentLinkedQueue<>();
   final Collection<Herd> herds = new ConcurrentLinkedQueue<>();
   final Collection<Pileup> pileups = new ConcurrentLinkedQueue<>();
   final Collection<Fence> fences = new ConcurrentLinkedQueue<>();
@@ -166,6 +170,16 @@ final class History {
       long fetched,
       long expired) {}
 
+  /** How many entries of one backend a server had from its last process. */
+  record Attachment(String server, Restart restart, double at, long entries) {}
+
+  /** The bytes that each server's peer port carried in a second, in a large and busy cell. */
+  record Traffic(double at, List<Long> bytes) {
+    long most() {
+      return Collections.max(bytes);
+    }
+  }
+
   /** Whether a client or a server was given something, and whether it should have been. */
   record Admission(String who, String to, boolean welcome, boolean admitted) {}
 
@@ -190,6 +204,8 @@ final class History {
     SURGE,
     /** The target backend cannot answer in time. */
     BACKEND_DOWN,
+    /** The target backend's feed omits changes, and has yet to be caught. */
+    FEED_OMITS,
     /** The target was the leading controller, and the other is well. */
     LEADER_DOWN,
     /** From its end, the target server must fetch nothing that nobody asked for. */

@@ -55,6 +55,7 @@ final class HttpService {
   volatile double keysPerSecond = Double.POSITIVE_INFINITY;
   volatile Manner manner = Manner.WELL;
   volatile boolean feedSilent;
+  volatile boolean omitting;
 
   /** The names of the processes to which the feed is silent. */
   final Set<String> unanswered = ConcurrentHashMap.newKeySet();
@@ -92,7 +93,9 @@ final class HttpService {
 
   synchronized void write(Key key, int version) {
     versions.set(key.rank(), version);
-    changes.add(key.rank());
+    if (!omitting) {
+      changes.add(key.rank());
+    }
   }
 
   synchronized void announce(IntStream ranks) {

@@ -70,13 +70,13 @@ final class Leaks {
     }
   }
 
-  /** Shows that every server was really pooling, and that the taps can see a value. */
-  void checkPooled() {
+  /** Shows that those servers were really pooling, and that the taps can see a value. */
+  void checkPooled(List<String> servers) {
     for (Backend backend : Backend.STEADY.stream().filter(pooled::contains).toList()) {
-      seenByServer.forEach(
-          (server, seen) ->
-              verdict.check(
-                  Promise.POOLED, seen.contains(backend), () -> backend + " at " + server));
+      for (String server : servers.stream().filter(seenByServer::containsKey).toList()) {
+        boolean seen = seenByServer.getOrDefault(server, Set.of()).contains(backend);
+        verdict.check(Promise.POOLED, seen, () -> backend + " at " + server);
+      }
     }
   }
 

@@ -9,6 +9,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -25,6 +26,7 @@ final class Link {
   final String name;
 
   private final ServerSocket listener;
+  private final LongAdder bytes = new LongAdder();
   private final AtomicInteger opened = new AtomicInteger();
   private final AtomicInteger closed = new AtomicInteger();
 
@@ -55,6 +57,11 @@ final class Link {
     return "127.0.0.1:" + listener.getLocalPort();
   }
 
+  /** How many it has carried, both ways. */
+  long bytes() {
+    return bytes.sum();
+  }
+
   /** How many connections go through it now. */
   int open() {
     return opened.get() - closed.get();
@@ -79,6 +86,7 @@ final class Link {
           return;
         }
         to.getOutputStream().write(buffer, 0, length);
+        bytes.add(length);
         tap.accept(new String(buffer, 0, length, ISO_8859_1));
       }
     } catch (IOException expected) {

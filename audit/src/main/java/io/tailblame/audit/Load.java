@@ -76,6 +76,11 @@ final class Load {
     tasks.forEach(task -> threads.add(Threads.start(task::run)));
   }
 
+  /** Makes one more write, whether or not the load is running. */
+  void write(Key key) {
+    writers.get(Backend.STEADY.indexOf(key.backend())).write(key);
+  }
+
   /** Reads at about a quarter of the rate from now on, to leave the machine room for other load. */
   void ease() {
     longestRestMs = 100;

@@ -36,9 +36,9 @@ final class Overload {
   static void run(Fleet fleet, History history, SplittableRandom random) throws Exception {
     var overload = new Overload(fleet, history, random);
     makeRoom();
-    overload.surge(overload.striker.pick(fleet.servers));
+    overload.surge(overload.striker.pick(fleet.sidecars()));
     makeRoom();
-    overload.largeValues(overload.striker.pick(fleet.servers));
+    overload.largeValues(overload.striker.pick(fleet.sidecars()));
   }
 
   /** Lets the last fault's excuse run out, and empties this process's heap for a burst. */

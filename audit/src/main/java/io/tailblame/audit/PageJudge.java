@@ -118,7 +118,9 @@ final class PageJudge {
     }
     double readAt = page.arrived() - page.sent() <= DEADLINE_MS ? page.arrived() : page.sent();
     int oldest = count(key, Write::acknowledged, readAt - STALE_MS);
-    verdict.check(Promise.FRESH, couldBe(answer, oldest, newest), evidence);
+    if (!hit(key.backend().host(), Set.of(Effect.FEED_OMITS), readAt - STALE_MS, readAt)) {
+      verdict.check(Promise.FRESH, couldBe(answer, oldest, newest), evidence);
+    }
 
     boolean current = couldBe(answer, count(key, Write::acknowledged, page.sent()), newest);
     switch (page.read()) {

@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 
 import io.tailblame.audit.History.Admission;
+import io.tailblame.audit.History.Attachment;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.History.Fence;
@@ -13,6 +14,7 @@ import io.tailblame.audit.History.Footprint;
 import io.tailblame.audit.History.Info;
 import io.tailblame.audit.History.Relink;
 import io.tailblame.audit.History.Reread;
+import io.tailblame.audit.History.Traffic;
 import io.tailblame.audit.History.Use;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,6 +47,9 @@ final class ServerJudge {
     history.infos.forEach(judge::capacity);
     history.rereads.forEach(reread -> judge.feed(Promise.FEEDS_RETURN, reread));
     history.revivals.forEach(reread -> judge.feed(Promise.ENTRIES_KEPT, reread));
+    history.handovers.forEach(judge::handover);
+    history.attachments.forEach(judge::attachment);
+    judge.hub();
     history.admissions.forEach(judge::admission);
     history.relinks.forEach(judge::relink);
     history.fences.forEach(judge::fence);
@@ -91,6 +96,24 @@ final class ServerJudge {
     long missed = Math.max(reread.held() - reread.hits(), reread.expired());
     verdict.check(
         promise, Math.max(missed, reread.fetched()) <= reread.keys() / 10, reread::toString);
+  }
+
+  private void handover(Reread reread) {
+    verdict.check(Promise.HANDED_OVER, reread.fetched() <= reread.keys() / 10, reread::toString);
+  }
+
+  private void attachment(Attachment attachment) {
+    boolean reattached = attachment.entries() > 0;
+    verdict.check(
+        Promise.REATTACHED, reattached == attachment.restart().reattaches(), attachment::toString);
+  }
+
+  /** With no hub, a server's port would carry about a ninth, and at most a sixth. */
+  private void hub() {
+    for (Traffic traffic : history.traffic) {
+      long all = traffic.bytes().stream().mapToLong(Long::longValue).sum();
+      verdict.check(Promise.HUB, traffic.most() > all / 4, traffic::toString);
+    }
   }
 
   private void admission(Admission admission) {

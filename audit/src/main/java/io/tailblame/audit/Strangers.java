@@ -38,12 +38,16 @@ final class Strangers {
       strangers.visit("no-tls", file -> file.replace(tls, ""), plain, false);
       strangers.visit("other-trust", file -> file.replace(tls, other), right, false);
     }
+    if (!fleet.upgrading) {
+      strangers.visit(
+          "other-fleet", file -> file.replace(Fleet.NAME, "fleet: staging\n"), right, false);
+    }
     strangers.visit("newcomer", file -> file, right, true);
   }
 
-  /** Tries the Redis port of every server, and the HTTP port of every process. */
+  /** Tries the Redis port of every sidecar, and every HTTP port of the product. */
   static void knock(Fleet fleet, History history, String who, Access access, boolean welcome) {
-    for (Server server : fleet.servers) {
+    for (Server server : fleet.sidecars()) {
       boolean admitted = Client.answers(server.port(), () -> access, "INFO");
       history.admissions.add(new Admission(who, server.child().name, welcome, admitted));
     }
@@ -69,8 +73,7 @@ final class Strangers {
     history.admissions.add(new Admission(name, "a relay's feed", welcome, fed));
     boolean pooled = http.meter("tailblame_peer_hits_total", Backend.CATALOG) > 0;
     history.admissions.add(new Admission(name, "a peer's value", welcome && fleet.pool, pooled));
-    visitor.child().end("TERM");
-    fleet.leaks.inFiles(visitor.child().directory);
+    fleet.retire(visitor.child());
   }
 
   private Info readHotKeys(Server server) {

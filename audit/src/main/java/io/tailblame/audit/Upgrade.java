@@ -9,6 +9,7 @@ import io.tailblame.audit.Threads.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Restarts each process on this release, one at a time and in a seeded order. Then one server goes
@@ -23,9 +24,14 @@ final class Upgrade {
   static void run(Fleet fleet, Release old, History history, SplittableRandom random, int seconds)
       throws Exception {
     var striker = new Striker(history, random);
+    List<Server> upgraded = new ArrayList<>();
     List<Task> steps = new ArrayList<>();
     for (Server server : fleet.servers) {
-      steps.add(() -> server(server, history, striker));
+      steps.add(
+          () -> {
+            server(server, history, striker);
+            upgraded.add(server);
+          });
     }
     for (Relay relay : fleet.relays) {
       steps.add(() -> replace(relay.child(), Effect.NONE, 0, striker));
@@ -41,7 +47,9 @@ final class Upgrade {
     while (!steps.isEmpty()) {
       fleet.leaks.forgetPooled();
       Threads.sleep(restMs);
-      fleet.leaks.checkPooled();
+      // Servers pool only with those of their own release.
+      List<Server> rest = fleet.servers.stream().filter(it -> !upgraded.contains(it)).toList();
+      Stream.of(upgraded, rest).filter(side -> side.size() > 1).forEach(fleet::checkPooled);
       steps.remove(random.nextInt(steps.size())).run();
     }
     Child regretted = striker.pick(fleet.servers).child();

@@ -1,6 +1,7 @@
 # The audited fleet. Fleet.java fills in each name that starts with an at sign.
 # Processes share nothing unless their sources agree, so they name themselves in a credential,
 # and Tailblame-Dataset says that it does not change the data.
+@fleet
 cache: 8MB
 goal: 20ms # Low, so that there is always blame and the shares keep moving.
 deadline: @deadline

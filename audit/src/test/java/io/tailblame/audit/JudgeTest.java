@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Each test records something just inside a promise, and then plants something just outside it. */
 class JudgeTest {
@@ -368,6 +370,40 @@ class JudgeTest {
   }
 
   @Test
+  void aFeedThatOmitsExcusesStalenessOnlyUntilItIsCaught() {
+    fault("catalog", Effect.FEED_OMITS, 0, 5000);
+    read(Read.PLAIN, 6999, 7000, KEY, 0);
+    assertBroken();
+    read(Read.PLAIN, 7000, 7001, KEY, 0);
+    assertBroken(Promise.FRESH);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCacheFileThatIsWronglyUsedOrIgnored(Restart how) {
+    history.attachments.add(new History.Attachment("s", how, 0, how.reattaches() ? 1 : 0));
+    assertBroken();
+    history.attachments.add(new History.Attachment("s", how, 0, how.reattaches() ? 0 : 1));
+    assertBroken(Promise.REATTACHED);
+  }
+
+  @Test
+  void keysThatAReplacedServerTookWithIt() {
+    history.handovers.add(new History.Reread("s", Backend.CATALOG, "", 50, 50, 0, 5, 0));
+    assertBroken();
+    history.handovers.add(new History.Reread("s", Backend.CATALOG, "", 50, 50, 0, 6, 0));
+    assertBroken(Promise.HANDED_OVER);
+  }
+
+  @Test
+  void aBusyCellWithNoHub() {
+    history.traffic.add(new History.Traffic(0, List.of(26L, 20L, 20L, 20L, 14L)));
+    assertBroken();
+    history.traffic.add(new History.Traffic(0, List.of(25L, 20L, 20L, 20L, 15L)));
+    assertBroken(Promise.HUB);
+  }
+
+  @Test
   void aServerThatOutgrowsItsMemory() {
     history.footprints.add(new History.Footprint("s", 8 << 20, 1544 << 20));
     assertBroken();
@@ -381,7 +417,7 @@ class JudgeTest {
     var leaks = new Leaks(List.of("hunter2"), false, Set.of(Backend.CATALOG), verdict);
     Consumer<String> tap = leaks.peerTap("s");
     tap.accept("..val!catalog:1:0:..");
-    leaks.checkPooled();
+    leaks.checkPooled(List.of("s"));
     Files.writeString(log, "Opened backend catalog");
     leaks.inFiles(directory);
     assertBroken();
@@ -435,10 +471,10 @@ class JudgeTest {
   void poolingThatIsSilentlyOff() {
     var leaks = new Leaks(List.of(), false, Set.of(Backend.CATALOG), verdict);
     leaks.peerTap("s").accept("..val!catalog:1:0:..");
-    leaks.checkPooled();
+    leaks.checkPooled(List.of("s"));
     assertBroken();
     leaks.forgetPooled();
-    leaks.checkPooled();
+    leaks.checkPooled(List.of("s"));
     assertBroken(Promise.POOLED);
   }
 
