@@ -58,6 +58,18 @@ class OwnEpochsTest {
     assertOldCopyIsNotRenewed();
   }
 
+  @Test
+  void aHomeWhoseFeedIsLongSilentHandsOverNoOldValue() {
+    home.feedReplies.hold();
+    origin.write(KEY);
+    time.pass(10 * SECOND);
+    var unused = home.pool.handOver();
+    time.pass(SECOND);
+    home.host.kill();
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
   private void assertCopyIsRenewed(String content) {
     assertThat(asker.read(origin, KEY).content).isEqualTo(content);
     time.pass(5 * SECOND);

@@ -64,7 +64,7 @@ final class PeerServer {
       if (backend == null) {
         out.declined();
       } else if (kind == MessageKind.PULL) {
-        answerPull(request, backend, key);
+        answerPull(request, backend, key, oldestNanos);
       } else {
         answer(request, index, backend, key, oldestNanos, dispatch);
       }
@@ -101,9 +101,13 @@ final class PeerServer {
     }
   }
 
-  private void answerPull(Request request, PooledBackend backend, Key key) {
+  /**
+   * An entry with old evidence is withheld: the receiver may judge it by its age alone, and the age
+   * of one that is past its lease, or is from an earlier process, is not known.
+   */
+  private void answerPull(Request request, PooledBackend backend, Key key, long oldestNanos) {
     Reading entry = backend.freshness.peek(key, out);
-    if (entry.renewed()) {
+    if (entry.renewed() && entry.satisfies(oldestNanos)) {
       found(request, entry.evidenceNanos(), entry.goodAt());
     } else {
       out.declined();
