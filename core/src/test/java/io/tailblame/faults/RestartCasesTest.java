@@ -4,6 +4,7 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Key;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.BackendMeasurements;
 import io.tailblame.internal.stats.Counter;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** What servers that come and go cost the backend. */
@@ -103,6 +105,26 @@ class RestartCasesTest {
             .mapToLong(name -> cell.servers.get(name).engine.store().usage().get("stock").entries())
             .sum();
     assertThat(entries).isBetween(KEYS * 6L / 10, KEYS * 7L / 10);
+  }
+
+  @Test
+  void aFloodOfHintsDoesNotSpoilTheReplyThatCausedIt() {
+    Server home = start("a", "b", "c");
+    String[] keys =
+        IntStream.range(0, 75_000)
+            .mapToObj(rank -> "k" + rank)
+            .filter(key -> home.pool.isHome(Key.of(key)))
+            .toArray(String[]::new);
+    Stream.of(keys).forEach(key -> home.read(origin, key));
+    cell.servers.get("b").send(origin, keys);
+    time.pass(SECOND);
+    long before = fetches();
+
+    List<Read> reads = cell.servers.get("a").send(origin, keys);
+    time.pass(5 * MS);
+
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    assertThat(fetches()).isEqualTo(before);
   }
 
   @Test

@@ -47,7 +47,7 @@ public final class Pool {
     members = new Members(self, run, store.capacityBytes(), network, frame);
     client =
         new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
-    spares = new Spares(members, network, frame);
+    spares = new Spares(members, network);
     server = new PeerServer(lock, network, frame, spares);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());

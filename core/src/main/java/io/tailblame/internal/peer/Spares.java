@@ -21,14 +21,16 @@ final class Spares {
 
   private final Members members;
   private final PeerNetwork network;
-  private final Frame frame;
+
+  /** Its own, since hints may leave while the pool's holds half a reply. */
+  private final Frame frame = new Frame();
+
   private final SplittableRandom random;
   private final Map<Peer, List<Hint>> waiting = new LinkedHashMap<>();
 
-  Spares(Members members, PeerNetwork network, Frame frame) {
+  Spares(Members members, PeerNetwork network) {
     this.members = members;
     this.network = network;
-    this.frame = frame;
     this.random = new SplittableRandom(members.self.run);
   }
 
