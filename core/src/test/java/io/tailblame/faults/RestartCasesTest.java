@@ -69,6 +69,18 @@ class RestartCasesTest {
   }
 
   @Test
+  void aKeyThatItsNextHomeHadACopyOfIsHandedOnAgain() {
+    start("a", "b", "c");
+    List.of("a", "b", "c").forEach(this::readAll);
+    stop("a");
+    stop("b");
+    start("d");
+    time.pass(SECOND);
+    stop("c");
+    assertThat(fetchesToReadAll("d")).isZero();
+  }
+
+  @Test
   void writesDuringAHandoverAreNotLost() {
     start("a", "b", "c");
     readAll("a");

@@ -180,6 +180,11 @@ public final class Freshness {
     return new Reading(before, partition.peek(key, sink));
   }
 
+  /** See {@link Partition#holdsCopy}. */
+  public boolean holdsCopy(Key key) {
+    return partition.holdsCopy(key);
+  }
+
   /** See {@link Partition#wants}. */
   public boolean wants(Key key, int sizeBytes, int uses) {
     return partition.wants(key, sizeBytes, uses);

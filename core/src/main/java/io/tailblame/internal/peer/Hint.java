@@ -46,10 +46,11 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
           uses > 0
               ? backend.freshness.read(key, ValueSink.DISCARD)
               : backend.freshness.peek(key, ValueSink.DISCARD);
+      // A mere copy is pulled again, or it would be valued as one, and never handed on.
+      boolean lacked = !held.renewed() || backend.freshness.holdsCopy(key);
       // One that is held still learns of its uses, if it is about to be asked for in earnest.
-      boolean wanted =
-          (uses > 1 || !held.renewed()) && backend.freshness.wants(key, sizeBytes, uses);
-      if (wanted && !held.renewed()) {
+      boolean wanted = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
+      if (wanted && lacked) {
         client.ask(MessageKind.PULL, from, new Pull(backend, key, nowNanos), nowNanos);
       }
     }

@@ -83,6 +83,12 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
+  public synchronized boolean holdsCopy(Key key) {
+    long at = closed() || index.buckets() == 0 ? Index.NONE : index.find(key);
+    return at != Index.NONE && Slot.tier(index.get(at)) == number(Tier.COPY);
+  }
+
+  @Override
   public boolean isFull() {
     return !ledger.isHard() && !ledger.hasSpace(0);
   }

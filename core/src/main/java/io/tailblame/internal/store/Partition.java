@@ -35,6 +35,11 @@ public interface Partition {
     return true;
   }
 
+  /** Returns whether the key has an entry in {@link Tier#COPY}, in a store that can tell. */
+  default boolean holdsCopy(Key key) {
+    return false;
+  }
+
   /** Returns whether a new entry would have to displace another. */
   default boolean isFull() {
     return false;
