@@ -52,7 +52,7 @@ final class Session implements Runnable {
       var in = new RedisInputStream(socket.getInputStream());
       while (true) {
         List<String> words =
-            ((List<?>) Protocol.read(in))
+            ((List<?>) Protocol.read(in, null))
                 .stream().map(word -> new String((byte[]) word, UTF_8)).toList();
         Reply reply = start(words.get(0), words.subList(1, words.size()));
         replier.execute(() -> send(reply));
