@@ -1,17 +1,15 @@
 package io.tailblame.lab.app;
 
-import static java.util.Objects.requireNonNull;
-
 import io.tailblame.lab.backend.Values;
 import io.tailblame.lab.fleet.AppPlan;
 import io.tailblame.lab.fleet.Child;
 import io.tailblame.lab.load.AppCache;
 import io.tailblame.lab.load.LoadPost;
+import io.tailblame.lab.rival.Rival;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.traffic.PageRequest;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.LoggerFactory;
@@ -23,14 +21,6 @@ public final class App {
 
   private static final long STATUS_MILLIS = 500;
   private static final long RETRY_MILLIS = 100;
-
-  /** Opens one kind of cache. Processes that it starts count as part of the server. */
-  @FunctionalInterface
-  public interface Opener {
-    AppCache open(AppPlan plan) throws IOException, InterruptedException;
-  }
-
-  private static final Map<String, Opener> CACHES = Map.of(TAILBLAME, EmbeddedTailblame::new);
 
   private App() {}
 
@@ -46,7 +36,10 @@ public final class App {
   }
 
   private static void run(AppPlan plan) throws IOException, InterruptedException {
-    AppCache cache = requireNonNull(CACHES.get(plan.cache())).open(plan);
+    AppCache cache =
+        plan.cache().equals(TAILBLAME)
+            ? new EmbeddedTailblame(plan)
+            : Rival.named(plan.cache()).open(plan);
     Scenario scenario = plan.layout().scenario();
     while (!reachesEveryBackend(cache, scenario.backends().size())) {
       Thread.sleep(RETRY_MILLIS);

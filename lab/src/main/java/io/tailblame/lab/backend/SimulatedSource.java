@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches from one simulated backend, over one link. Any thread may call it. */
-final class SimulatedSource implements Source, AutoCloseable {
+public final class SimulatedSource implements Source, AutoCloseable {
   /** Tells this run of this process from every other, for the count of duplicate fetches. */
   private static final long SENDER = new SecureRandom().nextLong();
 
@@ -43,7 +43,7 @@ final class SimulatedSource implements Source, AutoCloseable {
   private final Dialer dialer;
   private volatile @Nullable Link link;
 
-  SimulatedSource(Network network, Address address, String server) {
+  public SimulatedSource(Network network, Address address, String server) {
     dialer = network.dial(List.of(address), Messages.PROTOCOL, server, new Answers());
   }
 

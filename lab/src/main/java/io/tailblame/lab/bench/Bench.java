@@ -1,13 +1,17 @@
 package io.tailblame.lab.bench;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.lab.app.App;
 import io.tailblame.lab.chaos.Disturbance;
 import io.tailblame.lab.check.Verdict;
+import io.tailblame.lab.check.Violation;
 import io.tailblame.lab.flags.RunFlags;
 import io.tailblame.lab.fleet.AppPlan;
 import io.tailblame.lab.fleet.FleetException;
+import io.tailblame.lab.fleet.Launch;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Link;
 import io.tailblame.lab.fleet.Node;
@@ -68,10 +72,13 @@ final class Bench {
         scenario.servers(),
         Units.formatSize(scenario.cacheBytes()),
         scenario.backends().size(),
-        setup.policy(),
+        requireNonNullElse(rival(), setup.policy()),
         setup.pooled() ? "on" : "off",
         Units.formatDuration(scenario.goalNanos()),
         Units.formatDuration(scenario.endNanos()));
+    if (rival() != null) {
+      extras.put("policy", rival());
+    }
     try (disturbance;
         ReportTap tap = new ReportTap(scenario, disturbance.router());
         ProcessFleet fleet = new ProcessFleet(setup, tap, disturbance::environment, null)) {
@@ -79,6 +86,11 @@ final class Bench {
       try {
         Summary summary = measure(fleet, tap, flags.report());
         exitCode = flags.finish(scenario, summary, extras);
+        if (rival() != null) {
+          // A rival promises only that its values are the backends'.
+          exitCode =
+              summary.verdict().violations().getOrDefault(Violation.WRONG_VALUE, 0L) > 0 ? 1 : 0;
+        }
         extras.forEach((name, figure) -> System.out.print(Summary.line(name, figure)));
         return exitCode;
       } catch (FleetException e) {
@@ -89,6 +101,11 @@ final class Bench {
         }
       }
     }
+  }
+
+  private @Nullable String rival() {
+    Launch.Embedding app = setup.launch().app();
+    return app == null || app.cache().equals(App.TAILBLAME) ? null : app.cache();
   }
 
   /** Says why a fleet failed, and returns the exit code. */

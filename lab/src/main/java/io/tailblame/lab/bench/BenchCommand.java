@@ -40,6 +40,18 @@ public final class BenchCommand implements Callable<Integer> {
   private boolean embedded;
 
   @Option(
+      names = "--rival",
+      paramLabel = "NAME",
+      description = "As --embedded, but with caffeine+memcached or hazelcast as the cache.")
+  private @Nullable String rival;
+
+  @Option(
+      names = "--near-share",
+      paramLabel = "SHARE",
+      description = "With --rival: the part of the memory for each app's own copies.")
+  private @Nullable Double nearShare;
+
+  @Option(
       names = "--faketime",
       paramLabel = "FILE",
       description = "libfaketimeMT.so.1, with which --chaos also makes wall clocks jump.")
@@ -56,11 +68,15 @@ public final class BenchCommand implements Callable<Integer> {
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     String policy = flags.policy(Allocators.NAMES);
     long slackNanos = slack == null ? Bench.USUAL_SLACK_NANOS : RunFlags.nanos("--slack", slack);
-    if (embedded) {
-      if (chaos) {
-        throw new ConfigException("--embedded: it cannot be used with --chaos");
-      }
-      fleet.embed(scenario, App.TAILBLAME);
+    if (chaos && (embedded || rival != null)) {
+      throw new ConfigException("--embedded and --rival cannot be used with --chaos");
+    }
+    if (rival != null) {
+      fleet.embedRival(scenario, rival, nearShare);
+    } else if (nearShare != null) {
+      throw new ConfigException("--near-share: give it with --rival");
+    } else if (embedded) {
+      fleet.embed(scenario, App.TAILBLAME, 0);
     }
     if (chaos) {
       fleet.suitChaos(scenario);

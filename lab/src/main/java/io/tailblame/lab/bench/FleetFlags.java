@@ -10,6 +10,7 @@ import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Ports;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.fleet.Setup;
+import io.tailblame.lab.rival.Rival;
 import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
@@ -133,7 +134,7 @@ final class FleetFlags {
   private Launch.@Nullable Embedding app;
 
   /** Puts each server, with the cache of this name, inside an app that makes its own pages. */
-  void embed(Scenario scenario, String cache) {
+  void embed(Scenario scenario, String cache, double heapShare) {
     if (jars != null || !serverHosts.isEmpty()) {
       throw new ConfigException("--embedded: it cannot be used with --jars or --servers-on");
     }
@@ -143,7 +144,21 @@ final class FleetFlags {
       throw new ConfigException(
           "--embedded: an app makes its own pages, so no event may stop or split servers");
     }
-    app = new Launch.Embedding(App.class, cache);
+    app = new Launch.Embedding(App.class, cache, heapShare);
+  }
+
+  /** Puts a rival in each app. It has no use for controllers or relays. */
+  void embedRival(Scenario scenario, String name, @Nullable Double givenNearShare) {
+    Rival rival = Rival.named(name);
+    Rival.check(scenario);
+    double nearShare = requireNonNullElse(givenNearShare, rival.usualNearShare());
+    if (!(nearShare > 0 && nearShare < 1)) {
+      throw new ConfigException("--near-share: write a number between 0 and 1");
+    }
+    controllers = count("--controllers", controllers, 0, 0, 0);
+    relays = count("--relays", relays, 0, 0, 0);
+    javaOptions.addAll(0, rival.javaOptions(nearShare));
+    embed(scenario, name, rival.heapShare(nearShare));
   }
 
   /** Where no flag says otherwise, asks for two processes of every role. */

@@ -113,7 +113,7 @@ final class CommandLines {
       options.addAll(CONTROLLER);
     } else {
       options.addAll(shippedOptions());
-      options.add("-Xmx" + heapMb + "m");
+      options.add("-Xmx" + (heapMb + cacheOnHeapMb(role)) + "m");
       options.add("-XX:ParallelGCThreads=" + threadsEach);
     }
     if (role == Role.SERVER) {
@@ -124,6 +124,13 @@ final class CommandLines {
       options.addAll(List.of("-cp", jars.toAbsolutePath() + "/*"));
     }
     return options;
+  }
+
+  private long cacheOnHeapMb(Role role) {
+    Launch.Embedding app = setup.launch().app();
+    return app == null || role != Role.SERVER
+        ? 0
+        : (long) (app.heapShare() * setup.layout().scenario().cacheBytes()) >> 20;
   }
 
   private static List<String> shippedOptions() {

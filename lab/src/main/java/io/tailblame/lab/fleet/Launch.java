@@ -15,8 +15,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Launch(
     List<String> javaOptions, @Nullable Path jars, List<Integer> cpus, @Nullable Embedding app) {
-  /** An app whose main class takes the file of an {@link AppPlan}, and the cache that it embeds. */
-  public record Embedding(Class<?> main, String cache) {}
+  /**
+   * An app whose main class takes the file of an {@link AppPlan}, and the cache that it embeds.
+   *
+   * @param heapShare the part of the cache that lies on the heap, which grows by as much
+   */
+  public record Embedding(Class<?> main, String cache, double heapShare) {}
 
   /** Returns how many processors they share. */
   int cores() {

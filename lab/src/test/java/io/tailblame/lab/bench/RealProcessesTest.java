@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RealProcessesTest {
@@ -102,10 +104,35 @@ class RealProcessesTest {
     assertThat(scores.get("cpu_us_per_lookup").asDouble()).isPositive();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"caffeine+memcached", "hazelcast"})
+  void aRivalCachesAndFollowsTheFeeds(String rival) throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("fed.yaml"),
+            SCENARIO
+                .replace(" feed: false,", "")
+                .replace("events:", "")
+                .replace("second: 20", "second: 5"));
+
+    JsonNode scores = run(file.toString(), "--rival=" + rival);
+
+    long reads = scores.get("checked_reads").asLong();
+    assertThat(reads).isGreaterThan(100);
+    assertThat(scores.get("policy").asText()).isEqualTo(rival);
+    assertThat(scores.get("miss_ratio").asDouble()).isBetween(0.01, 0.5);
+    assertThat(scores.get("max_staleness_ms").asDouble()).isPositive();
+    assertThat(scores.get("violations").get("stale").asLong()).isLessThan(reads / 5);
+  }
+
   private JsonNode bench(String events, String... flags) throws IOException {
+    return run(scenario(events), flags);
+  }
+
+  private JsonNode run(String file, String... flags) throws IOException {
     Path json = directory.resolve("scores.json");
     List<String> arguments =
-        new ArrayList<>(List.of("bench", scenario(events), "--slack=2500ms", "--json=" + json));
+        new ArrayList<>(List.of("bench", file, "--slack=2500ms", "--json=" + json));
     arguments.addAll(List.of(flags));
 
     assertThat(Main.run(Lab.commandLine(), arguments.toArray(String[]::new))).isZero();

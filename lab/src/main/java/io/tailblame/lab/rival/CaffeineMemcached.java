@@ -1,0 +1,175 @@
+package io.tailblame.lab.rival;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.spotify.folsom.MemcacheClient;
+import com.spotify.folsom.MemcacheClientBuilder;
+import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.lab.fleet.AppPlan;
+import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.Role;
+import io.tailblame.lab.load.AppCache;
+import io.tailblame.lab.traffic.PageRequest;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A Caffeine in the app, before a memcached beside each app. Caffeine holds a future for each item,
+ * so misses of one item are one miss. The rest go in one multi-get, and then to the backends.
+ */
+@SuppressWarnings(
+    "FutureReturnValueIgnored") // A failed set is a later miss; a delete, stale reads.
+final class CaffeineMemcached implements AppCache {
+  /** The heap that an entry takes beside its value: node, item, id, future and array header. */
+  private static final int ENTRY_BYTES = 180;
+
+  /** By now another app has deleted the changed item from memcached, so it does not come back. */
+  private static final long DROP_DELAY_MILLIS = Backends.POLL_MILLIS * 3 / 2;
+
+  private static final int MAX_OUTSTANDING = 100_000;
+  private static final int NO_EXPIRY = 0;
+
+  private final long tickMicros = Long.getLong("rival.tickMicros");
+  private final Process memcached;
+  private final Backends backends;
+  private final EventLoop loop;
+  private final AsyncCache<Item, byte[]> near;
+  private final MemcacheClient<byte[]> shared;
+
+  /** The misses of the next multi-get. Only the loop uses it. */
+  private List<Miss> waiting = new ArrayList<>();
+
+  CaffeineMemcached(AppPlan plan, long nearBytes, long sharedBytes) throws IOException {
+    memcached = startMemcached(plan.layout().link(plan.node()), sharedBytes);
+    backends = new Backends(plan);
+    loop = backends.network().firstLoop();
+    near =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(nearBytes)
+            .weigher((Item item, byte[] value) -> ENTRY_BYTES + value.length)
+            .buildAsync();
+    shared = connect(plan);
+    CompletableFuture.anyOf(shared.fullyConnectedFuture().toCompletableFuture(), memcached.onExit())
+        .join();
+    if (!memcached.isAlive()) {
+      throw new IOException("memcached has ended");
+    }
+    for (int i = 0; i < plan.layout().backends().size(); i++) {
+      boolean deletes = backends.isInvalidator(i);
+      backends.follow(i, items -> invalidate(items, deletes));
+    }
+  }
+
+  private static Process startMemcached(Address address, long bytes) throws IOException {
+    return new ProcessBuilder(
+            "memcached",
+            "--listen=" + address.host(),
+            "--port=" + address.port(),
+            "--udp-port=0",
+            "--user=" + System.getProperty("user.name"),
+            "--memory-limit=" + Math.max(2, bytes >> 20),
+            "--threads=" + Integer.getInteger("rival.threads", 1),
+            "--conn-limit=4096",
+            "--max-reqs-per-event=200",
+            "--disable-cas")
+        .redirectError(ProcessBuilder.Redirect.INHERIT)
+        .start();
+  }
+
+  private MemcacheClient<byte[]> connect(AppPlan plan) {
+    MemcacheClientBuilder<byte[]> builder =
+        MemcacheClientBuilder.newByteArrayClient()
+            .withEventLoopGroup(backends.network().loops())
+            .withChannelClass(backends.network().channelType())
+            .withReplyExecutor(null)
+            .withMaxOutstandingRequests(MAX_OUTSTANDING)
+            .withBackoff(attempt -> Backends.POLL_MILLIS);
+    for (Node server : plan.layout().nodes(Role.SERVER)) {
+      Address address = plan.layout().link(server);
+      builder.withAddress(address.host(), address.port());
+    }
+    return "binary".equals(System.getProperty("rival.protocol"))
+        ? builder.connectBinary()
+        : builder.connectAscii();
+  }
+
+  @Override
+  public void lookUp(PageRequest page, Reply reply) {
+    List<CompletableFuture<byte[]>> lookups = new ArrayList<>(page.lookups());
+    List<Miss> misses = new ArrayList<>();
+    for (int i = 0; i < page.lookups(); i++) {
+      Item item = Item.of(page, i);
+      CompletableFuture<byte[]> value = near.getIfPresent(item);
+      lookups.add(value != null ? value : near.get(item, (key, executor) -> miss(key, misses)));
+    }
+    Replies.whenDone(lookups, reply);
+    if (!misses.isEmpty()) {
+      loop.execute(() -> enqueue(misses));
+    }
+  }
+
+  private static CompletableFuture<byte[]> miss(Item item, List<Miss> misses) {
+    Miss miss = new Miss(item);
+    misses.add(miss);
+    return miss.value();
+  }
+
+  private void enqueue(List<Miss> misses) {
+    if (waiting.isEmpty()) {
+      loop.schedule(this::multiGet, tickMicros, MICROSECONDS);
+    }
+    waiting.addAll(misses);
+  }
+
+  private void multiGet() {
+    List<Miss> misses = waiting;
+    waiting = new ArrayList<>();
+    shared
+        .get(misses.stream().map(miss -> miss.item().name()).toList())
+        .whenComplete((values, failure) -> fetchRest(misses, values));
+  }
+
+  /** Takes what memcached had for each miss, or null if it failed. */
+  private void fetchRest(List<Miss> misses, @Nullable List<byte[]> values) {
+    List<Miss> rest = new ArrayList<>();
+    for (int i = 0; i < misses.size(); i++) {
+      Miss miss = misses.get(i);
+      byte[] value = values == null ? null : values.get(i);
+      if (value != null) {
+        miss.value().complete(value);
+      } else {
+        miss.value().thenAccept(fetched -> share(miss.item(), fetched));
+        rest.add(miss);
+      }
+    }
+    backends.fetch(rest);
+  }
+
+  private void share(Item item, byte @Nullable [] value) {
+    if (value != null) {
+      shared.set(item.name(), value, NO_EXPIRY);
+    }
+  }
+
+  private void invalidate(List<Item> items, boolean deletes) {
+    if (deletes) {
+      items.forEach(item -> shared.delete(item.name()));
+    }
+    loop.schedule(() -> near.synchronous().invalidateAll(items), DROP_DELAY_MILLIS, MILLISECONDS);
+  }
+
+  @Override
+  public void close() {
+    shared.shutdown();
+    backends.close();
+    memcached.destroy();
+  }
+}
