@@ -140,6 +140,36 @@ class RestartCasesTest {
   }
 
   @Test
+  void aHealedSplitMovesNothing() {
+    start("a", "b", "c");
+    readAll("a");
+    cell.servers.values().forEach(server -> server.pool.setMembers(List.of()));
+    time.pass(10 * SECOND);
+    cell.join();
+    time.pass(30 * SECOND);
+    assertThat(everStarted)
+        .allMatch(
+            it -> it.engine.measure().backends().get("stock").count(Counter.HANDED_OVER) == 0);
+    assertThat(fetchesToReadAll("b")).isZero();
+  }
+
+  @Test
+  void aServerThatKeepsStallingSoonLeavesADeadHome() {
+    start("a", "b", "c");
+    Server asker = cell.servers.get("a");
+    cell.servers.get("b").host.pause();
+    List<Read> reads = new ArrayList<>();
+    for (int page = 0; page < 100; page++) {
+      asker.host.pause();
+      time.pass(9 * MS);
+      asker.host.resume(cell.random);
+      reads.addAll(asker.send(origin, page + "w", page + "x", page + "y", page + "z"));
+    }
+    time.pass(SECOND);
+    assertThat(reads).allMatch(read -> read.content.equals("v0") && read.tookNanos < 100 * MS);
+  }
+
+  @Test
   void aBackendThatRefusesEveryoneIsNotAskedTwice() {
     start("a", "b", "c");
     cell.servers.values().forEach(server -> server.refused = 1);

@@ -36,9 +36,6 @@ final class HubChoice {
   /** How much slower than the best a hub may be. A probe waits half a tick for a busy one. */
   private static final long SLACK_NANOS = Router.BATCH_NANOS;
 
-  /** A hub adds a round trip to each request, which is too dear where the quickest take this. */
-  private static final long FAR_NANOS = MILLISECONDS.toNanos(1);
-
   /** What a probe counts for until it is answered. */
   private static final long UNKNOWN = TICK_NANOS;
 
@@ -61,10 +58,6 @@ final class HubChoice {
     long lagNanos() {
       LongSummaryStatistics lags = Arrays.stream(lagNanos).summaryStatistics();
       return (lags.getSum() - lags.getMax()) / (SAMPLES - 1);
-    }
-
-    boolean isNear() {
-      return Arrays.stream(lagNanos).anyMatch(lag -> lag < FAR_NANOS);
     }
   }
 
@@ -171,9 +164,7 @@ final class HubChoice {
 
   private @Nullable Neighbour best() {
     long leastNanos = candidates.stream().mapToLong(Candidate::lagNanos).min().orElse(UNKNOWN);
-    // A cell that is short of processor time is slow everywhere, and needs its hub the more.
-    boolean near = hub != null || candidates.stream().anyMatch(Candidate::isNear);
-    if (!near || leastNanos > UNKNOWN / SAMPLES) {
+    if (leastNanos > UNKNOWN / 2) {
       return null;
     }
     for (int rank = 0; rank < candidates.size() - 1; rank++) {

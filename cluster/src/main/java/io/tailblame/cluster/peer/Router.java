@@ -32,13 +32,13 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Its timers are never cancelled.
 final class Router implements PeerNetwork {
   /** The longest that a hub holds a message. */
-  static final long BATCH_NANOS = MICROSECONDS.toNanos(Long.getLong("hub.micros", 2500));
+  static final long BATCH_NANOS = MICROSECONDS.toNanos(2500);
 
   static final int MAX_BATCH_BYTES = 64 << 10;
-  private static final int MAX_RELAYED_BYTES = Integer.getInteger("hub.bytes", 16 << 10);
+  private static final int MAX_RELAYED_BYTES = 16 << 10;
 
   /** A hub that writes to this many servers in one tick expects as many in the next. */
-  private static final int BUSY_LINKS = Integer.getInteger("hub.busy", 6);
+  private static final int BUSY_LINKS = 6;
 
   private final EventLoop loop;
   private final Clock clock;

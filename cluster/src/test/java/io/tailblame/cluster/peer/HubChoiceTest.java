@@ -59,12 +59,6 @@ class HubChoiceTest {
   }
 
   @Test
-  void aSlowNetworkHasNone() {
-    slow(12, 2);
-    assertThat(after(20, BUSY)).isNull();
-  }
-
-  @Test
   void usersLeaveHubsThatLagUntilTheyGoDirect() {
     after(20, BUSY);
     slow(1, 10);

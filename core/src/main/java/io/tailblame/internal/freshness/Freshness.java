@@ -36,7 +36,7 @@ public final class Freshness {
   private static final int KEYS_A_STEP = 32;
 
   /** A full store is offered one new copy in this many. */
-  private static final int COPIES_AN_OFFER = Integer.getInteger("copies", 4);
+  private static final int COPIES_AN_OFFER = 4;
 
   private final Source source;
   private final Partition partition;

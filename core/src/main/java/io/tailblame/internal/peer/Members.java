@@ -1,5 +1,6 @@
 package io.tailblame.internal.peer;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
@@ -28,6 +29,10 @@ final class Members {
 
   private final PeerNetwork network;
   private final Frame frame;
+
+  /** One that comes back in the same run, as after a split, has no need to be filled again. */
+  private final Map<String, Peer> departed = new LinkedHashMap<>();
+
   private Map<String, Peer> peers = Map.of();
   private Ranking ranking;
   private volatile Placement holders;
@@ -80,10 +85,17 @@ final class Members {
     for (String name : new TreeSet<>(names)) {
       Peer peer = before.get(name);
       if (peer == null) {
-        peer = new Peer(name);
+        peer = requireNonNullElse(departed.remove(name), new Peer(name));
+        peer.prompt = false;
         ping(peer, nowNanos);
       }
       peers.put(name, peer);
+    }
+    before.values().stream()
+        .filter(peer -> !peers.containsKey(peer.name))
+        .forEach(peer -> departed.put(peer.name, peer));
+    while (departed.size() > Ranking.MAX_SERVERS) {
+      departed.remove(departed.keySet().iterator().next());
     }
     place(nowNanos);
   }

@@ -43,6 +43,9 @@ final class PeerClient {
   private long watchDueNanos;
   private long stalledNanos;
 
+  /** When the latest ask that any peer has acknowledged was sent. */
+  private long overtakenNanos;
+
   /** Takes what calls {@link #watch} after a delay. */
   PeerClient(Members members, PeerNetwork network, Frame frame, LongConsumer watchIn) {
     this.members = members;
@@ -126,6 +129,7 @@ final class PeerClient {
       ask.acknowledge(nowNanos);
       if (ask.kind == MessageKind.ASK) {
         members.roundTrips.add(nowNanos - ask.sentNanos);
+        overtakenNanos = Math.max(overtakenNanos, ask.sentNanos);
       }
     }
     while (in.hasRemaining()) {
@@ -252,7 +256,10 @@ final class PeerClient {
     Peer peer = ask.peer;
     long patienceNanos = members.roundTrips.patienceNanos();
     if (!ask.acknowledged()) {
-      long waitedNanos = nowNanos - Math.max(ask.sentNanos, stalledNanos);
+      // Replies to later asks show how long it has waited, however often this process stalls.
+      long waitedNanos =
+          Math.max(
+              nowNanos - Math.max(ask.sentNanos, stalledNanos), overtakenNanos - ask.sentNanos);
       return waitedNanos > patienceNanos * BUSY_PEER_FACTOR
           || Math.min(waitedNanos, nowNanos - peer.heardNanos) > patienceNanos;
     }

@@ -26,6 +26,10 @@ public final class Pool {
   public static final int MAX_MEMBERS = Ranking.MAX_SERVERS;
 
   private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+  private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
+
+  /** Moving entries rests this many times as long as it works, so a busy server moves fewer. */
+  private static final int REST_A_STEP = 7;
 
   private final Object lock = new Object();
   private final Scheduler scheduler;
@@ -221,13 +225,13 @@ public final class Pool {
   private void advance(long nowNanos, Dispatch dispatch) {
     lifecycle.advance(backends.all, nowNanos, dispatch);
     rebalancer.review(nowNanos);
-    keepStepping();
+    keepStepping(0);
   }
 
-  private void keepStepping() {
+  private void keepStepping(long restNanos) {
     if (rebalancer.busy() && !stepping && !closed) {
       stepping = true;
-      scheduler.schedule(Rebalancer.STEP_NANOS, () -> owned(this::step));
+      scheduler.schedule(Math.max(STEP_NANOS, restNanos), () -> owned(this::step));
     }
   }
 
@@ -235,7 +239,7 @@ public final class Pool {
     stepping = false;
     rebalancer.step(nowNanos);
     lifecycle.advance(backends.all, nowNanos, dispatch);
-    keepStepping();
+    keepStepping(REST_A_STEP * (scheduler.nanos() - nowNanos));
   }
 
   @FunctionalInterface

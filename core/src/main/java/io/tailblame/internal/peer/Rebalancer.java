@@ -1,6 +1,5 @@
 package io.tailblame.internal.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.store.Scan;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * server is the first holder, it hints to the homes that the key did not have at the last pass.
  */
 final class Rebalancer {
-  static final long STEP_NANOS = MILLISECONDS.toNanos(2);
-
   /** A lost server is given this long to come back before its spares are made again elsewhere. */
   private static final long REPAIR_DELAY_NANOS = SECONDS.toNanos(20);
 
@@ -141,7 +138,7 @@ final class Rebalancer {
     }
     transfers.values().forEach(transfer -> transfer.send(scan.done(), network, frame, nowNanos));
     if (scan.done() && transfers.values().stream().allMatch(Transfer::done)) {
-      finish(current.goal());
+      finish(current.goal(), before);
     }
   }
 
@@ -175,9 +172,12 @@ final class Rebalancer {
     return new Transfer(to, Math.min(MAX_BATCH_BYTES, WINDOW_BYTES / peers));
   }
 
-  private void finish(Layout goal) {
+  private void finish(Layout goal, Layout before) {
     pass = null;
-    reached = goal;
+    // Spares stay when a count falls, so one that rises again needs no pass.
+    Map<String, Integer> counts = new HashMap<>(goal.counts());
+    counts.replaceAll((backend, count) -> Math.max(count, before.count(backend)));
+    reached = new Layout(goal.homes(), goal.runs(), counts);
     goal.runs()
         .forEach(
             (peer, run) -> {
