@@ -97,7 +97,7 @@ class RestartCasesTest {
 
   @Test
   void theKeysOfABackendThatHitsSurviveTheLossOfTwoHomes() {
-    start("a", "b", "c", "d", "e", "f", "g");
+    start("a", "b", "c", "d", "e", "f", "g", "h", "i");
     List.of("a", "b", "c", "d", "e", "f").forEach(this::readAll);
     time.pass(25 * SECOND);
     cell.servers.get("a").host.kill();
@@ -109,14 +109,14 @@ class RestartCasesTest {
 
   @Test
   void theKeysOfABackendThatSeldomHitsAreKeptOnce() {
-    start("a", "b", "c");
+    start("a", "b", "c", "d", "e", "f");
     readAll("a");
     time.pass(25 * SECOND);
     long entries =
-        List.of("b", "c").stream()
+        Stream.of("b", "c", "d", "e", "f")
             .mapToLong(name -> cell.servers.get(name).engine.store().usage().get("stock").entries())
             .sum();
-    assertThat(entries).isBetween(KEYS * 6L / 10, KEYS * 7L / 10);
+    assertThat(entries).isBetween(KEYS * 8L / 10, KEYS * 9L / 10);
   }
 
   @Test

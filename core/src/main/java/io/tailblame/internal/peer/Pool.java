@@ -214,7 +214,7 @@ public final class Pool {
     members.tick(nowNanos);
     client.tick(nowNanos);
     spares.tick();
-    backends.all.forEach(backend -> backend.redundancy.tick());
+    backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
     advance(nowNanos, dispatch);
   }
 

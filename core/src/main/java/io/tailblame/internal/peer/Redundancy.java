@@ -13,7 +13,14 @@ import io.tailblame.internal.stats.Counter;
  * is then for the store to judge, by the cost that blame has put on the backend's misses.
  */
 public final class Redundancy {
-  private static final int MAX_HOMES = 5;
+  private static final int MAX_HOMES = 4;
+
+  /**
+   * A spare's server also reads it for its own pages. In a small cell those reads are so many that
+   * the store would take spares for first homes, and they would crowd those out.
+   */
+  private static final int SERVERS_A_HOME = 3;
+
   private static final double LOST_PART = 1 / 3.0;
   private static final double BEARABLE_EXTRA_FETCHES = 0.2;
 
@@ -44,7 +51,7 @@ public final class Redundancy {
     return homes;
   }
 
-  void tick() {
+  void tick(int servers) {
     long allHits = recorder.total(Counter.HOME_HITS);
     long allFetches =
         recorder.total(Counter.FETCHES) + CAPACITY_MISS_WEIGHT * recorder.capacityMisses();
@@ -54,7 +61,8 @@ public final class Redundancy {
     countedFetches = allFetches;
     double hitsAFetch = hits / (fetches + PRIOR_FETCHES);
     // It falls only when it is well above the need, so that it does not flap.
-    homes = Math.max(needed(hitsAFetch), Math.min(homes, needed(2 * hitsAFetch)));
+    int wanted = Math.max(needed(hitsAFetch), Math.min(homes, needed(2 * hitsAFetch)));
+    homes = Math.max(1, Math.min(wanted, servers / SERVERS_A_HOME));
   }
 
   /** Returns the homes that a backend needs if the pool has this many hits for each fetch. */
