@@ -316,3 +316,41 @@ Four tests were replaced by their authors, and were checked afterwards, with the
 | An expiry that Redis never announces (7bb4572) | At least as strict: the same last assertion, and it fails with expiries ignored. |
 | A page is late only if the client looked and found nothing (d82c1dd) | Sound but looser: it forgives up to 4 ms, and any stall of the driver. `bench` now reports such pages (a844d0a). The audit forgives none. |
 | A server's excuse lasts until its backlog is answered (495d667) | Looser: a page sent in that time, at most one deadline long, is excused however late it ends. The audit keeps the first rule. |
+
+## The runs of 0.4.0
+
+`scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and
+PostgreSQL 15. The speed of such machines varies up to twofold. These are all the runs of that commit, and those on 8 cores had new seeds.
+An upgrade is `--seconds 30 --upgrade-from` release 0.3.0 (a5be596).
+
+| seed | pool | other | cores busy | faults | reads judged | failed lookups | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 601 | on | | 64% | 233 | 19,946,674 | 1,000,444 | none |
+| 602 | off | | 56% | 224 | 21,324,801 | 476,129 | none |
+| 603 | on | `--seconds 200` | 59% | 312 | 21,417,694 | 705,430 | none |
+| 604 | off | `--seconds 200` | 59% | 331 | 24,470,271 | 847,168 | none |
+| 605 | on | `--pause-redis` | 58% | 238 | 18,070,854 | 434,925 | none |
+| 606 | off | `--pause-redis` | 59% | 227 | 19,471,999 | 524,185 | none |
+| 607 | on | upgrade | 59% | 95 | 21,767,306 | 417,646 | none |
+| 608 | off | upgrade | 67% | 91 | 26,377,990 | 369,590 | none |
+| 609 | on | `--tls` | 69% | 216 | 17,665,164 | 662,319 | none |
+| 610 | off | `--tls` | 63% | 216 | 21,438,901 | 710,091 | none |
+| 611 | on | upgrade | 65% | 95 | 23,266,360 | 623,388 | none |
+| 612 | off | | 60% | 223 | 20,937,524 | 370,292 | none |
+
+**No line was broken, in 256 million reads under 2,501 faults.** Every run paced a backend, shed pages and changed its secret, and no
+server took over 1,373 MB. `NO_REFRESH` had cases in 5 runs. Every other line had some in each run whose `--pool` and `--tls` allow it.
+
+**Missed: with half the cores that the audit needs, one run of two had late pages and failed lookups.** These ran under `taskset -c 0-3`,
+with seeds that had failed there before, though the episodes after the main faults are now drawn differently. No read was wrong or stale.
+
+| seed | pool | cores busy | faults | reads judged | violations |
+| --- | --- | --- | --- | --- | --- |
+| 18, `--seconds 200` | on | 87% | 289 | 21,130,394 | none |
+| 41 | on | 85% | 205 | 20,556,136 | **`DEADLINE`: 3, `CONTAINED`: 9** |
+
+All were on the server that was taking volleys of large values. The late pages took up to 0.68 s, and lookups of three other backends timed out.
+
+`examples/three-backends/run check` pauses, kills and restarts PostgreSQL, Redis, an HTTP service and the relay. At e1e7acc, before release 0.3.0,
+on such a machine, it checked 765,497 reads against 7,424 writes, and none was wrong or stale. The oldest had been
+replaced 1.47 s before. 15,403 lookups failed, and every feed was current within 0.9 s of the end of each fault.
