@@ -81,6 +81,15 @@ class RestartCasesTest {
   }
 
   @Test
+  void aCellThatGrowsTenfoldAtOnceKeepsItsKeys() {
+    start("a", "b", "c");
+    readAll("a");
+    start(IntStream.range(0, 27).mapToObj(i -> "new-" + i).toArray(String[]::new));
+    time.pass(3 * SECOND);
+    assertThat(fetchesToReadAll("new-0")).isZero();
+  }
+
+  @Test
   void writesDuringAHandoverAreNotLost() {
     start("a", "b", "c");
     readAll("a");

@@ -22,7 +22,7 @@ final class Placement {
     }
   }
 
-  /** Returns the key's first home, or null if every server that is ranked for it is left out. */
+  /** Returns the key's first home, or null if every server is left out. */
   @Nullable Peer first(Key key) {
     long ranked = ranking.of(key);
     for (int left = ranking.depth; left > 0; left--, ranked >>>= Byte.SIZE) {
@@ -31,7 +31,21 @@ final class Placement {
         return server;
       }
     }
-    return null;
+    return ranking.depth < servers.length ? bestOfTheRest(key) : null;
+  }
+
+  /** For when all of a key's best servers are left out, as while a cell grows many times over. */
+  private @Nullable Peer bestOfTheRest(Key key) {
+    Peer best = null;
+    double highest = -1;
+    for (int i = 0; i < servers.length; i++) {
+      double score = servers[i] == null ? -1 : ranking.score(i, key);
+      if (score > highest) {
+        highest = score;
+        best = servers[i];
+      }
+    }
+    return best;
   }
 
   /** Returns the key's first {@code count} homes, or as many as it has. */

@@ -47,17 +47,30 @@ final class Ranking {
 
   /** Returns the numbers of the key's best servers, a byte each, with the best lowest. */
   long of(Key key) {
-    // Mixed again, so that a server's keys are spread over the whole of its store's index.
-    int slot = (int) (mix(key.hash()) >>> (Long.SIZE - SLOT_BITS));
+    int slot = slotOf(key);
     long word = (long) WORDS.getOpaque(words, slot);
     return word != 0 || depth < 2 ? word : rank(slot);
+  }
+
+  /** Returns a server's standing for a key, which is slow. The highest is the best. */
+  double score(int server, Key key) {
+    return score(server, slotOf(key));
+  }
+
+  private double score(int server, int slot) {
+    double uniform = ((mix(seeds[server] + slot * GOLDEN) >>> 12) + 0.5) * 0x1p-52;
+    return weights[server] / -Math.log(uniform);
+  }
+
+  private static int slotOf(Key key) {
+    // Mixed again, so that a server's keys are spread over the whole of its store's index.
+    return (int) (mix(key.hash()) >>> (Long.SIZE - SLOT_BITS));
   }
 
   private long rank(int slot) {
     double[] scores = new double[seeds.length];
     for (int server = 0; server < scores.length; server++) {
-      double uniform = ((mix(seeds[server] + slot * GOLDEN) >>> 12) + 0.5) * 0x1p-52;
-      scores[server] = weights[server] / -Math.log(uniform);
+      scores[server] = score(server, slot);
     }
     long word = 0;
     for (int rank = 0; rank < depth; rank++) {
