@@ -9,6 +9,7 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Attachment;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Read;
+import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.Threads.Task;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -42,23 +43,32 @@ final class Deploys {
     var readBack = new ReadBack(fleet, history);
     // A direct Redis feed cannot be replayed.
     List<Backend> replayed = List.of(CATALOG, ACCOUNTS, STOCK, ORDERS);
-    history.revivals.addAll(
-        readBack.across("a deploy in place", replayed, () -> deploys.inTurn(Restart.CLEAN)));
+    for (Server server : fleet.servers) {
+      Task deploy = () -> deploys.deploy(server, Restart.CLEAN);
+      for (Reread reread : readBack.across("a deploy in place", replayed, deploy)) {
+        // What the others are handed may push out their local copies, but must cost no fetch.
+        boolean restarted = reread.server().equals(server.child().name);
+        (restarted ? history.revivals : history.handovers).add(reread);
+      }
+    }
     if (fleet.pool) {
       List<Backend> pooled = List.of(CATALOG, STOCK, ORDERS);
       history.handovers.addAll(
-          readBack.across(
-              "every server was replaced", pooled, () -> deploys.inTurn(Restart.REPLACED)));
+          readBack.across("every server was replaced", pooled, deploys::replaceAll));
     }
     deploys.withDoubtfulFiles();
     deploys.withFeedsLost();
   }
 
-  private void inTurn(Restart how) throws Exception {
+  private void replaceAll() throws Exception {
     for (Server server : fleet.servers) {
-      restart(server, how, () -> {});
-      server.awaitReady();
+      deploy(server, Restart.REPLACED);
     }
+  }
+
+  private void deploy(Server server, Restart how) throws Exception {
+    restart(server, how, () -> {});
+    server.awaitReady();
   }
 
   private void withDoubtfulFiles() throws Exception {

@@ -45,13 +45,8 @@ final class Fleet {
       Link peers,
       List<Link> controllers,
       List<Link> relays) {
-    /** Waits as a deploy would. An embedded server cannot say, so it is given a while. */
     void awaitReady() throws IOException {
-      if (embedded) {
-        Threads.sleep(PageJudge.RECOVERY_MS);
-      } else {
-        child.await(() -> !http.get("/ready").isEmpty());
-      }
+      child.await(() -> !http.get("/ready").isEmpty());
     }
   }
 

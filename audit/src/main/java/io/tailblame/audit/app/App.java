@@ -13,6 +13,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,7 +60,7 @@ public final class App implements Callable<Integer> {
             .capacityBytes(capacityMb << 20)
             .open();
     Runtime.getRuntime().addShutdownHook(new Thread(server::close));
-    serveMetrics(server);
+    serveHttp(server);
     try (var listener = new ServerSocket(port, 1024, InetAddress.getLoopbackAddress())) {
       while (true) {
         new Thread(new Session(server.cache(), listener.accept())).start();
@@ -67,19 +68,25 @@ public final class App implements Callable<Integer> {
     }
   }
 
-  private void serveMetrics(EmbeddedServer server) throws IOException {
+  private void serveHttp(EmbeddedServer server) throws IOException {
     var registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     new CacheMetrics(server.cache().engine()).bindTo(registry);
     var http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), httpPort), 0);
+    serve(http, "/metrics", registry::scrape);
+    var ready = server.ready().toCompletableFuture();
+    serve(http, "/ready", () -> ready.isDone() ? "ready" : "");
+    http.start();
+  }
+
+  private static void serve(HttpServer http, String path, Supplier<String> body) {
     http.createContext(
-        "/metrics",
+        path,
         exchange -> {
           try (exchange) {
             exchange.sendResponseHeaders(200, 0);
-            exchange.getResponseBody().write(registry.scrape().getBytes(UTF_8));
+            exchange.getResponseBody().write(body.get().getBytes(UTF_8));
           }
         });
-    http.start();
   }
 }
