@@ -97,6 +97,14 @@
           </archive>
         </configuration>
       </plugin>
+      <!-- A JVM for each test class. When UndeployTest unloads its copy of Netty's native library,
+           that library unbinds the native methods of the class path's Netty too. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <reuseForks>false</reuseForks>
+        </configuration>
+      </plugin>
     </plugins>
   </build>
 </project>
