@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -136,6 +140,20 @@ class RefetchTest {
     time.pass(2 * SECOND);
 
     assertThat(server.fetches).isEqualTo(103);
+  }
+
+  @Test
+  void aBackendWithAFetchBudgetGetsNoneUntilItLapses() {
+    Server server = warm(true);
+    Allocation limited = Allocation.SHARED.withFetchBudgets(Map.of(origin.name, 8f));
+    server.engine.apply(new Policy(new PolicyVersion(1, "c", 0), limited));
+    time.pass(300 * MS);
+    writeAll();
+    time.pass(4 * SECOND);
+    assertThat(server.fetches).isEqualTo(100);
+
+    time.pass(4 * SECOND);
+    assertThat(server.fetches).isGreaterThan(100);
   }
 
   @Test

@@ -110,6 +110,7 @@ class FeedTest {
       FeedReader.caughtUp(one);
       Changes part = one.changesSince(before).join();
       assertThat(part.more()).isTrue();
+      assertThat(part.keys()).hasSizeBetween(Changes.MAX_KEYS, Changes.MAX_KEYS + 200);
       assertThat(new FeedReader(two, part.to()).catchUp())
           .hasSize(20000 - part.keys().size())
           .doesNotContain(EVERYTHING)

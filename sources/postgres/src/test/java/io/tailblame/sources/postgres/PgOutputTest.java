@@ -10,6 +10,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -53,6 +54,18 @@ class PgOutputTest {
     assertThat(commit.keys()).containsExactly(Key.of("a"), Key.of("b"), Key.of("c"));
     assertThat(commit.marker()).isEqualTo("marker");
     assertThat(transaction(TRUNCATE).reset()).isEqualTo("items was truncated");
+  }
+
+  @Test
+  void aTransactionWithTooManyKeysChangesEverything() {
+    String[] inserts =
+        IntStream.rangeClosed(0, Commit.MAX_KEYS)
+            .mapToObj(i -> "I" + TABLE + "N\0\2t\0\0\0\7" + (1_000_000 + i) + "n")
+            .toArray(String[]::new);
+    Commit commit = transaction(inserts);
+
+    assertThat(commit.reset()).startsWith("one transaction changed over");
+    assertThat(commit.keys()).isEmpty();
   }
 
   @Test

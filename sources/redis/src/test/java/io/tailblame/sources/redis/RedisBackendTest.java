@@ -144,7 +144,8 @@ class RedisBackendTest {
   @Test
   void feedsShareAHistoryOnlyIfTheyFollowOneProcess() {
     try (ScratchRedis otherServer = new ScratchRedis()) {
-      redis.configResetStat(); // Otherwise they would share the epoch itself.
+      assertThat(epochOfANewFeed(backend)).isEqualTo(epochOfANewFeed(backend));
+      redis.configResetStat(); // After this, each feed has an epoch of its own.
       long epoch = epochOfANewFeed(backend);
       long sibling = epochOfANewFeed(backend);
       long stranger = epochOfANewFeed(RedisBackend.at(otherServer.url()).prefix("s:"));
