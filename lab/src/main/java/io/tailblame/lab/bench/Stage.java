@@ -7,6 +7,7 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.lab.backend.BackendPorts;
 import io.tailblame.lab.check.Checker;
 import io.tailblame.lab.check.PolicyWatch;
+import io.tailblame.lab.fleet.FleetException;
 import io.tailblame.lab.fleet.Layout;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.ProcessFleet;
@@ -72,6 +73,10 @@ final class Stage implements AutoCloseable {
     balancer = new LoadPlan(layout).balancer(timeline, setup.pagelessHosts());
     deploys = new Deploys(layout, fleet, balancer, checker);
     deploys.play(timeline, run::schedule);
+    if (!writes.awaitClocks()) {
+      close();
+      throw new FleetException("a backend did not hear that the run has begun");
+    }
   }
 
   static @Nullable String secret(Layout layout) {

@@ -2,6 +2,7 @@ package io.tailblame.lab.load;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Address;
@@ -17,6 +18,7 @@ import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
 
@@ -51,6 +53,19 @@ public final class Writes implements AutoCloseable {
       targets.add(new Target(targets.size(), address));
     }
     loop.scheduleWithFixedDelay(this::tick, 0, TICK_MILLIS, MILLISECONDS);
+  }
+
+  /**
+   * Waits until every backend has set its clock, since until then it ignores the scenario's events.
+   * Returns false if one has not done so in 30 s.
+   */
+  public boolean awaitClocks() throws InterruptedException {
+    for (Target target : targets) {
+      if (!target.clockSet.await(30, SECONDS)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Sends the scenario's writes from now on. */
@@ -98,6 +113,7 @@ public final class Writes implements AutoCloseable {
     private final WriteGenerator writes;
     private final Keyspace keyspace;
     private final Zipf lookups;
+    private final CountDownLatch clockSet = new CountDownLatch(1);
     private final BackendLink link;
 
     Target(int backend, Address address) {
@@ -135,6 +151,7 @@ public final class Writes implements AutoCloseable {
 
     @Override
     public void fetched(long keys, long bytes) {
+      clockSet.countDown();
       run.scores().fetched(run.elapsedNanos(), keys, bytes);
     }
 
