@@ -57,6 +57,7 @@ public final class EmbeddedServer implements AutoCloseable {
             });
     cache = Objects.requireNonNull(opened.get());
     resources.own(watcher).watch(server::apply);
+    server.ready().toCompletableFuture().join();
   }
 
   /**
@@ -154,8 +155,9 @@ public final class EmbeddedServer implements AutoCloseable {
     }
 
     /**
-     * Opens the server. It waits for no backend, relay, controller or peer, except for up to 5 s
-     * while feeds catch up with a cache that it has reattached.
+     * Opens the server. It waits up to 5 s for feeds to catch up with a cache that it has
+     * reattached. In a cell it also waits up to 5 s for a peer, and up to 60 s to take over its
+     * keys.
      *
      * @throws ConfigException if the file or an option is wrong, with the place and the fix
      */

@@ -16,12 +16,13 @@ import io.tailblame.time.Tasks;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.SmartInitializingSingleton;
 
 /**
  * The app's links to its fleet. This bean exists when {@code tailblame.name} is set, and there is
  * no fleet file.
  */
-public final class Fleet implements AutoCloseable {
+public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
   private static final int EVENT_LOOPS = 2;
 
   private final Network network;
@@ -44,6 +45,12 @@ public final class Fleet implements AutoCloseable {
       throw e;
     }
     relays = relayAddresses.isEmpty() ? null : new FeedClient(network, relayAddresses);
+  }
+
+  /** Holds the app's start until it has taken its keys from its peers. */
+  @Override
+  public void afterSingletonsInstantiated() {
+    member.ready().toCompletableFuture().join();
   }
 
   /** Returns the feed that the fleet's relays offer for a backend. */

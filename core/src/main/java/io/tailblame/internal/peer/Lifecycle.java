@@ -29,6 +29,7 @@ final class Lifecycle {
   private final Members members;
   private final Rebalancer rebalancer;
   private final boolean warm;
+  private int backendsSeen;
   private long enteredNanos;
   private long gatheringNanos = NOT_YET;
 
@@ -67,7 +68,13 @@ final class Lifecycle {
   }
 
   private boolean gathered(List<PooledBackend> backends, long nowNanos) {
+    if (backends.size() != backendsSeen) {
+      // An app adds its backends one by one, after it has joined.
+      backendsSeen = backends.size();
+      gatheringNanos = NOT_YET;
+    }
     if (gatheringNanos == NOT_YET
+        && backendsSeen > 0
         && members.peers().stream().anyMatch(peer -> peer.prompt)
         && backends.stream().allMatch(backend -> backend.feedIsCurrent(nowNanos))) {
       gatheringNanos = nowNanos;
