@@ -2,3 +2,56 @@
 
 A cost per lookup means little until it stands beside what a Java team would run instead. `bench --rival` puts two such caches in the apps of
 `bench --embedded`, with the same pages, backends, feeds and checks.
+
+## What they are
+
+| | `caffeine+memcached` | `hazelcast` |
+| --- | --- | --- |
+| In the app | An asynchronous Caffeine, bounded by bytes | The near cache, holding objects, local keys included |
+| Shared | memcached 1.6.18 beside each app, through Folsom 1.21 | One map on embedded 5.5.0 members, with no backups, metrics or statistics |
+| A miss | Joins any other miss of its key. The rest go in one multi-get, then one request a backend. | `getAsync`, and the owner's `MapLoader` |
+| A change | One app deletes it from memcached. Every app drops its copy 750 ms after hearing. | One app deletes it. Hazelcast tells the near caches each second. |
+
+Each gets an embedded server's heap plus its cache's bytes, split between heap and memcached as needed. Hazelcast's free edition bounds a near cache only by
+a count, so its split is an estimate, though its total is not. Folsom runs on the event loop that talks to the backends, so a miss changes thread only once.
+Hazelcast's `getAll` blocks and sends every key to every owner, so it was not tried.
+
+Both serve stale values, and are left so, since a cure would cost them speed. A `set` in memcached can land after the delete that should have removed it.
+Hazelcast tells the near caches nothing when the owner has already evicted the deleted key. Neither sheds load, or acts on a gap in a feed.
+
+## Trials
+
+The peak workload on 4 servers of 32 MB, at 400 pages a second, scored for 15 s after 55 s. The 32-core machine was busy with other work (load average 75 to 180).
+Cost is `cpu_us_per_lookup` less `jit_us_per_lookup`, and includes making and verifying pages. Each row is one run. **The same settings gave 36.2 and 40.2**,
+so compare only rows of one round, which ran at the same time. None of these is a figure to quote.
+
+| round | `caffeine+memcached`: near share 0.6, text protocol, one thread, G1, but for | µs a lookup | misses | p99 ms | stale reads |
+| --- | --- | --- | --- | --- | --- |
+| 1 | nothing | 36.2 | 29.5% | 42 | 0 |
+| 1 | near share 0.25 | 36.0 | 30.2% | 41 | 85 |
+| 2 | near share 0.85 | 38.9 | 29.5% | 134 | 4,230 |
+| 2 | binary protocol | 39.8 | 30.0% | 159 | 10,696 |
+| 2 | misses gathered for 5 ms | 38.1 | 29.8% | 141 | 14,805 |
+| 3 | two threads in memcached and its client | 41.3 | 29.6% | 41 | 0 |
+| 4 | the parallel collector | 25.1 | 29.7% | 322 | 2 |
+| 5 | nothing | 40.2 | 29.6% | 41 | 179 |
+| 5 | the parallel collector | 36.5 | 29.5% | 45 | 144 |
+| 6 | 256 MB, 600 pages a second | 29.6 | 20.1% | 38 | 2,281 |
+| 6 | the same, with the parallel collector | 26.6 | 20.1% | 38 | 350 |
+
+| round | `hazelcast`: near share 0.25, LFU, one I/O thread each way, no response threads, but for | µs a lookup | misses | p99 ms | stale reads |
+| --- | --- | --- | --- | --- | --- |
+| 1 | nothing | 96.6 | 30.8% | 54 | 74 |
+| 3 | near share 0.6, its default I/O and response threads | 104.5 | 35.2% | 56 | 3,058 |
+| 3 | near share 0.6, LRU | 107.0 | 40.4% | 75 | 50,640 |
+
+Kept: the first row of each table, with the parallel collector for Caffeine, which saved a tenth in both pairs. Nothing else beat the noise.
+A near share of 0.6 is a judgement: it cost no misses here, and forty servers have more shared memory to spare than four.
+
+## What is not known
+
+- Other runs starved, every page failing, and say nothing: a first round of eight fleets at once, and later every Hazelcast run in the busiest minutes.
+  So its loads on the partition threads (`-Drival.offload=false`), and its split at 256 MB, are unmeasured. Its partition count and collector were not varied.
+- Nothing ran on forty servers or at a high rate. There a multi-get has about one key a shard, so gathering misses (`-Drival.tickMicros`) may pay,
+  and the parallel collector's full collections may show in p99. Try both before quoting a highest rate.
+- Only one memcached client was tried.

@@ -14,7 +14,14 @@ import java.util.List;
  * them. journal/rivals.md has the trials.
  */
 public enum Rival {
-  CAFFEINE_MEMCACHED("caffeine+memcached", 0.6, "-Drival.protocol=ascii", "-Drival.tickMicros=0"),
+  CAFFEINE_MEMCACHED(
+      "caffeine+memcached",
+      0.6,
+      "-Drival.protocol=ascii",
+      "-Drival.tickMicros=0",
+      "-XX:-UseG1GC",
+      "-XX:+UseParallelGC",
+      "-XX:MaxGCPauseMillis=200"),
 
   HAZELCAST(
       "hazelcast",
