@@ -4,6 +4,9 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.store.ArenaStore;
@@ -42,6 +45,18 @@ class ReattachCasesTest {
     assertThat(server.engine.isReplaying()).isFalse();
     assertThat(server.read(origin, "same").hit).isTrue();
     assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  void aClosedServerServesNothingThatItKeeps() {
+    restart(() -> {}, settings -> settings);
+    time.pass(SECOND);
+    Backend backend = server.backend(origin);
+    server.engine.close();
+    backend.drop(Key.of("same"));
+
+    var round = server.engine.openPage().round();
+    assertThat(round.lookup(backend, Key.of("same"), new HeapSink())).as("a miss").isNotNull();
   }
 
   @Test

@@ -59,12 +59,17 @@ final class ArenaPartition implements Partition {
 
   @Override
   public long read(Key key, ValueSink sink) {
-    return reader.read(key, sink, true);
+    return read(key, sink, true);
   }
 
   @Override
   public long peek(Key key, ValueSink sink) {
-    return reader.read(key, sink, false);
+    return read(key, sink, false);
+  }
+
+  /** Kept entries can no longer be removed or restamped, so they must not be found. */
+  private long read(Key key, ValueSink sink, boolean isUse) {
+    return state == State.KEPT ? ABSENT : reader.read(key, sink, isUse);
   }
 
   @Override
