@@ -211,24 +211,22 @@ class OperationsTest {
     write(backend("a", ""));
     Running controller = start(new ControllerCommand(), "");
     write(backend("a", "") + "controllers: [" + controller.address().port() + "]\n");
-    start(new ServerCommand(), "");
+    Running first = start(new ServerCommand(), "--http 0");
     Running second = start(new ServerCommand(), "--http 0");
-    RawClient client = running.own(new RawClient(second.address().port()));
-    AtomicInteger next = new AtomicInteger();
-    // Only servers that already serve as homes have anything to hand over.
-    eventually(
-        () -> {
-          client.call("GET", "a:k" + next.getAndIncrement());
-          return get(second, "/status", null).body().matches("(?s).*\"peer_asks\":[1-9].*");
-        });
+    // The cell forms while it is empty, so that all that is handed over goes to the third.
+    eventually(() -> get(first, "/ready", null).statusCode() == 200);
+    eventually(() -> get(second, "/ready", null).statusCode() == 200);
     eventually(() -> status(controller).contains("leading"));
+    RawClient client = running.own(new RawClient(second.address().port()));
     for (int i = 0; i < 100; i++) {
       client.call("GET", "a:k" + i);
     }
-    start(new ServerCommand(), "");
+    Running third = start(new ServerCommand(), "--http 0");
 
     eventually(() -> get(controller, "/history", null).body().contains("handed over: "));
-    assertThat(get(controller, "/history", null).body()).contains("server node4 started");
+    eventually(() -> get(controller, "/history", null).body().contains("server node4 started"));
+    eventually(
+        () -> get(third, "/status", null).body().matches("(?s).*\"taken_from_peers\":\\d\\d.*"));
   }
 
   @Test
