@@ -9,7 +9,6 @@ import io.tailblame.time.SystemScheduler;
 import io.tailblame.time.Tasks;
 import java.nio.file.Path;
 import java.util.Objects;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -75,14 +74,6 @@ public final class EmbeddedServer implements AutoCloseable {
    */
   public Tailblame cache() {
     return cache;
-  }
-
-  /**
-   * Completes when it has found its peers and taken over its keys, as a sidecar's {@code /ready}
-   * does. Lookups work before that, but a rolling deploy should wait for it, or it loses entries.
-   */
-  public CompletionStage<Void> ready() {
-    return server.ready();
   }
 
   /** Returns the bytes that it has sent to the other servers of its cell. */

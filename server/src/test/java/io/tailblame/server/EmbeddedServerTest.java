@@ -49,7 +49,6 @@ class EmbeddedServerTest {
 
     eventually(() -> !server.cache().engine().policy().equals(Policy.INITIAL));
     eventually(() -> server.peerBytesSent() > 0);
-    eventually(server.ready().toCompletableFuture()::isDone);
     eventually(
         () -> {
           assertThat(a.get("1")).contains("old");

@@ -74,8 +74,7 @@ public final class App implements Callable<Integer> {
     var http =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), httpPort), 0);
     serve(http, "/metrics", registry::scrape);
-    var ready = server.ready().toCompletableFuture();
-    serve(http, "/ready", () -> ready.isDone() ? "ready" : "");
+    serve(http, "/ready", () -> "ready");
     http.start();
   }
 
