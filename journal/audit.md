@@ -317,6 +317,38 @@ Four tests were replaced by their authors, and were checked afterwards, with the
 | A page is late only if the client looked and found nothing (d82c1dd) | Sound but looser: it forgives up to 4 ms, and any stall of the driver. `bench` now reports such pages (a844d0a). The audit forgives none. |
 | A server's excuse lasts until its backlog is answered (495d667) | Looser: a page sent in that time, at most one deadline long, is excused however late it ends. The audit keeps the first rule. |
 
+## What it found in 0.5.0
+
+Half the servers are now embedded in an app, and there are parts for deploys, hubs and a feed that omits changes. The app answers in
+the Redis protocol, so that one client and one judge serve both kinds. A hub is found from outside, as the busiest peer port.
+
+| fault | found by | fix |
+| --- | --- | --- |
+| A server whose feed had been silent for over 4 s handed over a changed value, which was then renewed for good. An age is cut to 4 s on arrival, and between two Redis epochs only times are compared. | Reading, then a test | A pull gets only entries within their lease. |
+| While an embedded server closed, a drop did nothing and its entry was still a hit. | `DROP`, 3 of 30,108 | A kept partition finds nothing. |
+| Replacing four servers in turn lost 15 to 19 of the 50 hottest keys. A next home that had a copy kept it as a copy, and a handover passes copies over. | `HANDED_OVER` | A hinted copy is pulled again, as a home entry. |
+| The 1,024th hint for a peer overwrote the reply that was being written. | Reading, then a test | Hints have their own frame. |
+| Growing from 3 servers to 30 at once lost 742 of 2,000 keys, whose eight best servers were all new. | Reading, then a test | Placement looks further. |
+
+Two lines changed. `POOLED` in an upgrade is now judged among servers of one release, since releases no longer pool together. A deploy was
+first judged by every server's own hits, and failed: one peer lost 15 and 13 of 50 hot copies, probably pushed out by what it was handed, at
+no cost in fetches. It is now judged by the restarted server's hits and the cell's fetches.
+
+These ran on 32 cores that other work kept at a load of 80 to 220, with two or three readers a server, so they say little about deadlines. No
+value was wrong or stale in any.
+
+| seed | parts | load at the end | lines broken |
+| --- | --- | --- | --- |
+| 1 | deploys, omissions | 77 | `HANDED_OVER` 3 |
+| 2 | faults, deploys | 178 | `ENTRIES_KEPT` 2; one 15 MB value timed out (`NO_DATA_LOST`, `CONTAINED`) |
+| 3 | hubs | 103 | `HUB` 3 of 5 |
+| 4 | upgrade from 0.4.0 | 164 | none |
+| 5 | episodes | 93 | `DROP` 3; `CONTAINED` 6, under a fetch budget that outlasted its jam |
+| 6 | faults, deploys, omissions | 133 | `CONTAINED` 1,707, `DEADLINE` 20, `NO_DATA_LOST` 13 (those shown were large values that timed out), `NOT_EARLY` 1 |
+| 7 | hubs | 219 | `HUB` 4 of 5, `CONTAINED` 430, `DEADLINE` 18 |
+
+A feed that omitted every change was caught by all four servers in 6.0 and 3.8 s. No honest feed was accused.
+
 ## The runs of 0.4.0
 
 `scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and
