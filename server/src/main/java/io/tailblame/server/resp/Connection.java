@@ -22,11 +22,11 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Everything that can happen to it (input, an answered page, a finished write) leads to {@link
  * #pump}, which sends what is ready and, if there are commands to start and the {@link Outbox} has
- * room, joins the loop's {@link Line}. When there is no room it stops reading, and TCP pushes back
- * on the client.
+ * room, joins the loop's {@link AdmissionQueue}. When there is no room it stops reading, and TCP
+ * pushes back on the client.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write or close ends in channelInactive.
-final class Connection extends ChannelInboundHandlerAdapter implements Line.Member {
+final class Connection extends ChannelInboundHandlerAdapter implements AdmissionQueue.Member {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
   private static final int READ_AHEAD_BYTES = 64 << 10;
@@ -36,7 +36,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
 
   private final Sidecar sidecar;
   private final Channel channel;
-  private final Line line;
+  private final AdmissionQueue queue;
   private final RequestReader request = new RequestReader();
   private final Encoder out;
   private final Outbox outbox;
@@ -52,7 +52,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
   /** Every command that has arrived whole has been started. */
   private boolean starved = true;
 
-  private boolean inLine;
+  private boolean queued;
 
   /** Commands are waiting for their own connection, which is no fault of the server's. */
   private boolean blocked;
@@ -70,12 +70,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
   Connection(Sidecar sidecar, Channel channel) {
     this.sidecar = sidecar;
     this.channel = channel;
-    this.line = sidecar.lineOf(channel.eventLoop());
+    this.queue = sidecar.queueOf(channel.eventLoop());
     this.out = new Encoder(channel.alloc());
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
         new Pages(
-            sidecar, line, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
+            sidecar, queue, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);
   }
@@ -119,7 +119,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
 
   @Override
   public void takeTurn() {
-    inLine = false;
+    queued = false;
     guarded(this::startCommands);
   }
 
@@ -198,12 +198,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
     while (!suspended && outbox.canSend()) {
       send();
     }
-    if (!starved && !inLine) {
+    if (!starved && !queued) {
       readyNanos = blocked ? sidecar.now() : readyNanos;
       blocked = !mayStart();
       if (!blocked) {
-        inLine = true;
-        line.join(this);
+        queued = true;
+        queue.join(this);
       }
     }
     out.rest();
@@ -224,8 +224,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Line.Memb
   }
 
   private void startCommands() {
-    for (boolean first = true; !starved && mayStart() && (first || line.hasTime()); first = false) {
-      pages.setArrival(first ? Math.min(line.joinedNanos(), readyNanos) : readyNanos);
+    for (boolean first = true;
+        !starved && mayStart() && (first || queue.hasTime());
+        first = false) {
+      pages.setArrival(first ? Math.min(queue.joinedNanos(), readyNanos) : readyNanos);
       try {
         starved = !startCommand() || request.unparsedBytes() == 0;
       } catch (ProtocolException e) {

@@ -40,7 +40,7 @@ final class Lookups {
   }
 
   /** Blames the time since the answer on no backend, and returns it. */
-  long countWaitInLine(long nowNanos) {
+  long countPipelineWait(long nowNanos) {
     long waitNanos = nowNanos - answeredNanos;
     if (ownsPage) {
       page.addOutsideWait(waitNanos);

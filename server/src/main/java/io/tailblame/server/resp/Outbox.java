@@ -36,7 +36,7 @@ final class Outbox {
   /** Queues a reply, with whatever of it is still in the encoder. */
   void add(Reply reply) {
     reply.take(out);
-    reply.inLine = waiting > 0;
+    reply.behindOthers = waiting > 0;
     replies.add(reply);
     queuedBytes += reply.heldBytes();
     waiting += reply.waiting() ? 1 : 0;
@@ -121,8 +121,8 @@ final class Outbox {
       lookups.writeLate(out);
       reply.take(out);
     }
-    if (reply.inLine) {
-      sidecar.clients().pipelineWaitNanos.add(lookups.countWaitInLine(nowNanos));
+    if (reply.behindOthers) {
+      sidecar.clients().pipelineWaitNanos.add(lookups.countPipelineWait(nowNanos));
     }
     lookups.finish();
   }

@@ -15,7 +15,7 @@ final class Pages {
   /** A key that points into a larger request is copied, as its fetch would keep it all alive. */
   private static final int MAX_SHARED_BYTES = 16 << 10;
 
-  /** A shorter wait in the line is no sign of overload, and not worth recording. */
+  /** A shorter wait in the queue is no sign of overload, and not worth recording. */
   private static final long NOTABLE_WAIT_NANOS = 1_000_000;
 
   private static final byte[] NOT_LOOKED_UP =
@@ -25,7 +25,7 @@ final class Pages {
       Encoder.errorLine("OVERLOADED this server is too far behind to fetch it in time");
 
   private final Sidecar sidecar;
-  private final Line line;
+  private final AdmissionQueue queue;
   private final RequestReader request;
   private final Encoder out;
   private final Consumer<Reply> answered;
@@ -34,9 +34,14 @@ final class Pages {
   private long arrivedNanos;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
-  Pages(Sidecar sidecar, Line line, RequestReader request, Encoder out, Consumer<Reply> answered) {
+  Pages(
+      Sidecar sidecar,
+      AdmissionQueue queue,
+      RequestReader request,
+      Encoder out,
+      Consumer<Reply> answered) {
     this.sidecar = sidecar;
-    this.line = line;
+    this.queue = queue;
     this.request = request;
     this.out = out;
     this.answered = answered;
@@ -52,10 +57,10 @@ final class Pages {
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, boolean array, boolean skipCache) {
-    if (line.service() != Line.Service.FULL) {
+    if (queue.service() != AdmissionQueue.Service.FULL) {
       sidecar.clients().shedPages.increment();
     }
-    if (line.service() == Line.Service.NONE) {
+    if (queue.service() == AdmissionQueue.Service.NONE) {
       out.errors(NOT_LOOKED_UP, request.count() - 1, array);
       return;
     }
@@ -74,7 +79,7 @@ final class Pages {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);
     }
-    boolean shedding = line.service() == Line.Service.HITS;
+    boolean shedding = queue.service() == AdmissionQueue.Service.HITS;
     if (shedding) {
       // With no time left, each miss is refused.
       round.shortenDeadlines(BackendSettings.MAX_DEADLINE_NANOS);

@@ -17,14 +17,14 @@ final class Reply {
 
   private final int protocol;
   private final LongConsumer charge;
-  private @Nullable Gaps gaps;
+  private @Nullable PendingValues gaps;
   private long heldBytes;
 
   /** The lookups that this answers, if it answers any. */
   @Nullable Lookups lookups;
 
   /** Whether an earlier reply was still waiting when this one joined the queue. */
-  boolean inLine;
+  boolean behindOthers;
 
   /** Takes what charges the connection for the values of misses, from any thread. */
   Reply(int protocol, LongConsumer charge) {
@@ -41,7 +41,7 @@ final class Reply {
   /** Leaves a gap for a miss, after what has been written to {@code out}. */
   void await(Miss miss, Encoder out) {
     if (gaps == null) {
-      gaps = new Gaps(charge);
+      gaps = new PendingValues(charge);
     }
     take(out);
     parts.add(gaps.add(miss));
@@ -67,14 +67,14 @@ final class Reply {
 
   /** Fills the gaps, once every miss has ended. A later command may have changed the protocol. */
   void fill(Encoder out, long nowNanos) {
-    Gaps ended = Objects.requireNonNull(gaps);
+    PendingValues ended = Objects.requireNonNull(gaps);
     int current = out.protocol();
     out.setProtocol(protocol);
     out.setRoom(Integer.MAX_VALUE);
     List<Object> gapped = parts;
     parts = new ArrayList<>(gapped.size());
     for (Object part : gapped) {
-      if (part instanceof Gaps.Gap gap) {
+      if (part instanceof PendingValues.Gap gap) {
         ended.write(gap, out);
         take(out);
       } else {

@@ -19,7 +19,7 @@ final class Sidecar {
   private final Clients clients;
   private final Function<Clients, String> info;
   private final ToLongFunction<Channel> sinceDataNanos;
-  private final Map<EventLoop, Line> lines = new ConcurrentHashMap<>();
+  private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
   private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
 
@@ -49,10 +49,12 @@ final class Sidecar {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
-  Line lineOf(EventLoop loop) {
-    return lines.computeIfAbsent(
+  AdmissionQueue queueOf(EventLoop loop) {
+    return queues.computeIfAbsent(
         loop,
-        unused -> new Line(engine.scheduler(), loop, turn -> loop.schedule(turn, 0, NANOSECONDS)));
+        unused ->
+            new AdmissionQueue(
+                engine.scheduler(), loop, turn -> loop.schedule(turn, 0, NANOSECONDS)));
   }
 
   /** Returns those of the calling event loop. */
@@ -69,7 +71,7 @@ final class Sidecar {
     long nowNanos = now();
     return stalls().prompt(nowNanos)
         ? nowNanos
-        : nowNanos - Math.min(sinceDataNanos.applyAsLong(channel), Line.HOPELESS_NANOS);
+        : nowNanos - Math.min(sinceDataNanos.applyAsLong(channel), AdmissionQueue.HOPELESS_NANOS);
   }
 
   Security security() {

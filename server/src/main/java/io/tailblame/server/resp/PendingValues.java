@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * the engine as it arrives, and is either charged to its connection or, past the reply's limit,
  * dropped. Otherwise one page of large values could fill the heap and end the server.
  */
-final class Gaps {
+final class PendingValues {
   /** The place of one miss in the reply. */
   static final class Gap {
     private final Miss miss;
@@ -31,7 +31,7 @@ final class Gaps {
   private long roomBytes;
   private long heldBytes;
 
-  Gaps(LongConsumer charge) {
+  PendingValues(LongConsumer charge) {
     this.charge = charge;
   }
 

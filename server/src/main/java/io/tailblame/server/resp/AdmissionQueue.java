@@ -11,17 +11,17 @@ import java.util.concurrent.Executor;
  *
  * <p>A loop that started each page as it read it would, when short of processor time, leave its
  * backlog in the kernel, where it has no age and cannot be refused. So reading only joins this
- * line, and each turn of the loop starts pages for one short slice. Answers for pages in progress
+ * queue, and each turn of the loop starts pages for one short slice. Answers for pages in progress
  * then come before new pages, turns stay short, and the backlog is here, with its age known.
  *
  * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
  * sheds nothing, since those who sat through it get a slice first.
  *
- * <p>A line that is old but short is no overload. Its loop is being kept from its core, and
+ * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
  * shedding so few would free next to nothing. They get longer slices, and all the time there is.
  */
-final class Line {
+final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
   static final long BURST_NANOS = MILLISECONDS.toNanos(150);
   static final long STANDING_NANOS = MILLISECONDS.toNanos(30);
@@ -35,7 +35,7 @@ final class Line {
     NONE
   }
 
-  /** A connection. It has at most one place in the line, which bounds the line. */
+  /** A connection. It has at most one place in the queue, which bounds the queue. */
   @FunctionalInterface
   interface Member {
     /** Starts a command, and more while {@link #hasTime}. It must not throw. */
@@ -60,7 +60,7 @@ final class Line {
    * @param thisTurn runs a task once the loop has read the sockets that it knows to be ready
    * @param nextTurn runs a task once it has polled them again
    */
-  Line(Clock clock, Executor thisTurn, Executor nextTurn) {
+  AdmissionQueue(Clock clock, Executor thisTurn, Executor nextTurn) {
     this.clock = clock;
     this.thisTurn = thisTurn;
     this.nextTurn = nextTurn;

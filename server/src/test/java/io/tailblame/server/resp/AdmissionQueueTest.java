@@ -5,15 +5,15 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.server.resp.Line.Service;
+import io.tailblame.server.resp.AdmissionQueue.Service;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Runs a line on a model of an event loop, in which serving a page moves the clock. */
-class LineTest {
+/** Runs a queue on a model of an event loop, in which serving a page moves the clock. */
+class AdmissionQueueTest {
   private static final Map<Service, Long> COST_MICROS =
       Map.of(Service.FULL, 1000L, Service.HITS, 50L, Service.NONE, 5L);
 
@@ -22,7 +22,7 @@ class LineTest {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Served> served = new ArrayList<>();
   private long nowNanos = SECONDS.toNanos(1);
-  private final Line line = new Line(() -> nowNanos, tasks::add, tasks::add);
+  private final AdmissionQueue queue = new AdmissionQueue(() -> nowNanos, tasks::add, tasks::add);
 
   @Test
   void nothingIsShedJustBelowCapacity() {
@@ -41,7 +41,7 @@ class LineTest {
 
   @Test
   void aPauseAloneShedsNothing() {
-    line.join(() -> nowNanos += MILLISECONDS.toNanos(400));
+    queue.join(() -> nowNanos += MILLISECONDS.toNanos(400));
     arrive(nowNanos);
     arrive(nowNanos);
     drain();
@@ -51,14 +51,14 @@ class LineTest {
 
   @Test
   void aFewPagesOnAStarvedLoopAreAllServedInFull() {
-    for (int i = 0; i < Line.FEW; i++) {
+    for (int i = 0; i < AdmissionQueue.FEW; i++) {
       arrive(nowNanos);
     }
     while (!tasks.isEmpty()) {
       nowNanos += MILLISECONDS.toNanos(80);
       tasks.remove().run();
     }
-    assertThat(count(Service.FULL)).isEqualTo(Line.FEW);
+    assertThat(count(Service.FULL)).isEqualTo(AdmissionQueue.FEW);
     assertThat(served).allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(100));
   }
 
@@ -101,10 +101,10 @@ class LineTest {
   }
 
   private void arrive(long arrivedNanos) {
-    line.join(
+    queue.join(
         () -> {
-          served.add(new Served(line.service(), arrivedNanos, nowNanos - arrivedNanos));
-          nowNanos += MICROSECONDS.toNanos(COST_MICROS.get(line.service()));
+          served.add(new Served(queue.service(), arrivedNanos, nowNanos - arrivedNanos));
+          nowNanos += MICROSECONDS.toNanos(COST_MICROS.get(queue.service()));
         });
   }
 
