@@ -140,7 +140,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     outbox.discard();
     request.clear();
-    out.rest();
+    out.rest(false);
     account();
   }
 
@@ -206,7 +206,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         queue.join(this);
       }
     }
-    out.rest();
+    out.rest(!outbox.isEmpty());
     account();
     boolean read = ending || (starved && !suspended) || request.unparsedBytes() < READ_AHEAD_BYTES;
     if (read != channel.config().isAutoRead()) {
@@ -308,7 +308,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void account() {
-    long held = request.heldBytes() + outbox.heldBytes();
+    long held = request.heldBytes() + outbox.heldBytes() + out.spareBytes();
     charge(held - accountedBytes);
     accountedBytes = held;
   }

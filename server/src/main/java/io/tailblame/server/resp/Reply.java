@@ -34,8 +34,7 @@ final class Reply {
 
   /** Takes what has been written to {@code out} as the next part. */
   void take(Encoder out) {
-    out.cut(parts::add);
-    heldBytes += out.takeAllocatedBytes();
+    heldBytes += out.cut(parts);
   }
 
   /** Leaves a gap for a miss, after what has been written to {@code out}. */
@@ -45,11 +44,6 @@ final class Reply {
     }
     take(out);
     parts.add(gaps.add(miss));
-  }
-
-  /** Moves what has been encoded to memory of its own, as it is not going to be sent at once. */
-  void setAside(Encoder out) {
-    out.setAside(parts);
   }
 
   /** Sets how many bytes its misses may bring. Call it before the round is sent. */
@@ -72,7 +66,7 @@ final class Reply {
     out.setProtocol(protocol);
     out.setRoom(Integer.MAX_VALUE);
     List<Object> gapped = parts;
-    parts = new ArrayList<>(gapped.size());
+    parts = new ArrayList<>(2 * gapped.size());
     for (Object part : gapped) {
       if (part instanceof PendingValues.Gap gap) {
         ended.write(gap, out);
