@@ -140,7 +140,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     outbox.discard();
     request.clear();
-    out.rest(false);
+    out.rest();
     account();
   }
 
@@ -206,7 +206,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         queue.join(this);
       }
     }
-    out.rest(!outbox.isEmpty());
+    out.rest();
     account();
     boolean read = ending || (starved && !suspended) || request.unparsedBytes() < READ_AHEAD_BYTES;
     if (read != channel.config().isAutoRead()) {
@@ -308,7 +308,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void account() {
-    long held = request.heldBytes() + outbox.heldBytes() + out.spareBytes();
+    long held = request.heldBytes() + outbox.heldBytes();
     charge(held - accountedBytes);
     accountedBytes = held;
   }

@@ -1,16 +1,16 @@
 package io.tailblame.server.resp;
 
-import static io.tailblame.server.resp.ChunkPool.CHUNK_BYTES;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
-import io.tailblame.server.resp.ChunkPool.Chunk;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Writes one connection's replies into chunks of direct memory. For its event loop only.
@@ -18,24 +18,26 @@ import java.util.List;
  * <p>As a {@link ValueSink} it lets the store copy a value straight into the buffer that the socket
  * will send. Such a value lies past {@code position}, where it counts for nothing and is
  * overwritten by whatever comes next, until {@link #acceptValue} says that the lookup was a hit.
- *
- * <p>Chunks are filled one after another, and a value may span several. So a reply that must wait
- * stays where it was written, and takes little more memory than it needs.
  */
 final class Encoder implements ValueSink {
+  private static final int FIRST_CHUNK_BYTES = 16 << 10;
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** A reply this long costs more to copy than a chunk does to keep. */
+  private static final int LARGE_BYTES = 128 << 10;
+
+  private static final int FRAMING_BYTES = 16;
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
 
   private final ByteBufAllocator allocator;
-  private final List<Chunk> chunks = new ArrayList<>();
-
-  // Places count bytes from the start of the first chunk.
+  private final List<ByteBuf> sealed = new ArrayList<>();
+  private ByteBuf chunk = Unpooled.EMPTY_BUFFER;
+  private ByteBuffer view = NO_VIEW;
+  private boolean borrowed;
   private int cutAt;
   private int position;
-
-  /** The chunk that was last written to. */
-  private ByteBuffer view = NO_VIEW;
-
-  private int viewAt;
+  private int nextChunkBytes = FIRST_CHUNK_BYTES;
+  private long allocatedBytes;
   private int protocol = 2;
 
   private int roomBytes;
@@ -69,6 +71,7 @@ final class Encoder implements ValueSink {
     offeredFound = true;
     offeredBytes = lengthBytes;
     if (lengthBytes <= roomBytes) {
+      reserve(lengthBytes + FRAMING_BYTES);
       offeredEnd = putHeader(position, '$', lengthBytes);
     }
   }
@@ -76,7 +79,8 @@ final class Encoder implements ValueSink {
   @Override
   public void append(ByteBuffer source, int offset, int length) {
     if (offeredBytes <= roomBytes) {
-      offeredEnd = put(offeredEnd, source, offset, length);
+      view.put(offeredEnd, source, offset, length);
+      offeredEnd += length;
     }
   }
 
@@ -163,52 +167,58 @@ final class Encoder implements ValueSink {
     header(protocol == 2 ? '*' : '%', protocol == 2 ? 2 * pairs : pairs);
   }
 
-  /**
-   * Adds to {@code parts} what was written since the last cut, as buffers that must be released.
-   *
-   * @return how many bytes that is
-   */
-  int cut(List<? super ByteBuf> parts) {
-    int bytes = position - cutAt;
-    while (cutAt < position) {
-      int from = cutAt % CHUNK_BYTES;
-      int length = Math.min(position - cutAt, CHUNK_BYTES - from);
-      ByteBuf buffer = chunks.get(cutAt / CHUNK_BYTES).buffer();
-      parts.add(
-          length == CHUNK_BYTES
-              ? buffer.retain().setIndex(0, length)
-              : buffer.retainedSlice(from, length));
-      cutAt += length;
+  /** Hands over what was written since the last cut. The receiver must release the buffers. */
+  void cut(Consumer<ByteBuf> receiver) {
+    seal();
+    for (int i = 0; i < sealed.size(); i++) {
+      receiver.accept(sealed.get(i));
     }
+    sealed.clear();
+  }
+
+  /**
+   * Frees one of the loop's chunks for the next reply, given the parts of one that must wait. A
+   * large reply stays where it is if there can be another chunk. Otherwise its parts are replaced
+   * with copies, which take just the memory that they need.
+   */
+  void setAside(List<Object> parts) {
+    ReplyChunks warm = ReplyChunks.ofThisThread();
+    int bytes = 0;
+    for (Object part : parts) {
+      bytes += part instanceof ByteBuf slice && warm.owns(slice.unwrap()) ? slice.readableBytes() : 0;
+    }
+    if (bytes == 0 || (bytes >= LARGE_BYTES && warm.makeSpare())) {
+      return;
+    }
+    ByteBuf copy = allocator.directBuffer(bytes, bytes);
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i) instanceof ByteBuf slice && warm.owns(slice.unwrap())) {
+        int length = slice.readableBytes();
+        copy.writeBytes(slice);
+        parts.set(i, copy.retainedSlice(copy.writerIndex() - length, length));
+        slice.release();
+      }
+    }
+    copy.release();
+  }
+
+  /** Returns how much memory this has taken since the last call. */
+  long takeAllocatedBytes() {
+    long bytes = allocatedBytes;
+    allocatedBytes = 0;
     return bytes;
   }
 
-  /** Returns the memory that it holds beyond what has been written. */
-  int spareBytes() {
-    return chunks.size() * CHUNK_BYTES - position;
-  }
-
-  /**
-   * Lets go of its chunks. Anything not cut is lost.
-   *
-   * @param waiting whether replies are queued, so that the rest of a part-filled chunk is not free
-   */
-  void rest(boolean waiting) {
-    int used = waiting ? position % CHUNK_BYTES : 0;
-    Chunk last = used == 0 ? null : chunks.remove(position / CHUNK_BYTES);
-    for (int i = 0; i < chunks.size(); i++) {
-      chunks.get(i).buffer().release();
-    }
-    chunks.clear();
-    if (last != null) {
-      chunks.add(last);
-    }
-    cutAt = used;
-    position = used;
-    view = NO_VIEW;
+  /** Lets go of its memory, so that an idle connection holds none. Anything not cut is lost. */
+  void rest() {
+    sealed.forEach(ByteBuf::release);
+    sealed.clear();
+    replaceChunk(Unpooled.EMPTY_BUFFER, NO_VIEW);
+    nextChunkBytes = FIRST_CHUNK_BYTES;
   }
 
   private void header(char type, int number) {
+    reserve(FRAMING_BYTES);
     position = putHeader(position, type, number);
   }
 
@@ -217,7 +227,9 @@ final class Encoder implements ValueSink {
   }
 
   private void line(byte[] bytes) {
-    position = putLineEnd(put(position, ByteBuffer.wrap(bytes), 0, bytes.length));
+    reserve(bytes.length + 2);
+    view.put(position, bytes);
+    position = putLineEnd(position + bytes.length);
   }
 
   private int putHeader(int at, char type, int number) {
@@ -225,45 +237,51 @@ final class Encoder implements ValueSink {
     for (long bound = 10; bound <= number; bound *= 10) {
       digits++;
     }
-    put(at, type);
+    view.put(at, (byte) type);
     int rest = number;
     for (int i = at + digits; i > at; i--) {
-      put(i, '0' + rest % 10);
+      view.put(i, (byte) ('0' + rest % 10));
       rest /= 10;
     }
     return putLineEnd(at + digits + 1);
   }
 
   private int putLineEnd(int at) {
-    put(at, '\r');
-    put(at + 1, '\n');
+    view.putShort(at, (short) ('\r' << 8 | '\n'));
     return at + 2;
   }
 
-  private void put(int at, int character) {
-    int index = seek(at);
-    view.put(index, (byte) character);
+  private void reserve(int bytes) {
+    if (view.limit() - position >= bytes) {
+      return;
+    }
+    seal();
+    ReplyChunks.Chunk warm = ReplyChunks.ofThisThread().lend(bytes);
+    borrowed = warm != null;
+    if (warm != null) {
+      replaceChunk(warm.buffer(), warm.view());
+    } else {
+      int capacity = Math.max(bytes, nextChunkBytes);
+      ByteBuf fresh = allocator.directBuffer(capacity, capacity);
+      replaceChunk(fresh, fresh.nioBuffer(0, capacity));
+      allocatedBytes += capacity;
+      nextChunkBytes = Math.min(4 * nextChunkBytes, MAX_CHUNK_BYTES);
+    }
   }
 
-  private int put(int at, ByteBuffer source, int offset, int length) {
-    for (int done = 0; done < length; ) {
-      int index = seek(at + done);
-      int part = Math.min(length - done, CHUNK_BYTES - index);
-      view.put(index, source, offset + done, part);
-      done += part;
+  private void seal() {
+    if (position > cutAt) {
+      sealed.add(chunk.retainedSlice(cutAt, position - cutAt));
+      allocatedBytes += borrowed ? position - cutAt : 0;
+      cutAt = position;
     }
-    return at + length;
   }
 
-  /** Points {@link #view} at the chunk that a place is in, and returns the index there. */
-  private int seek(int at) {
-    if (at < viewAt || at - viewAt >= view.limit()) {
-      while (at / CHUNK_BYTES >= chunks.size()) {
-        chunks.add(ChunkPool.ofThisThread().take(allocator));
-      }
-      view = chunks.get(at / CHUNK_BYTES).view();
-      viewAt = at - at % CHUNK_BYTES;
-    }
-    return at - viewAt;
+  private void replaceChunk(ByteBuf fresh, ByteBuffer freshView) {
+    chunk.release();
+    chunk = fresh;
+    view = freshView;
+    cutAt = 0;
+    position = 0;
   }
 }

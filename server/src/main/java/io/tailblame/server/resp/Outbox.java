@@ -40,6 +40,9 @@ final class Outbox {
     replies.add(reply);
     queuedBytes += reply.heldBytes();
     waiting += reply.waiting() ? 1 : 0;
+    if (waiting > 0) {
+      reply.setAside(out);
+    }
   }
 
   /** Completes a reply whose misses have all ended. */
@@ -48,6 +51,9 @@ final class Outbox {
     reply.fill(out, sidecar.now());
     queuedBytes += reply.heldBytes() - before;
     waiting--;
+    if (sendingBytes > 0 || !reply.equals(replies.peek())) {
+      reply.setAside(out);
+    }
   }
 
   /** Returns whether another command may start. */

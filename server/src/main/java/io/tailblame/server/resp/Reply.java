@@ -34,7 +34,8 @@ final class Reply {
 
   /** Takes what has been written to {@code out} as the next part. */
   void take(Encoder out) {
-    heldBytes += out.cut(parts);
+    out.cut(parts::add);
+    heldBytes += out.takeAllocatedBytes();
   }
 
   /** Leaves a gap for a miss, after what has been written to {@code out}. */
@@ -44,6 +45,11 @@ final class Reply {
     }
     take(out);
     parts.add(gaps.add(miss));
+  }
+
+  /** Moves what has been encoded to memory of its own, as it is not going to be sent at once. */
+  void setAside(Encoder out) {
+    out.setAside(parts);
   }
 
   /** Sets how many bytes its misses may bring. Call it before the round is sent. */
@@ -66,7 +72,7 @@ final class Reply {
     out.setProtocol(protocol);
     out.setRoom(Integer.MAX_VALUE);
     List<Object> gapped = parts;
-    parts = new ArrayList<>(2 * gapped.size());
+    parts = new ArrayList<>(gapped.size());
     for (Object part : gapped) {
       if (part instanceof PendingValues.Gap gap) {
         ended.write(gap, out);

@@ -58,7 +58,7 @@ public final class RespServer implements AutoCloseable {
    * first pages. It keeps them afterwards.
    */
   private static void takeBuffers() {
-    ChunkPool.ofThisThread();
+    ReplyChunks.ofThisThread();
     for (int bytes = 32; bytes <= LARGEST_READ_BYTES; bytes += bytes / 32) {
       ByteBufAllocator.DEFAULT.directBuffer(bytes).release();
     }
