@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
@@ -36,7 +37,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private final Sidecar sidecar;
   private final Channel channel;
-  private final AdmissionQueue queue;
+  private final EventLoop ownLoop;
   private final RequestReader request = new RequestReader();
   private final Encoder out;
   private final Outbox outbox;
@@ -45,6 +46,14 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private final Commands commands;
   private final AtomicLong heldBytes = new AtomicLong();
   private final LongConsumer charge = this::charge;
+
+  private AdmissionQueue queue;
+
+  /** It is on its way to another event loop, and starts nothing until it is there. */
+  private boolean moving;
+
+  /** Its pages have overlapped. It may never again have none in progress, and be free to move. */
+  private boolean pipelines;
 
   /** A batch is with Netty. */
   private boolean suspended;
@@ -70,12 +79,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   Connection(Sidecar sidecar, Channel channel) {
     this.sidecar = sidecar;
     this.channel = channel;
+    this.ownLoop = channel.eventLoop();
     this.queue = sidecar.queueOf(channel.eventLoop());
     this.out = new Encoder(channel.alloc());
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
-        new Pages(
-            sidecar, queue, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
+        new Pages(sidecar, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
     this.session = new Session(sidecar, request, out);
     this.commands = new Commands(request, out, pages, session);
   }
@@ -95,11 +104,32 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   void evict() {
-    channel.eventLoop().execute(() -> drop("it held the most memory when clients held too much"));
+    onLoop(() -> drop("it held the most memory when clients held too much"));
   }
 
   void drain() {
-    channel.eventLoop().execute(this::end);
+    onLoop(this::end);
+  }
+
+  /** Runs a task on the connection's loop, following it if it moves meanwhile. */
+  private void onLoop(Runnable task) {
+    channel
+        .eventLoop()
+        .execute(
+            () -> {
+              if (channel.eventLoop().inEventLoop()) {
+                task.run();
+              } else {
+                onLoop(task);
+              }
+            });
+  }
+
+  @Override
+  public void channelRegistered(ChannelHandlerContext unused) {
+    queue = sidecar.queueOf(channel.eventLoop());
+    moving = false;
+    guarded(this::pump);
   }
 
   @Override
@@ -109,6 +139,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       if (!ending) {
         request.add(bytes);
         starved = false;
+        sidecar.placement().requested(sidecar.now());
         readyNanos = Math.max(readyNanos, sidecar.arrivalNanos(channel));
       }
     } finally {
@@ -198,7 +229,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     while (!suspended && outbox.canSend()) {
       send();
     }
-    if (!starved && !queued) {
+    moveIfMisplaced();
+    if (!starved && !queued && !moving) {
       readyNanos = blocked ? sidecar.now() : readyNanos;
       blocked = !mayStart();
       if (!blocked) {
@@ -218,6 +250,25 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
   }
 
+  /** It moves only while nothing of its own is with its loop: no turn, page, write or timer. */
+  private void moveIfMisplaced() {
+    EventLoop target = pipelines ? ownLoop : sidecar.placement().loopFor(ownLoop);
+    if (target.inEventLoop() || moving || queued || suspended || ending) {
+      return;
+    }
+    if (outbox.isEmpty() && session.authenticated()) {
+      moving = true;
+      channel
+          .deregister()
+          .addListener(
+              done -> {
+                if (!closed && channel.isOpen()) {
+                  target.register(channel);
+                }
+              });
+    }
+  }
+
   /** The rounds of one page run one at a time. */
   private boolean mayStart() {
     return !closed && !suspended && outbox.hasRoom() && !(pages.inPage() && outbox.anyWaiting());
@@ -227,7 +278,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     for (boolean first = true;
         !starved && mayStart() && (first || queue.hasTime());
         first = false) {
-      pages.setArrival(first ? Math.min(queue.joinedNanos(), readyNanos) : readyNanos);
+      pages.admit(queue.service(), first ? Math.min(queue.joinedNanos(), readyNanos) : readyNanos);
       try {
         starved = !startCommand() || request.unparsedBytes() == 0;
       } catch (ProtocolException e) {
@@ -248,6 +299,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         session.authenticated() ? Limits.REQUEST_BYTES : Limits.SMALL_REQUEST_BYTES)) {
       return false;
     }
+    pipelines |= outbox.anyWaiting();
     Reply reply = new Reply(out.protocol(), charge);
     try {
       commands.run(reply);

@@ -185,7 +185,8 @@ final class Encoder implements ValueSink {
     ReplyChunks warm = ReplyChunks.ofThisThread();
     int bytes = 0;
     for (Object part : parts) {
-      bytes += part instanceof ByteBuf slice && warm.owns(slice.unwrap()) ? slice.readableBytes() : 0;
+      bytes +=
+          part instanceof ByteBuf slice && warm.owns(slice.unwrap()) ? slice.readableBytes() : 0;
     }
     if (bytes == 0 || (bytes >= LARGE_BYTES && warm.makeSpare())) {
       return;

@@ -6,6 +6,7 @@ import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import io.tailblame.server.resp.AdmissionQueue.Service;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,23 +26,17 @@ final class Pages {
       Encoder.errorLine("OVERLOADED this server is too far behind to fetch it in time");
 
   private final Sidecar sidecar;
-  private final AdmissionQueue queue;
   private final RequestReader request;
   private final Encoder out;
   private final Consumer<Reply> answered;
   private @Nullable Page open;
   private long openedNanos;
   private long arrivedNanos;
+  private Service service = Service.FULL;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
-  Pages(
-      Sidecar sidecar,
-      AdmissionQueue queue,
-      RequestReader request,
-      Encoder out,
-      Consumer<Reply> answered) {
+  Pages(Sidecar sidecar, RequestReader request, Encoder out, Consumer<Reply> answered) {
     this.sidecar = sidecar;
-    this.queue = queue;
     this.request = request;
     this.out = out;
     this.answered = answered;
@@ -50,17 +45,18 @@ final class Pages {
   /** A key as a client wrote it, split. */
   private record Target(Backend backend, Key key) {}
 
-  /** Sets the instant from which the next request's deadlines count. */
-  void setArrival(long nanos) {
+  /** Sets what the next request may be given, and the instant from which its deadlines count. */
+  void admit(Service granted, long nanos) {
+    service = granted;
     arrivedNanos = nanos;
   }
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, boolean array, boolean skipCache) {
-    if (queue.service() != AdmissionQueue.Service.FULL) {
+    if (service != Service.FULL) {
       sidecar.clients().shedPages.increment();
     }
-    if (queue.service() == AdmissionQueue.Service.NONE) {
+    if (service == Service.NONE) {
       out.errors(NOT_LOOKED_UP, request.count() - 1, array);
       return;
     }
@@ -79,7 +75,7 @@ final class Pages {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);
     }
-    boolean shedding = queue.service() == AdmissionQueue.Service.HITS;
+    boolean shedding = service == Service.HITS;
     if (shedding) {
       // With no time left, each miss is refused.
       round.shortenDeadlines(BackendSettings.MAX_DEADLINE_NANOS);

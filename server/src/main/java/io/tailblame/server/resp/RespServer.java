@@ -40,6 +40,7 @@ public final class RespServer implements AutoCloseable {
             engine,
             network.security(),
             Limits.standard(maxConnections),
+            LoopPlacement.of(network, engine.scheduler().nanos()),
             info,
             Port::sinceDataNanos));
   }

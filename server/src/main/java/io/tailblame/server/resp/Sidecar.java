@@ -20,6 +20,7 @@ final class Sidecar {
   private final Function<Clients, String> info;
   private final ToLongFunction<Channel> sinceDataNanos;
   private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
+  private final LoopPlacement placement;
   private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
 
@@ -28,12 +29,14 @@ final class Sidecar {
       Engine engine,
       Security security,
       Limits limits,
+      LoopPlacement placement,
       Function<Clients, String> info,
       ToLongFunction<Channel> sinceDataNanos) {
     this.engine = engine;
     this.security = security;
     this.limits = limits;
     this.clients = new Clients(limits);
+    this.placement = placement;
     this.info = info;
     this.sinceDataNanos = sinceDataNanos;
     this.stalls = ThreadLocal.withInitial(() -> new Stalls(engine.scheduler()));
@@ -55,6 +58,10 @@ final class Sidecar {
         unused ->
             new AdmissionQueue(
                 engine.scheduler(), loop, turn -> loop.schedule(turn, 0, NANOSECONDS)));
+  }
+
+  LoopPlacement placement() {
+    return placement;
   }
 
   /** Returns those of the calling event loop. */

@@ -35,7 +35,11 @@ final class Rig implements AutoCloseable {
   /** How long the kernel says that each request lay unread. */
   volatile Duration unread = Duration.ZERO;
 
+  /** How many cores the event loops seem to be using. */
+  volatile double busyCores;
+
   private final Network network;
+  private long cpuNanos;
   private final List<RawClient> clients = new ArrayList<>();
 
   Rig() {
@@ -43,21 +47,31 @@ final class Rig implements AutoCloseable {
   }
 
   Rig(Security security, Limits limits) {
+    this(security, limits, 1);
+  }
+
+  Rig(Security security, Limits limits, int loops) {
     reviews.put("1", "one");
     reviews.put("2", "two");
     slow.put("1", "late");
     engine.addBackend(BackendSettings.of("reviews", reviews).withFeed(reviews.log));
     engine.addBackend(BackendSettings.of("slow", slow).withMaxFetches(10_000));
     time.advance(Duration.ofSeconds(1));
-    network = new Network(security, 1);
+    network = new Network(security, loops);
     sidecar =
         new Sidecar(
             engine,
             security,
             limits,
+            new LoopPlacement(network.firstLoop(), this::cpuAfterASample, time.nanos()),
             unused -> "role:master\r\nloading:0\r\n",
             unused -> unread.toNanos());
     server = new RespServer(network, Address.loopback(0), sidecar);
+  }
+
+  private long cpuAfterASample() {
+    cpuNanos += (long) (busyCores * LoopPlacement.SAMPLE_NANOS);
+    return cpuNanos;
   }
 
   int port() {
