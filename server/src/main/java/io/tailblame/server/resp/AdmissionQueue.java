@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 
 /**
  * The connections of one event loop that have commands to start, oldest first. For that loop only.
@@ -16,7 +17,8 @@ import java.util.concurrent.Executor;
  *
  * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
- * sheds nothing, since those who sat through it get a slice first.
+ * sheds nothing, since those who sat through it get a slice first. But a loop that keeps stalling
+ * sheds sooner, because a page that it leaves for the next turn will lose that much again.
  *
  * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
  * shedding so few would free next to nothing. They get longer slices, and all the time there is.
@@ -45,6 +47,7 @@ final class AdmissionQueue {
   private record Place(Member member, long joinedNanos) {}
 
   private final Clock clock;
+  private final LongSupplier stallNanos;
   private final Executor thisTurn;
   private final Executor nextTurn;
   private final ArrayDeque<Place> places = new ArrayDeque<>();
@@ -57,11 +60,13 @@ final class AdmissionQueue {
   private long joinedNanos;
 
   /**
+   * @param stallNanos tells how much time a page should expect to lose to stalls
    * @param thisTurn runs a task once the loop has read the sockets that it knows to be ready
    * @param nextTurn runs a task once it has polled them again
    */
-  AdmissionQueue(Clock clock, Executor thisTurn, Executor nextTurn) {
+  AdmissionQueue(Clock clock, LongSupplier stallNanos, Executor thisTurn, Executor nextTurn) {
     this.clock = clock;
+    this.stallNanos = stallNanos;
     this.thisTurn = thisTurn;
     this.nextTurn = nextTurn;
   }
@@ -108,15 +113,17 @@ final class AdmissionQueue {
       serveFirst();
     } while (!places.isEmpty() && sliceLasts());
 
+    long hopelessNanos = Math.max(0, HOPELESS_NANOS - stallNanos.getAsLong());
     long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
-    if (firstJoinedBefore(nowNanos - limitNanos)) {
+    long shedBeforeNanos = nowNanos - Math.min(limitNanos, hopelessNanos);
+    if (firstJoinedBefore(shedBeforeNanos)) {
       overloadedUntilNanos = nowNanos + BURST_NANOS;
       beginSlice(Service.HITS, clock.nanos());
       do {
         serveFirst();
-      } while (firstJoinedBefore(nowNanos - limitNanos) && sliceLasts());
+      } while (firstJoinedBefore(shedBeforeNanos) && sliceLasts());
       beginSlice(Service.NONE, clock.nanos());
-      while (firstJoinedBefore(nowNanos - HOPELESS_NANOS)) {
+      while (firstJoinedBefore(nowNanos - hopelessNanos)) {
         serveFirst();
       }
     }

@@ -57,7 +57,10 @@ final class Sidecar {
         loop,
         unused ->
             new AdmissionQueue(
-                engine.scheduler(), loop, turn -> loop.schedule(turn, 0, NANOSECONDS)));
+                engine.scheduler(),
+                () -> stalls().expectedNanos(now()),
+                loop,
+                turn -> loop.schedule(turn, 0, NANOSECONDS)));
   }
 
   LoopPlacement placement() {
@@ -71,14 +74,20 @@ final class Sidecar {
 
   /**
    * Returns when the data that the calling loop has just read arrived. It costs a system call,
-   * unless that loop is known to be reading promptly. Only so much counts: what lay through a long
-   * pause is late whatever is done, and had better be served.
+   * unless that loop is known to be reading promptly. What lay unread past every deadline is late
+   * whatever is done and had better be served, so only part of its wait counts.
    */
   long arrivalNanos(Channel channel) {
     long nowNanos = now();
-    return stalls().prompt(nowNanos)
-        ? nowNanos
-        : nowNanos - Math.min(sinceDataNanos.applyAsLong(channel), AdmissionQueue.HOPELESS_NANOS);
+    if (stalls().prompt(nowNanos)) {
+      return nowNanos;
+    }
+    long unreadNanos = sinceDataNanos.applyAsLong(channel);
+    boolean lateAnyway =
+        unreadNanos > AdmissionQueue.HOPELESS_NANOS
+            && engine.backends().stream()
+                .allMatch(it -> it.settings().deadlineNanos() < unreadNanos);
+    return nowNanos - (lateAnyway ? AdmissionQueue.HOPELESS_NANOS : unreadNanos);
   }
 
   Security security() {

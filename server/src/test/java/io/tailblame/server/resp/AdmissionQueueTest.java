@@ -22,7 +22,9 @@ class AdmissionQueueTest {
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Served> served = new ArrayList<>();
   private long nowNanos = SECONDS.toNanos(1);
-  private final AdmissionQueue queue = new AdmissionQueue(() -> nowNanos, tasks::add, tasks::add);
+  private long stallNanos;
+  private final AdmissionQueue queue =
+      new AdmissionQueue(() -> nowNanos, () -> stallNanos, tasks::add, tasks::add);
 
   @Test
   void nothingIsShedJustBelowCapacity() {
@@ -60,6 +62,22 @@ class AdmissionQueueTest {
     }
     assertThat(count(Service.FULL)).isEqualTo(AdmissionQueue.FEW);
     assertThat(served).allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(100));
+  }
+
+  @Test
+  void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
+    long turnNanos = MILLISECONDS.toNanos(140);
+    stallNanos = 2 * turnNanos;
+    for (int turn = 0; turn < 10; turn++) {
+      for (int i = 0; i < 100; i++) {
+        arrive(nowNanos);
+      }
+      nowNanos += MILLISECONDS.toNanos(1);
+      tasks.remove().run();
+      nowNanos += turnNanos;
+    }
+    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < turnNanos);
+    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
   @Test

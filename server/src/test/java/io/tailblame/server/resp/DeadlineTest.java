@@ -60,7 +60,14 @@ class DeadlineTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"100, 349, late", "100, 350, -TIMEOUT", "5000, 199, late", "5000, 200, -TIMEOUT"})
+  @CsvSource({
+    "100, 349, late",
+    "100, 350, -TIMEOUT",
+    "400, 49, late",
+    "400, 50, -TIMEOUT",
+    "5000, 199, late",
+    "5000, 200, -TIMEOUT"
+  })
   void aDeadlineCountsFromWhenTheRequestReachedTheMachineButALongPauseLeavesTimeToFetch(
       long unreadMillis, long fetchMillis, String reply) throws IOException {
     try (Rig rig = new Rig()) {
