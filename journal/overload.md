@@ -22,7 +22,7 @@ The first release started each page as it read it. So the backlog was in the ker
 
 ## Measuring it
 
-Reading is cheap, so now a loop reads everything at once and puts the connection in a `Line`. Each turn starts new pages
+Reading is cheap, so now a loop reads everything at once and puts the connection in a `Line` (since renamed `AdmissionQueue`). Each turn starts new pages
 for 2 ms. That does two things. Answers for pages in progress come before new pages, so a page that is started is finished. And
 the backlog is ours, with its age known to within a turn, so a deadline loses exactly the time that the page waited.
 
@@ -34,7 +34,7 @@ the backlog is ours, with its age known to within a turn, so a deadline loses ex
 | `Line` | 3,000 | 588 | 0 |
 
 The fall to 588 was the price of refusing: each shed miss still got a gap in its reply, a listener and a second trip
-through the loop. Its error is now written on the spot. [The manual](../docs/sidecar.md#overload) has the curve since.
+through the loop. Its error is now written on the spot. [The curve since](#the-curve-at-040) is below.
 
 Choices within it:
 
@@ -71,3 +71,21 @@ were all from zeroing the arena, before the port opens. `-XX:Tier3DelayOn=1` sav
 
 A class-data archive took a start on two cores from 2.2 to 2.1 s (1.8 to 1.5 s with the quick compiler alone). Most of a start is the
 rehearsal and its compiling. That did not pay for a file that must be rebuilt for each JVM and path.
+
+## The curve at 0.4.0
+
+Two pooled servers on one core, with `larkspur-quick`'s pages and about a third of lookups missing. Each row is three runs of
+10 s, on a 32-core AMD EPYC virtual machine that was shared.
+
+```sh
+scripts/overload 2800 0 1-7
+```
+
+| pages offered a second | answered in full a second | longest page, of a 500 ms deadline |
+| --- | --- | --- |
+| 700 | 700, 700, 700 | 105, 106, 114 ms |
+| 1,400 | 1,230, 1,320, 1,390 | 262, 294, 300 ms |
+| 2,800 | 1,200, 1,280, 1,750 | 302, 401, 413 ms |
+| 4,200 | 1,150, 1,300, 1,320 | 437, 460, 546 ms |
+
+In the run with 546 ms, and in one at 2,800, the load itself fell behind.

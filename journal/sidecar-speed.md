@@ -1,7 +1,7 @@
 # Making the sidecar fast, and measuring it
 
 The aim: on 50-key pages of hits and 4 cores, twice Redis or Valkey, ahead of memcached, and a p99 no worse.
-The current figures are in [the sidecar's page](../docs/sidecar.md#speed).
+The figures are [at the end](#the-figures-at-040).
 
 ## The design from the start
 
@@ -100,3 +100,44 @@ p99 in ms at equal load, which is half of what the slowest can carry:
 | 200B | 18,000 | 0.42 | 1.17 | 0.44 | 0.40 | met against Redis and Valkey; 5% over memcached |
 | 2KB | 11,300 | 0.71 | 1.35 | 0.90 | 0.62 | met against Redis and Valkey; **missed** against memcached |
 | 20KB | 1,620 | 1.96 | 5.5 | 11.5 | 1.90 | met against Redis and Valkey; 3% over memcached |
+
+## The figures at 0.4.0
+
+Pages of 50 hits over loopback, with each server held to 4 cores. Keys are Zipf 0.9 over 1GB of values, against 32MB
+of processor cache. Thirty-two connections each have one page in flight, and every byte is checked. Redis and Valkey
+run at the best of 1 to 4 I/O threads, and all are offered huge pages.
+
+```sh
+./tailblame versus --data 1GB --duration 2s --redis redis-server --redis valkey-server --memcached memcached
+```
+
+Pages a second, as the median and range of three runs taken in turn, at `e1e7acc`, on a 32-core AMD EPYC virtual machine that ran
+nothing else, with JDK 17. Its host had other tenants, and another sitting can differ by half.
+
+| values | tailblame | Redis 8.8 | Valkey 9.1 | memcached 1.6.18 | twice Redis and Valkey | ahead of memcached |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200B | 80,400 (77,500-81,600) | 34,400 (29,700-35,800) | 31,100 (29,000-34,400) | 59,300 (58,500-61,200) | met: 2.3x | met: 1.4x |
+| 2KB | 48,700 (46,800-52,800) | 25,200 (22,700-27,900) | 21,800 (20,200-24,100) | 45,900 (45,100-50,600) | **missed**: 1.9x | level: 1.06x, with ranges that overlap |
+| 20KB | 10,400 (10,100-11,400) | 4,540 (4,210-4,720) | 3,850 (3,610-4,090) | 12,000 (11,300-12,600) | met: 2.3x | **missed**: 0.87x |
+
+Do not count on those ratios. In other sittings the lead over Redis and Valkey was anywhere from [1.7x](#another-sitting)
+to [4.1x](real-processes.md#the-sidecar).
+
+p99 in ms at equal load, which is half of what the slowest can carry:
+
+| values | pages a second | tailblame | Redis | Valkey | memcached | no worse |
+| --- | --- | --- | --- | --- | --- | --- |
+| 200B | 15,500 | 0.50 | 1.12 | 0.43 | 0.46 | **missed** against Valkey and memcached |
+| 2KB | 10,900 | 0.56 | 0.97 | 0.68 | 0.54 | **missed** against memcached |
+| 20KB | 1,920 | 2.18 | 6.2 | 5.0 | 1.94 | **missed** against memcached |
+
+Each of those misses is by 4 to 17%, with ranges that overlap.
+
+With large values the time is the kernel's and the memory's. memcached hands the kernel its own memory, while the sidecar first
+copies each value out of the cache, so that it can check that the value did not change.
+
+The other servers keep the machine's TCP default. On loopback the sidecar chooses Reno, which does not pace.
+Against BBR, that was worth 0 to 8% at 2KB, and 0 to 20% at 20KB.
+
+When every lookup misses and the backend answers at once, the same server takes in 529,000 values a second at 200B,
+210,000 at 2KB and 91,000 at 20KB, starting cold.
