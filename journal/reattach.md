@@ -3,7 +3,7 @@
 ## The problem
 
 A deploy emptied each server. When the twenty servers of `deploys.yaml` were deployed in place, four at a time, over 90% of pages were slow for
-most of a minute, and the breach lasted 115 s. Keeping the memory, with nothing else changed, brought that to 8 to 14% of pages for the 30 s that the deploy took. What
+most of a minute, and the breach lasted 115 s. Keeping the memory, before the pool had any handover, brought that to 8 to 14% of pages for 25 s, and the breach to 30 s. What
 was left was the absent servers' keys, which is [the pool's](pool.md) problem.
 
 ## Where the memory lives
@@ -50,3 +50,28 @@ One sidecar with 1.55 million values of 20 KB, on 32 cores at a load average of 
 | empty, shared memory | 4.8 s | 0.8 s, once full |
 | reattached | 3.2 s | 0.9 s |
 | reattached, held to two cores, twice | 5.2 s, 4.9 s | 2.3 s, 2.7 s |
+
+## With handover
+
+These are single simulated runs with seed 1, on the first version of the pool that hands over.
+
+| `deploys.yaml` | windows over the goal | slow pages |
+| --- | --- | --- |
+| neither | 59.5% | 39% |
+| memory kept | 39.3% | 22% |
+| and the new pool | 10.7% | 0.29% |
+
+In the last run the deploy in place had no window over the goal. Seven of the nine were in the move to new machines, and two in the split.
+
+`larkspur.yaml` ran at true size twice, once with all forty servers deployed in place from 6 minutes on, one at a time and 5 s down each. The machine was too busy for the hour's
+warm-up, and the run was stopped at about 10 minutes, probably before the deploy had ended.
+
+| minute of the deploy | all fetches | backends over +10% |
+| --- | --- | --- |
+| 1 | +0.0% | none |
+| 2 | +0.1% | none |
+| 3 | +2.7% | `reviews` +23% and `recommendations` +21%, of 3 fetches a second each |
+| 4 | +5.9% | those two, +32% and +31%; `ads` +13%, of 7,100 |
+
+So the aim of under 10% was missed. The rise began when memory filled, at 8 minutes, and was still growing. By then copies held 66% of memory, against 57% with no deploy, and
+the home entries of `ads` 0.7% against 5.6%. Why the deployed fleet keeps more copies was not found.
