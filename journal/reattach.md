@@ -64,7 +64,7 @@ These are single simulated runs with seed 1, on the first version of the pool th
 In the last run the deploy in place had no window over the goal. Seven of the nine were in the move to new machines, and two in the split.
 
 `larkspur.yaml` ran at true size twice, once with all forty servers deployed in place from 6 minutes on, one at a time and 5 s down each. The machine was too busy for the hour's
-warm-up, and the run was stopped at about 10 minutes, probably before the deploy had ended.
+warm-up, and the run was stopped at 11 minutes, probably before the deploy had ended.
 
 | minute of the deploy | all fetches | backends over +10% |
 | --- | --- | --- |
@@ -72,6 +72,7 @@ warm-up, and the run was stopped at about 10 minutes, probably before the deploy
 | 2 | +0.1% | none |
 | 3 | +2.7% | `reviews` +23% and `recommendations` +21%, of 3 fetches a second each |
 | 4 | +5.9% | those two, +32% and +31%; `ads` +13%, of 7,100 |
+| 5 | +9.3% | four, of which `reviews` +51%, `recommendations` +40% and `ads` +17% |
 
-So the aim of under 10% was missed. The rise began when memory filled, at 8 minutes, and was still growing. By then copies held 66% of memory, against 57% with no deploy, and
+So the aim of under 10% was missed. The rise began when memory filled, at 8 minutes, and was still growing. At 10 minutes copies held 66% of memory, against 57% with no deploy, and
 the home entries of `ads` 0.7% against 5.6%. Why the deployed fleet keeps more copies was not found.
