@@ -1,5 +1,7 @@
 package io.tailblame.internal.freshness;
 
+import static io.tailblame.Races.race;
+import static io.tailblame.Races.require;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.HeapSink;
@@ -13,9 +15,7 @@ import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jetbrains.lincheck.Lincheck;
@@ -91,39 +91,6 @@ class FreshnessInterleavingTest {
           scenario.accept(cache);
           cache.read();
         });
-  }
-
-  private static void race(Runnable... tasks) {
-    AtomicReference<AssertionError> failure = new AtomicReference<>();
-    List<Thread> threads = new ArrayList<>();
-    for (Runnable task : tasks) {
-      threads.add(
-          new Thread(
-              () -> {
-                try {
-                  task.run();
-                } catch (AssertionError e) {
-                  failure.set(e);
-                }
-              }));
-    }
-    threads.forEach(Thread::start);
-    try {
-      for (Thread thread : threads) {
-        thread.join();
-      }
-    } catch (InterruptedException e) {
-      throw new AssertionError(e);
-    }
-    if (failure.get() != null) {
-      throw failure.get();
-    }
-  }
-
-  private static void require(boolean holds, String otherwise) {
-    if (!holds) {
-      throw new AssertionError(otherwise);
-    }
   }
 
   private static final class Cache {

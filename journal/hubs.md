@@ -1,0 +1,71 @@
+# Hops that share messages
+
+## The problem
+
+On `peak.yaml` a lookup cost about 37 µs of processor time, and a local hit about 2. A page of 50 lookups misses locally on a dozen keys, nearly each
+with a different home, so it made some 29 messages. [The busy cell](busy-cell.md) concluded that a hop cannot be made cheap, and gave hops up instead.
+That is true of one hop: a request and reply between sleeping processes costs 47 µs even in C. But nothing says that a hop needs a message of its own.
+
+## The roofline
+
+A page must be read (one wake-up, one read), have 50 keys found and 75 KB copied, and be written. Its 2.2 fetches each cost a write and a wake-up. With
+everything else shared, one ask, one answer and one delivery a page remain. A prototype with just that and the real store took 8.5 µs a lookup, with no
+Redis parsing, freshness, coalescing or attribution, which were guessed at 3 µs. So the floor for this design was taken as 11.5 µs.
+
+## What was built
+
+Both designs are in the tree, since a server with little traffic, or no working hub, goes direct.
+
+- **Mesh.** Messages are flat frames, gathered for each link until the event loop's turn ends.
+- **Hub.** The same, but a busy server sends everything to one member, which writes to each server once every 2.5 ms.
+
+`peak.yaml`, 40 processes on 32 cores of an AMD EPYC virtual machine, 150 s of warm-up and 30 s measured, one run each, at `a58aad3`:
+
+| | µs a lookup | of which compiling | p50, p99 ms |
+| --- | --- | --- | --- |
+| mesh | 30.3 | 1.2 | 5.8, 14.5 |
+| hub, woken by each message | 18.4 | 1.5 | 11.0, 22.5 |
+| hub that sleeps between ticks | 17.2 | 0.8 | 10.5, 19.2 |
+
+Two runs of the first hub, at about `9e3d2ba`, took 17.0 and 19.1 (the second under a profiler), so runs differ by more than sleeping gains. It was kept because the waking hub
+used 0.97 of a core, and so had no room to grow.
+
+On forty 2-core machines, with four losing power and then a split, one run each at `9e3d2ba`:
+
+| | windows over, of 15 | slow pages | calm p50, p99 ms | idle cores, of 2 | packets a second |
+| --- | --- | --- | --- | --- | --- |
+| hub | 7 | 1.7% | 38, 110 | 0.80 | 5,500 |
+| mesh | 11 | 3.4% | 31, 105 | 0.56 | 8,000 |
+
+The hub wins on both, and pays 4.6 ms at p50 on one machine. We had expected 2.5: a page waits for the slowest of its misses, and each that is fetched meets two ticks.
+
+## Why it ends above the floor
+
+A profile of six plain servers at `9e3d2ba`, in percent of their time:
+
+| kernel: send 10, sleep and wake 10, the reply 6, read 3 | storing arrivals | store reads | buffers allocated off the loop | moving spares | compiler | the rest, none over 1 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 31 | 14 | 10 | 4.5 | 4 | 4 | 32 |
+
+The pool's timers were moved to the links' loop, since Netty gives other threads unpooled buffers, and a full store is now offered one new copy in four. In
+virtual time that sampling took the miss ratio from 4.75% to 4.69%, so it costs nothing. Together they should have saved a tenth, and no gain could be told from the noise.
+What is left is code and data that are cold each time a server wakes, about four times a page.
+
+## Choices within the hub
+
+- **Any member is a hub.** A separate role would be one more thing to run, and an election one more thing to go wrong. Members forward for whoever sends to them, and askers choose.
+- **Sharded by asker.** A reply returns the way its request came, so a server need judge only its own hub. Sharding by receiver saves a wake-up, but then silence could be any hub's fault.
+- **A silent hub must not look like 39 silent peers**, or every key would be fetched. So before the pool blames a peer it asks the transport, which gives the hub up if it
+  has heard nothing from it, and the ask is repeated to the same home. Keeping frames in the transport to resend them would have needed buffers and a timer.
+- **Judging by the best of four probes** hid a hub whose link was full: two carried 35 to 47 MB/s with a p99 of over 50 ms. It is now the mean of eight, less the worst.
+- **A wrong guess:** on that evidence `372ffc8` used no hub where a round trip takes over 1 ms. The comparison above came minutes later, and `b6c1a65` took it back.
+
+## What left the miss path
+
+The asker's flight table went. Promise 5 is about fetches, and two pages that want one key simply ask twice, and meet at the home. That parted the engine into `fetch`, which knows
+nothing of peers, and `peer`. The rule that gave up hops in a busy cell went too, as a hop through a hub is cheaper than the fetch that replaced it. That was by argument, with no run of it alone.
+
+The aim was no lock, timer or object for each key. A page takes the pool's lock once and has one timer, and a miss ends with one compare-and-set. It still has a few small objects, and storing
+its value takes the backend's lock. A peer's value is copied twice on its home, and on the asker once to the heap and from there to the store and the reply. All copying together was 5% of the profile, so a zero-copy
+path, which needs counted references to network buffers inside the engine, was not built. An executor that runs the miss path on one thread was weighed too: an app's
+threads would each pay a wake-up to reach it, which costs more than all the locks.
