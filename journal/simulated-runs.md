@@ -1,6 +1,6 @@
-# Results in virtual time
+# Runs of 0.4.0 in virtual time
 
-These figures come from [`simulate`](simulate.md), so they do not depend on the hardware. [Real processes](bench-results.md)
+These figures come from [`simulate`](../docs/simulate.md), so they do not depend on the hardware. [Real processes](runs-on-one-machine.md)
 have their own page. A cell gives *windows over goal / slow pages / p99 in ms*, as a mean over seeds 1 to 3; a number in
 brackets says that fewer seeds were run. No run broke a promise.
 
@@ -20,7 +20,7 @@ and for `robinhood` on `crowded`. The last moved in the third digit, and the res
 | In calm traffic, a p99 within 10% of the best | met: [the lowest](#calm-traffic) of five |
 | Pool on, `larkspur`: at most 0.3% of windows, a tenth of the slow pages and half the p99 of the best unpooled baseline | met: 0 of 1,080 windows, under a thousandth of the slow pages, and 0.16 of the p99 |
 | Pool on, `crowded`: at most 1% of windows, and a tenth of the slow pages of pooled `robinhood` and `static` | met: 0%, and 0.006 of the slow pages of `robinhood` |
-| `simulate` and `bench` agree on `larkspur-quick` | met: see [real processes](bench-results.md) |
+| `simulate` and `bench` agree on `larkspur-quick` | met: see [real processes](runs-on-one-machine.md) |
 | `larkspur` simulates in 15 minutes and 24 GB | met with the pool off, on 8 threads. **Missed** with it on, and with Caffeine: see [below](#cost-of-a-run). |
 
 ## Allocation alone
@@ -48,7 +48,7 @@ and for `robinhood` on `crowded`. The last moved in the third digit, and the res
 
 At true size, most of the gain over the published baselines comes from the store, refresh, budgets and prefetching, and not from moving space.
 One shared cache with all four has nearly the p99 of `tail-blame`, and eight times its slow pages. That ratio is loose: two spells that are within a few
-percent of a backend's ceiling decide a run, and the rule for when to prefetch was [chosen with this scenario in view](../journal/refetch.md#when-to-start-and-when-to-stop).
+percent of a backend's ceiling decide a run, and the rule for when to prefetch was [chosen with this scenario in view](refetch.md#when-to-start-and-when-to-stop).
 
 | `larkspur` | slow pages in seeds 1, 2 and 3 | backend fetches a lookup |
 | --- | --- | --- |
@@ -77,7 +77,7 @@ Scores leave out the warm-up. Unpooled `larkspur` needs it: while the caches are
 | `--policy static --shares` with what `./tailblame hindsight` prints for 40 servers | 6.94% / 1.07% / 156 (1) | 20.1% |
 
 With no prefetching for either, `tail-blame` and one shared cache are about level. RobinHood's two slower settings are the best of
-[nine](../journal/baselines.md#robinhoods-settings).
+[nine](baselines.md#robinhoods-settings).
 
 ### Calm traffic
 
@@ -110,7 +110,7 @@ In 39 of the 48, every baseline misses at least 5% of windows. The table is over
 | limit: 16 GB, shared, prefetching (1) | 21.8% | 4.06% | 16.1% | 0.66 | 0.40 | 13 |
 
 A median of 0.5 is out of reach here, since most of these scenarios are hard for reasons that space cannot cure. Two limits show that.
-One is [an allocator that is told](../journal/foresight.md) each backend's workers and every event to come; it is in `6b5da90`. The other is a cache many times larger.
+One is [an allocator that is told](foresight.md) each backend's workers and every event to come; it is in `6b5da90`. The other is a cache many times larger.
 In the 8 scenarios where foresight halves the slow pages, the median of `tail-blame` is 0.49.
 
 Giving space to one backend is a bet against the others, and a first slowdown or surge can lose it. `tail-blame` is over 20% worse than the best baseline in one of the 48.
@@ -121,7 +121,7 @@ By the same test `shared-lru` fails in 5 and `robinhood` in 21; only foresight n
 ## Allocation and pooling
 
 Add `--pool on` or `--pool off` to `./tailblame simulate SCENARIO --policy NAME`. Code takes no time here, so pooling's cost in
-CPU shows only [on real processes](bench-results.md).
+CPU shows only [on real processes](runs-on-one-machine.md).
 
 | scenario | policy | pool | scores | p50 ms | miss ratio | peer bytes a lookup | turnover s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -153,4 +153,4 @@ JDK 17, at `f72281b` unless marked. Its other cores were mostly idle for the fir
 | pool on, 0.3.0 | 8 | 20 min | 10.1 GB |
 | Caffeine, 0.3.0 | 4 | 24 min | 24 GB, of which 22 GB was heap set aside at the start |
 
-Pooled servers must move together a hop at a time, so [a step's pages start together](../journal/simulator.md#fourth-design-a-steps-pages-start-together) to keep threads busy.
+Pooled servers must move together a hop at a time, so [a step's pages start together](simulator.md#fourth-design-a-steps-pages-start-together) to keep threads busy.
