@@ -346,6 +346,9 @@ value was wrong or stale in any.
 | 5 | episodes | 93 | `DROP` 3; `CONTAINED` 6, under a fetch budget that outlasted its jam |
 | 6 | faults, deploys, omissions | 133 | `CONTAINED` 1,707, `DEADLINE` 20, `NO_DATA_LOST` 13 (those shown were large values that timed out), `NOT_EARLY` 1 |
 | 7 | hubs | 219 | `HUB` 4 of 5, `CONTAINED` 430, `DEADLINE` 18 |
+| 8 | episodes, TLS | 222 | Could not run: a sidecar took over 60 s to start. |
+| 9 | hubs | 222 | The same. |
+| 10 | faults, no pool | 199 | `CONTAINED` 726, `DEADLINE` 1 |
 
 A feed that omitted every change was caught by all four servers in 6.0 and 3.8 s. No honest feed was accused.
 
