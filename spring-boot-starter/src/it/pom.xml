@@ -14,7 +14,7 @@
 
   <groupId>outside</groupId>
   <artifactId>app</artifactId>
-  <version>1</version>
+  <version>@boot@</version>
 
   <dependencies>
     <dependency>
