@@ -349,6 +349,7 @@ value was wrong or stale in any.
 | 8 | episodes, TLS | 222 | Could not run: a sidecar took over 60 s to start. |
 | 9 | hubs | 222 | The same. |
 | 10 | faults, no pool | 199 | `CONTAINED` 726, `DEADLINE` 1 |
+| 11 | hubs | 85 | none. A hub was in use before all five faults. |
 
 A feed that omitted every change was caught by all four servers in 6.0 and 3.8 s. No honest feed was accused.
 
