@@ -1,5 +1,5 @@
 # Room to grow: 1,000 servers, 100 backends, 20,000 writes and 15 million lookups a second, with small
-# values. It takes many machines; --servers scales it down. See docs/bench.md.
+# values. It first holds half that rate. It takes many machines; --servers scales it down. See docs/bench.md.
 name: growth
 seed: 1
 servers: 1000
@@ -7,9 +7,9 @@ cache: 128MB
 goal: 150ms
 deadline: 500ms
 window: 5s
-warmup: 4m
-duration: 3m
-pages_per_second: [[0s, 1000], [40s, 20000], [120s, 100000], [220s, 300000]]
+warmup: 3m
+duration: 4m
+pages_per_second: [[0s, 1000], [40s, 20000], [140s, 150000], [330s, 150000], [360s, 300000]]
 products: {count: 100000, zipf: 1.1}
 backends:
   - {name: b00, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 64B, writes_per_second: 200, workers: 250, service: 2ms}
@@ -113,4 +113,4 @@ backends:
   - {name: b98, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.2, value: 256B, writes_per_second: 200, workers: 250, service: 5ms}
   - {name: b99, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 512B, writes_per_second: 200, workers: 250, service: 6ms}
 events:
-  - {at: 250s, for: 15s, every: 20s, slowdown: 5, ramp: 5s, backends: [b03, b42, b81]}
+  - {at: 190s, for: 15s, every: 20s, slowdown: 5, ramp: 5s, backends: [b03, b42, b81]}

@@ -32,7 +32,7 @@ final class CommandLines {
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
           "--enable-native-access=ALL-UNNAMED");
-  private static final List<String> CONTROLLER = List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx1g");
+  private static final List<String> CONTROLLER = List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx4g");
 
   /** They keep every written row, and a full collection would be an outage that no event names. */
   private static final List<String> BACKENDS =
