@@ -237,14 +237,15 @@ public final class Round {
 
   private static LookupException overdue(OpenMiss miss, long waitedNanos) {
     Backend backend = miss.backend;
-    if (miss.stuck) {
+    long deadlineNanos = backend.settings.deadlineNanos();
+    boolean early = waitedNanos < deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
+    if (miss.stuck && !early) {
       String reason =
           "no answer within the deadline: it needed a newer value than the key's fetch in flight"
               + " could give, and a server makes one fetch of a key at a time";
       return new LookupException(Kind.DEADLINE, backend.name(), reason);
     }
-    long deadlineNanos = backend.settings.deadlineNanos();
-    if (waitedNanos >= deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR) {
+    if (!early) {
       return tooLate(backend);
     }
     String reason =

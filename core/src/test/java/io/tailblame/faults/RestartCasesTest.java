@@ -190,7 +190,7 @@ class RestartCasesTest {
     start("a", "b", "c", "d");
     cell.servers.values().forEach(server -> server.fetchReplies.delay(300 * MS, 0));
     List<Read> reads = new ArrayList<>();
-    for (int caller = 0; caller < 100; caller++) {
+    for (int caller = 0; caller < 3000; caller++) {
       Read read = new Read(origin, "hot");
       read.skipsCache = true;
       reads.addAll(cell.servers.get("a").send(List.of(read)));

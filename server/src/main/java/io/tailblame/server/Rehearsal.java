@@ -49,6 +49,10 @@ final class Rehearsal {
   private static final String BACKEND = "rehearsal";
   private static final Address ANY_PORT = Address.loopback(0);
   private static final int CONNECTIONS = 250;
+
+  /** On a starved machine it is cut short, since a start must end. */
+  private static final long MAX_NANOS = MILLISECONDS.toNanos(10_000);
+
   private static final int INFO_ONE_IN = 10;
   private static final int KEYS_A_PAGE = 8;
   private static final int KEYS = 4000;
@@ -99,7 +103,9 @@ final class Rehearsal {
               .address();
       // Misses go to the peer only once the cell has formed.
       CompletableFuture<Void> formed = cell.serving().toCompletableFuture();
-      for (int i = 0, left = CONNECTIONS; left > 0; i++, left -= formed.isDone() ? 1 : 0) {
+      long endNanos = scheduler.nanos() + MAX_NANOS;
+      for (int i = 0, left = CONNECTIONS; left > 0 && scheduler.nanos() < endNanos; i++) {
+        left -= formed.isDone() ? 1 : 0;
         changes.append(Key.of(Integer.toString(rank())));
         sendPages(port, i);
       }

@@ -137,7 +137,7 @@ public final class Fetcher {
         && flight.stage == Stage.SENT
         && flight.sentNanos < waiter.oldestNanos
         && flight.sentNanos + 2 * reachability.expectedNanos()
-            > waiter.expiresNanos - limits.deadlineNanos() / 4;
+            > waiter.expiresNanos - limits.deadlineNanos() * 3 / 10;
   }
 
   /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
@@ -182,6 +182,9 @@ public final class Fetcher {
   void send(List<Flight> group, Dispatch running) {
     SourceBatch batch;
     synchronized (this) {
+      if (closed) {
+        return; // Its waiters have been failed, and nothing would expire the batch.
+      }
       if (limiter.isOn() && !limiter.admits(group, fetchesInFlight - group.size())) {
         countInFlight(-group.size());
         group.forEach(flight -> enqueue(flight, running));

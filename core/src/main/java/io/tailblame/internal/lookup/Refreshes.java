@@ -53,6 +53,11 @@ public final class Refreshes {
     }
 
     @Override
+    public boolean isOptional() {
+      return true;
+    }
+
+    @Override
     public void fetchHere(Dispatch dispatch) {
       open.remove(key, this);
       backend.fetcher().refresh(key, dispatch);

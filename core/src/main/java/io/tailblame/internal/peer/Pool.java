@@ -107,7 +107,7 @@ public final class Pool {
    * waits a little for others, since one fetch can serve all that came before it began.
    */
   public void askSecond(Search search) {
-    long gapNanos = Math.max(1, search.pooled.deadlineNanos() / 8);
+    long gapNanos = Math.max(1, search.pooled.deadlineNanos() / 5);
     scheduler.schedule(
         gapNanos - scheduler.nanos() % gapNanos,
         () -> owned((nowNanos, dispatch) -> client.askSecond(search, nowNanos)));

@@ -50,6 +50,7 @@ final class Rebalancer {
   private final Map<String, PooledBackend> backends = new HashMap<>();
   private @Nullable Layout reached;
   private @Nullable Pass pass;
+  private Map<Peer, Long> lastRuns = Map.of();
   private long settledNanos;
 
   Rebalancer(Members members, Store store, PeerNetwork network, Frame frame) {
@@ -82,9 +83,11 @@ final class Rebalancer {
     }
     Layout wanted = layout();
     boolean newcomer = wanted.runs().keySet().stream().anyMatch(this::isLeftOut);
-    if (pass != null || reached.covers(wanted)) {
+    // In a rolling deploy someone is always away, but nobody is lost.
+    if (pass != null || reached.covers(wanted) || !wanted.runs().equals(lastRuns)) {
       settledNanos = nowNanos;
     }
+    lastRuns = wanted.runs();
     if (newcomer || nowNanos - settledNanos > REPAIR_DELAY_NANOS) {
       beginPass();
     }
@@ -158,13 +161,18 @@ final class Rebalancer {
       Peer home = homes.get(rank);
       // A spare may have been evicted, so a key's new first home is told in any case.
       if (home != members.self && (rank == 0 || !isFilled(home) || !had.contains(home))) {
-        int uses = rank == 0 ? Math.max(1, entry.uses()) : entry.uses() / Spares.DISCOUNT;
+        int uses = rank == 0 ? usesAtFirstHome(entry) : entry.uses() / Spares.DISCOUNT;
         current
             .transfers()
             .computeIfAbsent(home, this::newTransfer)
             .add(new Hint(backend, entry.key(), entry.sizeBytes(), uses));
       }
     }
+  }
+
+  /** A server that leaves may be back with its memory, so its long tail must displace nothing. */
+  private int usesAtFirstHome(Scan.Entry entry) {
+    return members.self.phase == Phase.LEAVING ? entry.uses() / 2 : Math.max(1, entry.uses());
   }
 
   private Transfer newTransfer(Peer to) {

@@ -19,28 +19,38 @@ final class RetryGate {
   private volatile long nextTrialNanos;
 
   void afterRefusal(Search search, Failure refusal, long nowNanos, Dispatch dispatch) {
-    if (!helping && nowNanos < nextTrialNanos) {
+    if (search.isOptional() || (!helping && nowNanos < nextTrialNanos)) {
       dispatch.fail(search, refusal);
       return;
     }
     nextTrialNanos = nowNanos + TRIAL_GAP_NANOS;
-    search.fetchHere(dispatch);
-    search.pooled.fetcher().join(new Observer(search), dispatch);
+    search.pooled.fetcher().join(new Retry(search), dispatch);
   }
 
-  private final class Observer extends Waiter {
-    Observer(Search search) {
+  /** Waits in a search's place, to see how it ends. */
+  private final class Retry extends Waiter {
+    private final Search search;
+
+    Retry(Search search) {
       super(search.key, search.oldestNanos, search.expiresNanos);
+      this.search = search;
+    }
+
+    @Override
+    public boolean waiting(long nowNanos) {
+      return search.waiting(nowNanos);
     }
 
     @Override
     public void answer(Evidenced answer, long backendNanos) {
       helping = true;
+      search.answer(answer, backendNanos);
     }
 
     @Override
     public void fail(Failure failure) {
       helping = false;
+      search.fail(failure);
     }
   }
 }

@@ -27,6 +27,11 @@ public abstract class Search extends Waiter {
     this.pooled = pooled;
   }
 
+  /** Returns whether no page is waiting for it. */
+  public boolean isOptional() {
+    return false;
+  }
+
   /** Turns to the backend, as no peer will answer. */
   public void fetchHere(Dispatch dispatch) {
     pooled.fetcher().join(this, dispatch);

@@ -19,6 +19,8 @@ final class Spares {
   /** A spare is worth one part in this many of the entry that it stands behind. */
   static final int DISCOUNT = 8;
 
+  private static final int TICKS_A_FLUSH = 4;
+
   private final Members members;
   private final PeerNetwork network;
 
@@ -27,6 +29,7 @@ final class Spares {
 
   private final SplittableRandom random;
   private final Map<Peer, List<Hint>> waiting = new LinkedHashMap<>();
+  private int ticks;
 
   Spares(Members members, PeerNetwork network) {
     this.members = members;
@@ -62,8 +65,11 @@ final class Spares {
     }
   }
 
-  /** Sends what has gathered since the last tick, as one frame for each peer. */
+  /** Sends what has gathered, as one frame for each peer. */
   void tick() {
+    if (++ticks % TICKS_A_FLUSH != 0) {
+      return;
+    }
     waiting.forEach(this::send);
     waiting.clear();
   }
