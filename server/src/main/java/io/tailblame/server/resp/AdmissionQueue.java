@@ -17,8 +17,9 @@ import java.util.function.LongSupplier;
  *
  * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
- * sheds nothing, since those who sat through it get a slice first. But a loop that keeps stalling
- * sheds sooner, because a page that it leaves for the next turn will lose that much again.
+ * sheds nothing, since those who sat through it get a slice first. Once it is shedding, a loop that
+ * keeps stalling sheds sooner, because a page that it leaves for the next turn will lose that much
+ * again.
  *
  * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
  * shedding so few would free next to nothing. They get longer slices, and all the time there is.
@@ -113,11 +114,12 @@ final class AdmissionQueue {
       serveFirst();
     } while (!places.isEmpty() && sliceLasts());
 
-    long hopelessNanos = Math.max(0, HOPELESS_NANOS - stallNanos.getAsLong());
+    long stalledNanos = overloaded ? stallNanos.getAsLong() : 0;
+    long hopelessNanos = Math.max(0, HOPELESS_NANOS - stalledNanos);
     long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
     long shedBeforeNanos = nowNanos - Math.min(limitNanos, hopelessNanos);
     if (firstJoinedBefore(shedBeforeNanos)) {
-      overloadedUntilNanos = nowNanos + BURST_NANOS;
+      overloadedUntilNanos = nowNanos + BURST_NANOS + stallNanos.getAsLong();
       beginSlice(Service.HITS, clock.nanos());
       do {
         serveFirst();

@@ -33,7 +33,8 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aBurstThatCanBeWorkedOffIsServedInFull() {
+  void aBurstThatCanBeWorkedOffIsServedInFullEvenAfterStalls() {
+    stallNanos = SECONDS.toNanos(1);
     for (int i = 0; i < 140; i++) {
       arrive(nowNanos);
     }
@@ -65,7 +66,7 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
+  void aSheddingLoopThatKeepsStallingLeavesNoPageForItsNextTurn() {
     long turnNanos = MILLISECONDS.toNanos(140);
     stallNanos = 2 * turnNanos;
     for (int turn = 0; turn < 10; turn++) {
@@ -76,7 +77,8 @@ class AdmissionQueueTest {
       tasks.remove().run();
       nowNanos += turnNanos;
     }
-    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < turnNanos);
+    assertThat(served).hasSize(1000);
+    assertThat(served.subList(300, 1000)).allMatch(page -> page.waitedNanos() < turnNanos);
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
