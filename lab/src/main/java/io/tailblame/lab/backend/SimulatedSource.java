@@ -44,7 +44,9 @@ public final class SimulatedSource implements Source, AutoCloseable {
   private volatile @Nullable Link link;
 
   public SimulatedSource(Network network, Address address, String server) {
-    dialer = network.dial(List.of(address), Messages.PROTOCOL, server, new Answers());
+    dialer =
+        network.dial(
+            network.firstLoop(), List.of(address), Messages.PROTOCOL, server, new Answers());
   }
 
   @Override
