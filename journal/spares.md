@@ -52,6 +52,15 @@ We had trusted the store's discount to keep spares out of scarce memory. It did 
 scenarios slow pages more than doubled. A blamed backend's spares outbid other backends' first entries, and in a small cell a spare's own server reads it far more than an eighth of the time.
 Two rules followed. Misses for want of space count against a backend's spares, which took the demo to 33%. There is one home for every three servers, which took it back to 27%.
 
+How much such a miss counts was first set at 100 fetches. That put one window over in *tight* and one in *replace*'s split, and 25 still put the second over. At 15 there were none, on these
+or on three seeds of the given scenarios. On five scarce generated scenarios, 25 against 100 changed slow pages by -13% to +25% and misses by up to 23%. 15 was not run on those.
+
+## A deploy in place still raised misses
+
+With full caches, deploying all twenty in place took the miss ratio to 7.0%, against 5.5% with no deploy, and it stayed there. We blamed the handover, which fills peers with entries that are about to come back.
+Crediting those with half their uses, so that the long tail displaces nothing, and making no repairs while servers keep changing, gave only 6.8%. The clue was that peer traffic *fell*: copies had gained space.
+A restarted server's miss curve knew nothing of the entries that it held, so every backend seemed to fit in little. Putting them on the curve at the start gave 6.1%. The rest is not explained.
+
 ## What went wrong
 
 - **A leaver assumed that the second home had its spare.** In full caches it often had not, and replacing every server put 11% of `deploys.yaml`'s windows over. A key's new first home is now always told.

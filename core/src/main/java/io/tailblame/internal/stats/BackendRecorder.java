@@ -67,6 +67,11 @@ public final class BackendRecorder {
     (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
   }
 
+  /** Notes a home entry that was reattached or taken over, and has had this many uses. */
+  public void inherited(long keyHash, int sizeBytes, int uses) {
+    homeKeys.inherited(keyHash, sizeBytes, uses);
+  }
+
   /** Notes that the feed named a key. */
   public void changed(long keyHash) {
     homeKeys.changed(keyHash);

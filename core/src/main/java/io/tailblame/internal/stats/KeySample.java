@@ -89,6 +89,23 @@ final class KeySample {
     }
   }
 
+  /** Learns of a key from its uses before this process began. It counts no use. */
+  void inherited(long keyHash, int sizeBytes, int uses) {
+    long mixed = mix(keyHash);
+    if (isSampled(mixed)) {
+      inherit(tag(mixed), sizeBytes, uses);
+    }
+  }
+
+  private synchronized void inherit(int tag, int sizeBytes, int uses) {
+    int slot = table.slot(tag);
+    if (tag >>> 27 > shift && table.tag(slot) == 0) {
+      set(slot, tag, Math.min(HOT_USES, uses), sizeBytes, false);
+      keys++;
+      makeRoom();
+    }
+  }
+
   void changed(long keyHash) {
     long mixed = mix(keyHash);
     if (isSampled(mixed)) {
