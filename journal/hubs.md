@@ -39,6 +39,9 @@ On forty 2-core machines, with four losing power and then a split, one run each 
 
 The hub wins on both, and pays 4.6 ms at p50 on one machine. We had expected 2.5: a page waits for the slowest of its misses, and each that is fetched meets two ticks.
 
+With true-size values the hub lost. Sixteen servers took 0.94 of 0.4.0's time, for 3.4 ms more at p50. Hub and mesh side by side, once, on an overfilled machine, took 62.8 and 62.2 µs, with a p50 of 22 and 15 ms.
+Most answers are too large for the hub, so it saves no writes. A server whose answers average over 8 KB now goes direct. Its time goes to copying 1 MB replies, and to 35,000 page faults a second that were not traced.
+
 ## Why it ends above the floor
 
 A profile of six plain servers at `9e3d2ba`, in percent of their time:

@@ -28,6 +28,9 @@ final class HubChoice {
   /** A hub pays only if a server has this many requests to send in each of the hub's ticks. */
   private static final double MIN_REQUESTS_A_BATCH = 2;
 
+  /** Where answers are larger than this on average, most go direct, and a hub only delays them. */
+  private static final int MAX_BYTES_A_REQUEST = 8 << 10;
+
   private static final int CANDIDATES = 5;
 
   /** A candidate is judged by the mean of this many probes, less the worst. */
@@ -66,6 +69,7 @@ final class HubChoice {
   private List<Candidate> candidates = List.of();
   private @Nullable Neighbour hub;
   private long requests;
+  private long answeredBytes;
   private int round;
   private long probedNanos;
   private long chosenNanos;
@@ -80,6 +84,10 @@ final class HubChoice {
   @Nullable Neighbour forRequest() {
     requests++;
     return hub;
+  }
+
+  void answered(int bytes) {
+    answeredBytes += bytes;
   }
 
   @Nullable Neighbour hub() {
@@ -109,9 +117,11 @@ final class HubChoice {
    */
   boolean tick(Consumer<Neighbour> probe, long nowNanos) {
     long counted = requests;
+    boolean large = answeredBytes > counted * MAX_BYTES_A_REQUEST;
     requests = 0;
+    answeredBytes = 0;
     double aBatch = counted * (double) Router.BATCH_NANOS / TICK_NANOS;
-    if (aBatch < (hub == null ? MIN_REQUESTS_A_BATCH : MIN_REQUESTS_A_BATCH / 2)) {
+    if (large || aBatch < (hub == null ? MIN_REQUESTS_A_BATCH : MIN_REQUESTS_A_BATCH / 2)) {
       hub = null;
       candidates.forEach(Candidate::forget);
       return counted > 0;

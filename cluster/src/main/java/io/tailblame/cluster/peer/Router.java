@@ -155,7 +155,9 @@ final class Router implements PeerNetwork {
     if (from == null) {
       return null;
     }
-    if (!MessageKind.of(in.getByte(in.readerIndex())).isAnswer()) {
+    if (MessageKind.of(in.getByte(in.readerIndex())).isAnswer()) {
+      hubs.answered(length);
+    } else {
       from.replyVia = kind == Records.DIRECT ? null : link;
     }
     return from.name;

@@ -53,6 +53,15 @@ class HubChoiceTest {
   }
 
   @Test
+  void aServerWithLargeValuesGoesDirect() {
+    after(20, BUSY);
+    choice.answered(BUSY * 2000);
+    assertThat(after(1, BUSY)).isEqualTo(ranked.get(0));
+    choice.answered(BUSY * 20_000);
+    assertThat(after(1, BUSY)).isNull();
+  }
+
+  @Test
   void aSmallCellHasNone() {
     choice.setPeers(ranked.subList(0, 5), 0);
     assertThat(after(20, BUSY)).isNull();
