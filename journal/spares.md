@@ -59,7 +59,7 @@ or on three seeds of the given scenarios. On five scarce generated scenarios, 25
 
 With full caches, deploying all twenty in place took the miss ratio to 7.0%, against 5.5% with no deploy, and it stayed there. We blamed the handover, which fills peers with entries that are about to come back.
 Crediting those with half their uses, so that the long tail displaces nothing, and making no repairs while servers keep changing, gave only 6.8%. The clue was that peer traffic *fell*: copies had gained space.
-A restarted server's miss curve knew nothing of the entries that it held, so every backend seemed to fit in little. Putting them on the curve at the start gave 6.1%. The rest is not explained.
+A restarted server's miss curve knew nothing of the entries that it held, so every backend seemed to fit in little. Putting them on the curve at the start gave 6.1%. The rest is not explained. With that change *replace* has one window over again, so its split is at the edge.
 
 ## What went wrong
 
