@@ -160,3 +160,74 @@ match: twice its share to 1.5 times, and half the cache to two fifths (`9352e8c`
 
 A third, that a quarter of the fleet heard moves under a quarter as far, was loosened to half before it first landed. The pace had
 been the square of the coverage, which froze `blind-quarter` (73% of windows over, the same as no controller). It is now proportional.
+
+## The failures at scale in 0.4.0
+
+Each is `./tailblame simulate scenarios/NAME.yaml --pool off --seed N`. The figures are the range over seeds 1 to 3 at `45737bf`, and do not
+depend on the machine. Those of a default `tail-blame` controller held when repeated at `f72281b` (wasted and harmful moves with seed 1 only). Every policy has our store, refresh and fetch budgets.
+
+### Stale policy
+
+In `stale-policy` one of six equal backends becomes five times slower at a stroke, every 100 s, and queues until its share has
+about doubled. The first move toward it is on the servers within 2 s (`--trace`). The breaches that remain are the time that the
+backend takes to fill its grant.
+
+| | windows over goal | slow pages |
+| --- | --- | --- |
+| `--cycle 1s` | 18% | 2.8–2.9% |
+| `--cycle 5s` | 32–33% | 7.5–7.8% |
+| `--cycle 1m` | 78% | 41% |
+| `--cycle 5m` | 83% | 51% |
+| `--pacing off` | 27–28% | 10–11% |
+| `--policy robinhood` | 57–59% | 5.3–5.7% |
+| `--policy static` | 80% | 6.0–6.4% |
+
+At the two long cycles a fetch budget lapses before it is renewed, so those rows have lost both defences.
+
+### Wasted moves
+
+In `wasted-moves` two backends draw nearly all the blame in turn. These are their shares before and at most during
+their spells:
+
+| | `tail-blame` | `robinhood` |
+| --- | --- | --- |
+| `stock`: ten times slower, hits 98% | 3.5%, then 3.5% | 9.3%, then 9.3% |
+| `ads`: five times slower, never hits | 0.3%, then 0.3% | 24%, then 58% |
+
+### Harmful moves
+
+In `harmful-moves`, with 32 GB caches, `reviews` wants many GB, and `catalog` cannot spare 4 GB of an equal share.
+
+These runs add `--warmup 5m --duration 15m`, to score the whole move.
+
+| | what moves | windows over goal | slow pages |
+| --- | --- | --- | --- |
+| `tail-blame` | `media` gives up 6.7 to 7.3 GB as `reviews` fills 6.4. `catalog` keeps its space. | 0 | 0.02% |
+| `--policy robinhood --tax 0.375 --tax-period 11m` | 4 GB from each of `media` and `catalog`, at once | 60%: all that follow | 3.9–4.0% |
+
+### Blind spots
+
+Three of six backends slow down in turn. In each scenario with a controller, the slow one ends its spell with the largest share.
+
+| scenario | what the controller hears | windows over goal | slow pages |
+| --- | --- | --- | --- |
+| any, less its last event | everything | 2.5–5.0% | 0.5–0.7% |
+| `blind-lost` | half the reports | 3.3–4.2% | 0.4–0.9% |
+| `blind-late` | all, 10 s late | 4.2–6.7% | 1.0–2.1% |
+| `blind-quarter` | two servers of eight, with a tenth of the pages | 18–20% | 4.5–5.5% |
+| `blind-frozen` | nothing: the last policy stays | 73–74% | 32% |
+
+The breaches with everything heard come when a backend that has just been a donor slows down, and takes some seconds to refill.
+With everything heard, `robinhood` has 47–62% of windows over the goal, and `shared-lru` 73%.
+
+### The cost of a step
+
+A step for 100 pooled backends takes a median of 19 to 22 ms, and 33 to 35 ms at p99. The first, before compilation, takes 200 to 230 ms.
+That is three runs at `f72281b`, on four cores of an AMD EPYC virtual machine with JDK 17:
+
+```sh
+mvn -q test-compile -pl allocator -am
+java -cp core/target/classes:allocator/target/classes:allocator/target/test-classes io.tailblame.allocator.plan.StepBenchmark
+```
+
+The cost of attribution is with the [store's speed](../docs/store.md).
