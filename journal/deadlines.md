@@ -156,3 +156,44 @@ So three times the crowd is more than one core takes. Netty closes a connection 
 unaccepted now wait on that clock. A few pages are still late. Of the three late spells that were timed, two came as those connections were closed,
 and one as they were accepted. Their stalls were not measured. New connections' first pages also looked late with 1,500, but in those
 sampled the client's own core was busy for all of the time.
+
+## Shedding sooner when the loop stalls
+
+On 2 and 4 cores pages were still late. So each server logged, for every reply that left over 590 ms after its request arrived, how long it
+had lain unread and how long in the queue, and the JVM logged its safepoints. The cores were shared with other work (load average 100 to 200 on 32),
+which is far harsher than the same cores left alone. Three causes showed:
+
+1. **Most late pages had spent over 250 ms in the queue.** It refuses a page that has waited that long, but looks only once a turn, and a starved turn takes
+   100 to 300 ms. The queue now takes the forecast of stalls from that limit. A loop that stalls for 125 ms leaves nothing for its next turn.
+2. **Java 17 stops every thread once a second** to tidy up, and each waited up to 180 ms for the last to get a core. It is now once a minute.
+3. **Only 250 ms of the time unread counted.** A page that lay for 400 ms got 200 more to fetch, and was late when it need not have been. All of
+   it now counts, unless it is past every deadline already. This is in all three rows below, and was not measured alone.
+
+Three pooled chaos runs on 2 cores. Each had two servers of each kind, so that they met the same machine. Pages that a server saw end late, but for those that lay through a pause:
+
+| | seed 1 | seed 2 | seed 3 | all | safepoints over 50 ms |
+| --- | --- | --- | --- | --- | --- |
+| Before | 2,560 | 1,223 | 7,622 | 11,405 | 155 |
+| No safepoint each second | 756 | 744 | 7,701 | 9,201 | 80 |
+| And shedding sooner | 229 | 362 | 2,613 | 3,204 | 80 |
+
+Servers of one kind differed by up to ten times, so the middle row's late pages prove little. Of those that remain, most were refused outright, and late even so: reading a turn's
+requests and writing their errors took over 600 ms. The rest were misses whose timer ran late.
+
+The queue and the forecast are now one rule with one input, and I removed neither: the forecast is what gained here, and each of the queue's limits answers a case in `AdmissionQueueTest`.
+
+That first rule was too eager: after two stalls it refused a burst that the server could have worked off. Now the forecast counts only once shedding
+has begun. That gives back some of the gain. In two more runs of the same kind, the servers saw 5,979 late pages with neither rule, 690 with the eager one,
+and 2,415 with this one, 2,191 of them on one server.
+
+The aim of no late page was **missed**. `scripts/chaos 1 2` ran beside 0.4.0's own, each on its own cores of the busy machine. Late pages with the pool off, and on:
+
+| cores | | seed 1 | seed 2 | all | pages with a failed lookup |
+| --- | --- | --- | --- | --- | --- |
+| 4 | 0.4.0 | 83, 442 | 10, 80 | 615 | 30 to 72% |
+| 4 | now | 451, 743 | 34, 373 | 1,601 | 31 to 94% |
+| 2 | 0.4.0 | 985, 4,441 | 215, 672 | 6,313 | 38 to 82% |
+| 2 | now | 1,897, 2,506 | 374, 1,129 | 5,906 | 56 to 85% |
+
+No other promise was broken. The two are not alike: each release deals its own faults, and 0.4.0's bench has only the quick compiler. In the one run that I looked at,
+the compiler took 22 µs a lookup while the servers had 1.3 cores between them. It is the next thing to try.
