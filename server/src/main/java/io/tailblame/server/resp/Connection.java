@@ -151,6 +151,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void takeTurn() {
     queued = false;
+    sidecar.placement().waited(sidecar.now() - queue.joinedNanos());
     guarded(this::startCommands);
   }
 

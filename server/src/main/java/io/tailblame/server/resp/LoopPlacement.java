@@ -65,6 +65,17 @@ final class LoopPlacement {
     }
   }
 
+  /** A loop that is kept from its core uses little time, so a wait for it counts as load too. */
+  void waited(long nanos) {
+    if (nanos > 2 * AdmissionQueue.SLICE_NANOS) {
+      spread();
+    }
+  }
+
+  private synchronized void spread() {
+    quietSamples = 0;
+  }
+
   private synchronized void sample(long nowNanos) {
     long elapsedNanos = nowNanos - sampledNanos;
     if (elapsedNanos >= SAMPLE_NANOS) {

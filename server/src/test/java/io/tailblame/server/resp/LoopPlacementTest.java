@@ -57,6 +57,14 @@ class LoopPlacementTest {
   }
 
   @Test
+  void aLongWaitForALoopThatUsesLittleTimeSpreadsThemToo() throws IOException {
+    run(0.1, LoopPlacement.QUIET_SAMPLES);
+    assertThat(threads()).hasSize(1);
+    rig.sidecar.placement().waited(Duration.ofMillis(10).toNanos());
+    assertThat(threads()).hasSize(LOOPS);
+  }
+
+  @Test
   void aConnectionMovesOnlyOnceItsPageIsAnsweredAndLosesNoInput() throws IOException {
     rig.slow.hold();
     run(0, LoopPlacement.QUIET_SAMPLES);
