@@ -7,25 +7,41 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | --- | --- | --- |
 | The score | [allocation](allocation.md) | What is a byte worth to each backend? |
 | | [foresight](foresight.md) | How much better could any allocator do? |
+| | [scarce memory](scarce-memory.md) | What halves slow pages in an overload, and insures the donors? |
+| | [hedging](hedging.md) | Does a second server's try of a long fetch help? |
 | | [usual latency](usual-latency.md) | Why did the allocator do worse on real processes? |
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
 | | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
+| | [hubs](hubs.md) | How can hops share messages, and how far is that from the floor? |
+| | [spares](spares.md) | How does the pool survive servers that come and go? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
 | The store | [eviction](eviction.md) | Which entries are kept? |
 | | [store layout](store-layout.md) | How do entries lie in the arena? |
+| | [reattach](reattach.md) | How does a cache outlive its process? |
+| | [a cold store](cold-store.md) | What does the store cost with cold processor caches? |
 | | [arena or Caffeine](arena-or-caffeine.md) | Why write a store at all? |
 | | [embedded speed](embedded-speed.md) | Where does a lookup's time go? |
 | Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
+| | [PostgreSQL proof](postgres-proof.md) | How is it shown what a query depends on? |
+| | [spot checks](spot-checks.md) | How is a feed that omits changes caught? |
+| | [bulk loss](bulk-loss.md) | How are entries kept through storms, and refilled after a reset? |
 | | [backend clients](backend-clients.md) | Which library does each source use, and what bounds its memory? |
 | The fleet | [controllers](controllers.md) | How do they manage with no disk and no quorum? |
 | | [links](links.md) | Why one kind of link? |
+| | [identity](fleet-identity.md) | How does a fleet tell itself from another with its secret? |
+| | [relay fan-out](relay-fan-out.md) | What does every change to every server cost? |
+| | [telling the truth](operator-truth.md) | How are failures, silence and gaps shown? |
+| | [reporting cost](reporting-cost.md) | What do reports cost? |
 | | [scale](scale.md) | What broke on the way to 1,000 servers? |
 | | [fleet file](fleet-file.md) | How is it read, what may an edit change, and what do its defaults do? |
+| Embedding | [app code](app-code.md) | How is an app's own code kept from hurting other lookups? |
+| | [library versions](library-versions.md) | How does it live with Spring Boot's libraries? |
 | The sidecar | [speed](sidecar-speed.md) | What made it fast, and what did not? |
+| | [page cost](page-cost.md) | What does it add to a page with misses? |
 | | [overload](overload.md) | What does it do with more pages than it can serve? |
 | | [idle cost](idle-cost.md) | Why does a page cost so much more at a low rate? |
 | | [clients](sidecar-clients.md) | What can a client do to it? |
@@ -33,6 +49,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [cold start](cold-start.md) | What does a just-started server spend its first second on? |
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
+| | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
+| Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md) | What did earlier releases measure? |
