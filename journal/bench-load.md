@@ -43,9 +43,12 @@ only the owner draws a page's lookups, from that seed. Pages still do not depend
 | --- | --- |
 | Before | 0.72 |
 | Each loop makes and paces its own pages; replies are parsed from one array; no strings for keys | 0.69 |
+| And the array below | 0.59 |
 
 The guess that handing pages between threads was the cost was wrong. A profile put a third of the time in the kernel, and a quarter of the rest in one place: looking up a key's
-writes, four cache misses deep. The highest versions of each backend's first 65,536 keys now lie in one array.
+writes, four cache misses deep. The highest versions of each backend's first 65,536 keys now lie in one array. Each row is one run, on a later server than the last.
+
+That is still 2 µs a lookup, so 1.8 million lookups a second would take about 3.5 cores, and less where pages share wakings. On idle machines a sender took 0.7 µs a lookup with small values.
 
 ## Where a deployed server's pages are made
 

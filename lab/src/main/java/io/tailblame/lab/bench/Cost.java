@@ -25,7 +25,9 @@ final class Cost {
     Map<String, Object> figures = new LinkedHashMap<>();
     figures.put("cores", cores);
     figures.put("cpu_us_per_lookup", hundredths(usage.cacheNanos() / 1e3 / lookups));
-    figures.put("jit_us_per_lookup", hundredths(usage.compilingNanos() / 1e3 / lookups));
+    // A JVM with spare compiler threads ends them, and their time then drops out of the count.
+    long compilingNanos = Math.max(0, usage.compilingNanos());
+    figures.put("jit_us_per_lookup", hundredths(compilingNanos / 1e3 / lookups));
     return figures;
   }
 

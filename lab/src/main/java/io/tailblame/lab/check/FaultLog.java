@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
  */
 public final class FaultLog {
   private static final int NO_SERVER = -1;
+  private static final int MAX_LISTED = 16;
   private static final long CONTEXT_NANOS = 5_000_000_000L;
 
   /** One fault, which lasts until it is ended. */
@@ -73,10 +74,11 @@ public final class FaultLog {
     return false;
   }
 
-  /** Lists the faults during a span or shortly before it, one to a line. */
+  /** Lists the first few faults during a span or shortly before it, one to a line. */
   String near(long fromNanos, long toNanos) {
     return entries.stream()
         .filter(entry -> entry.overlaps(fromNanos - CONTEXT_NANOS, toNanos))
+        .limit(MAX_LISTED)
         .map(entry -> "\n    fault: " + entry)
         .collect(Collectors.joining());
   }
