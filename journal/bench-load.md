@@ -48,7 +48,7 @@ only the owner draws a page's lookups, from that seed. Pages still do not depend
 The guess that handing pages between threads was the cost was wrong. A profile put a third of the time in the kernel, and a quarter of the rest in one place: looking up a key's
 writes, four cache misses deep. The highest versions of each backend's first 65,536 keys now lie in one array. Each row is one run, on a later server than the last.
 
-That is still 2 µs a lookup, so 1.8 million lookups a second would take about 3.5 cores, and less where pages share wakings. On idle machines a sender took 0.7 µs a lookup with small values.
+That is still 2 µs a lookup, so 1.8 million lookups a second would take about 3.5 cores. That is arithmetic; no single driver has been run at that rate. On the growth runs a sender of 1,500 pages a second, which wakes for each, took 3.3 µs a lookup.
 
 ## Where a deployed server's pages are made
 
