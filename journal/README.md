@@ -50,6 +50,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | The lab | [simulator](simulator.md) | How does true size fit in virtual time? |
 | | [baselines](baselines.md) | Are the rivals as strong as they should be? |
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
+| | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |

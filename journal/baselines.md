@@ -55,7 +55,7 @@ figures was far too kind. This is `larkspur` at true size, pool off, as *windows
 `tail-blame` has three seeds here, and the shared cache one. In the second row the ratio is 0.86, where the stale figure had said 0.40.
 In the third it is 0.26, which would meet the target of a half. But only `tail-blame` asked for prefetching. So we added
 `--prefetch`, which rewrites each policy as a simulated server applies it, and leaves the product alone. A shared cache with it is now the
-baseline to beat, and the [results](../docs/results.md) use it. It doubled the ratio.
+baseline to beat, and the [results](simulated-runs.md) use it. It doubled the ratio.
 
 Other figures from `1f55c66` and `4fdc8fe`, before fetch budgets, prefetching and live costs:
 

@@ -80,7 +80,7 @@ That 0.068 did lead to [a real bug](usual-latency.md).
 
 ## The answer
 
-On 48 new scenarios with three seeds each, the median is 0.98 for `tail-blame`, 0.95 with the future known and 0.66 with 16 GB ([results](../docs/results.md#unseen-scenarios)).
+On 48 new scenarios with three seeds each, the median is 0.98 for `tail-blame`, 0.95 with the future known and 0.66 with 16 GB ([results](simulated-runs.md#unseen-scenarios)).
 The generator's hard scenarios are mostly hard for reasons that space cannot touch. We left the generator alone: making it kinder would have met the aim and shown nothing.
 
 Sets differ a good deal. The geometric mean was 0.62 on seeds 80000 to 80047, with four losses of over 20%, and is 0.79 on these, with one.

@@ -48,7 +48,7 @@ The same command with `--policy P --pool on|off`, one run each, with seed 1, at 
 
 - Pooling costs the servers 57 to 67% more processor time, and spares the backends nearly three quarters of theirs. It halves p50, since
   fewer pages wait for a backend.
-- Pooling alone meets the goal here. [`crowded.yaml`](../docs/results.md) is the case that needs the allocator.
+- Pooling alone meets the goal here. [`crowded.yaml`](simulated-runs.md) is the case that needs the allocator.
 - That unpooled `tail-blame` run is only level with `shared-lru`, perhaps through [a fault since mended](usual-latency.md).
 
 `simulate` should agree within 5 points of windows and 5% of the miss ratio. That is met above, within half a point and 3%. It is met too by the allocator of 0.4.0

@@ -52,8 +52,15 @@ We had trusted the store's discount to keep spares out of scarce memory. It did 
 scenarios slow pages more than doubled. A blamed backend's spares outbid other backends' first entries, and in a small cell a spare's own server reads it far more than an eighth of the time.
 Two rules followed. Misses for want of space count against a backend's spares, which took the demo to 33%. There is one home for every three servers, which took it back to 27%.
 
-How much such a miss counts was first set at 100 fetches. That put one window over in *tight* and one in *replace*'s split, and 25 still put the second over. At 15 there were none, on these
-or on three seeds of the given scenarios. On five scarce generated scenarios, 25 against 100 changed slow pages by -13% to +25% and misses by up to 23%. 15 was not run on those.
+How much such a miss counts is a real trade-off, and both values were committed. `8e95180` to `492cdca` have 15, and 100 ships.
+
+| a capacity miss counts as | `deploys.yaml`, windows over of 252 | *tight* | `rolling`, `zone-loss` | 30 unseen scarce scenarios, one seed: windows over; slow pages over 0.4.0's |
+| --- | --- | --- | --- | --- |
+| 15 fetches | 0 | 0 / 0.003% | none over | 32.4%; 0.71 |
+| 100 fetches | 1, as a split begins | 7% / 0.68% | none over | 28.6%; 0.55 |
+| 0.4.0 | | 86% / 34% | 65%, 31% | 31.2%; 1 |
+
+We chose 15 first, on the scenarios that we could see. It is worse than 0.4.0 on those that we had not, which is the greater fault. At 25, five scarce scenarios differed little from 100, and *replace*'s split still had a window over.
 
 ## A deploy in place still raised misses
 

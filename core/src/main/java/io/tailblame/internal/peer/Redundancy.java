@@ -32,9 +32,9 @@ public final class Redundancy {
 
   /**
    * A miss for want of space counts as this many fetches. Spares cause such misses all the time,
-   * and save fetches only while servers are lost, so a backend that is short of space gets few.
+   * and save fetches only while servers are lost, so a backend that is short of space gets none.
    */
-  private static final int CAPACITY_MISS_WEIGHT = 15;
+  private static final int CAPACITY_MISS_WEIGHT = 100;
 
   private final BackendRecorder recorder;
   private long countedHits;
