@@ -52,6 +52,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
+| | [real size](real-size.md) | What happens at true value sizes, and with 1,000 servers? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |
 | Past runs | [simulated](simulated-runs.md), [one machine](runs-on-one-machine.md), [many machines](runs-on-many-machines.md), [the store](store-runs.md) | What did earlier releases measure? |
