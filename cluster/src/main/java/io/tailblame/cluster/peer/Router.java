@@ -107,7 +107,7 @@ final class Router implements PeerNetwork {
   @Override
   public synchronized void send(String name, Frame frame) {
     Neighbour peer = byName.get(name);
-    ByteBuf out = peer == null ? null : route(peer, frame.kind().isAnswer(), frame.length());
+    ByteBuf out = peer == null ? null : route(peer, frame);
     if (out != null) {
       out.writeBytes(frame.array(), 0, frame.length());
       sentBytes += frame.length();
@@ -115,17 +115,21 @@ final class Router implements PeerNetwork {
   }
 
   /** Starts a message's record on the right link, or returns null if there is none. */
-  private @Nullable ByteBuf route(Neighbour peer, boolean answer, int length) {
+  private @Nullable ByteBuf route(Neighbour peer, Frame frame) {
+    boolean answer = frame.kind().isAnswer();
+    int length = frame.length();
+    // A large answer may have been lost on the direct link, which only a repeat on it can show.
+    boolean relayed = length <= MAX_RELAYED_BYTES && !frame.isRepeat();
     PeerLink via = peer.replyVia;
     if (!answer) {
       keepTicking();
       Neighbour hub = hubs.forRequest();
-      if (hub == self && length <= MAX_RELAYED_BYTES) {
+      if (hub == self && relayed) {
         return forward(self, peer, length);
       }
       via = hub == null ? null : hub.forRequests();
     }
-    if (via != null && length <= MAX_RELAYED_BYTES) {
+    if (via != null && relayed) {
       // What the hub itself has for its users waits for its tick too.
       return via.peer == peer && via == peer.forAnswers()
           ? forward(self, peer, length)

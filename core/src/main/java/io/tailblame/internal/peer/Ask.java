@@ -62,6 +62,10 @@ final class Ask {
     return sentNanos + waitNanos;
   }
 
+  boolean isRepeat() {
+    return repeat && size > 0;
+  }
+
   boolean acknowledged() {
     return acknowledgedNanos != NOT_YET;
   }

@@ -20,9 +20,19 @@ public final class Frame {
   private ByteBuffer buffer = ByteBuffer.allocate(FIRST_BYTES);
   private MessageKind kind = MessageKind.PING;
   private long standInBytes;
+  private boolean repeat;
 
   public MessageKind kind() {
     return kind;
+  }
+
+  /** Returns whether it asks again for what never came, so that it should take the plainest way. */
+  public boolean isRepeat() {
+    return repeat;
+  }
+
+  void setRepeat(boolean again) {
+    repeat = again;
   }
 
   /** Returns the array that starts with the frame. */
@@ -46,6 +56,7 @@ public final class Frame {
     }
     kind = next;
     standInBytes = 0;
+    repeat = false;
     return buffer.clear().put(next.code());
   }
 

@@ -96,6 +96,7 @@ final class PeerClient {
       Ask ask = forming.get(i);
       ask.peer.forming = null;
       frame.begin(ask.kind).putLong(ask.id);
+      frame.setRepeat(ask.isRepeat());
       for (int index = 0; index < ask.size; index++) {
         Search search = requireNonNull(ask.searches[index]);
         frame.putKey(search.pooled, search.key).putLong(ask.maxAgeNanos(search));
