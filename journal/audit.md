@@ -353,6 +353,36 @@ value was wrong or stale in any.
 
 A feed that omitted every change was caught by all four servers in 6.0 and 3.8 s. No honest feed was accused.
 
+### The repeat for 0.5.0
+
+Someone who wrote none of the code repeated the audit at bbd1732. Runs went three at a time, each held to its own 8 of 32 Xeon cores. Other work
+shared those cores, and the load includes the runs themselves. These are all of them. **No value was wrong or stale, and nothing leaked**, in 49 million
+reads under 513 faults. `FEEDS_RETURN`, `ENTRIES_KEPT` and `MEMORY` were kept in every case. Six runs of nine broke some other line.
+
+| seed | parts | mean load | faults | reads judged | lines broken |
+| --- | --- | --- | --- | --- | --- |
+| 11 | faults, deploys, omissions | 92 | 109 | 1,344,569 | `CONTAINED` 298, `DEADLINE` 20, `HANDED_OVER` 1 |
+| 12 | hubs | 104 | 10 | 2,813,298 | `CONTAINED` 1,402, `DEADLINE` 51, `HUB` 2, `NOT_EARLY` 1 |
+| 13 | episodes | 76 | 81 | 14,130,146 | `CONTAINED` 319, `DEADLINE` 47, `ONE_QUERY` 1 |
+| 14 | upgrade from 0.4.0 | 51 | 14 | 7,101,524 | none |
+| 15 | faults, no pool | 47 | 49 | 1,614,573 | none |
+| 13 | episodes, TLS | 47 | 81 | 14,320,665 | `CONTAINED` 4 |
+| 11 | faults for 30 s, deploys | 64 | 57 | 1,291,099 | none |
+| 12 | hubs | 41 | 10 | 3,503,089 | `CONTAINED` 59 |
+| 11 | faults | 47 | 102 | 2,496,998 | `CONTAINED` 90 |
+
+`scripts/chaos 1 4` checked 38 million reads under 632 faults. Three runs of eight had late pages (15, 18 and 6, up to 0.71 s) and no other violation.
+
+- **A large answer was awaited on a cut link.** In the second run of `hubs`, 15 pages timed out, each on a value of about 100 KB. Their home's incoming links were cut.
+  Asks and pings still reached it through the hub, so it seemed well, but large answers go direct. The mend is to send a repeated ask direct. With it,
+  one more run (3,292,097 reads) failed no page in the cut, and broke `CONTAINED` 12 times at its cold start.
+- **A cold fleet fails lookups in its first second of full load.** That was so in every run of `hubs` and both long runs of `faults`, even on a quiet machine.
+- The other late pages and failures that were printed came mostly while the machine was fullest and servers were starting. That is an association, not a proof.
+  So is the guess that `HUB` broke because slow probes spread the cell over several hubs, as they are meant to.
+- **A deploy in place evicts the peers' hottest copies.** In 14 cases of 48, a peer lost 8 to 23 of its 50 hits; once, 10 evictions cost 10 hits. So the deploy
+  check as first written would still fail. `HANDED_OVER` broke when such a loss of 26 came with 8 fetches, where 5 are allowed. Why those homes lacked them is not known.
+- `ONE_QUERY` counted a third query that PostgreSQL's log puts 367 ms after the other two, so they were not outstanding together. It was probably a spot check.
+
 ## The runs of 0.4.0
 
 `scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and
