@@ -42,6 +42,15 @@ The hub wins on both, and pays 4.6 ms at p50 on one machine. We had expected 2.5
 With true-size values the hub lost. Sixteen servers took 0.94 of 0.4.0's time, for 3.4 ms more at p50. Hub and mesh side by side, once, on an overfilled machine, took 62.8 and 62.2 µs, with a p50 of 22 and 15 ms.
 Most answers are too large for the hub, so it saves no writes. A server whose answers average over 8 KB now goes direct. Its time goes to copying 1 MB replies, and to 35,000 page faults a second that were not traced.
 
+## Against 0.4.0
+
+The 37 µs above had no optimising compiler. With it, on one quiet machine, alternately at `feba3a6`, 0.4.0 took 28.0, 27.6 and 27.9 µs, the first version 26.9, 30.3 and 27.4, and this 18.7, 16.7 and 17.3.
+That is 0.62, where the aim was a third, and half as much again as the floor. The mesh's 30.3 says that the new engine gains nothing by itself: what it saves, spares spend. All the gain is the hub's.
+
+Nor did the highest rate rise. Ten servers on 4 cores, stepped every 10 s, held the goal to 5,300 pages a second, against 6,200 and 7,000 for 0.4.0. They spiked at 6,170 in both runs, and one then recovered to 9,300.
+Embedded servers held 2,300, with 13.8% misses and 4,259 late pages, against 4,700 for Caffeine with memcached and 650 for Hazelcast. Four of these eight runs were cut off before their checker's verdict. The embedded
+figure was not traced, and is the worst gap left.
+
 ## Why it ends above the floor
 
 A profile of six plain servers at `9e3d2ba`, in percent of their time:

@@ -18,6 +18,7 @@ import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Source;
 import io.tailblame.time.SystemScheduler;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,6 +26,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,12 +47,15 @@ class HubTest {
     final Cell cell;
 
     Server(String name) {
+      this(name, HubTest::fetch, CellSettings.of("east", Address.loopback(0)));
+    }
+
+    Server(String name, Source source, CellSettings settings) {
       this.name = name;
       backend =
           engine.addBackend(
-              BackendSettings.of("b", HubTest::fetch)
-                  .withDeadlineNanos(MILLISECONDS.toNanos(1500)));
-      cell = Cell.join(engine, network, name, CellSettings.of("east", Address.loopback(0)));
+              BackendSettings.of("b", source).withDeadlineNanos(MILLISECONDS.toNanos(1500)));
+      cell = Cell.join(engine, network, name, settings);
       servers.forEach(other -> cell.discover(other.name, other.cell.advertised()));
     }
   }
@@ -108,6 +114,45 @@ class HubTest {
   void aCellThatFallsQuietGoesDirect() {
     Await.until("there is no hub", () -> reader().cell.hub() == null);
     assertThat(sendPages()).allSatisfy(CompletableFuture::join);
+  }
+
+  @Test
+  void anAnswerTooLargeForTheHubIsNotAwaitedForEverOnACutLink() throws Exception {
+    try (Tunnel tunnel = new Tunnel()) {
+      AtomicInteger fetches = new AtomicInteger();
+      AtomicReference<Key> huge = new AtomicReference<>();
+      Source source =
+          batch -> {
+            fetches.incrementAndGet();
+            for (int i = 0; i < batch.keys().size(); i++) {
+              Key key = batch.keys().get(i);
+              // One is too large to cache, so each repeat is acknowledged and fetched again.
+              boolean lost =
+                  tunnel.cut && (huge.compareAndSet(null, key) || key.equals(huge.get()));
+              batch.answer(i, Value.wrap(lost ? new byte[600_000] : valueOf(key).getBytes(UTF_8)));
+            }
+          };
+      String lastAsHub =
+          IntStream.range(0, 100)
+              .mapToObj(i -> "far" + i)
+              .max(Comparator.comparingLong(Neighbour::idOf))
+              .orElseThrow();
+      CellSettings settings =
+          CellSettings.of("east", tunnel.target).withAdvertise(tunnel.address());
+      servers.add(new Server(lastAsHub, source, settings));
+      while (fetches.get() < 100) {
+        readUntil(servers.get(0));
+      }
+
+      tunnel.cut = true;
+
+      List<CompletableFuture<Void>> pages = new ArrayList<>();
+      for (int i = 0; i < 300; i++) {
+        pages.add(sendPage());
+        Thread.sleep(5); // Keeps the hub in use for a whole deadline.
+      }
+      assertThat(pages).allSatisfy(CompletableFuture::join);
+    }
   }
 
   private Server reader() {

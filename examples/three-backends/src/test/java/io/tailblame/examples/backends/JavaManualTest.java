@@ -29,10 +29,7 @@ class JavaManualTest {
 
   @Test
   void theAppReadsTheFilesQueryAndSeesAWrite() throws Exception {
-    // The first lookup waits for a new JVM to load its JDBC driver, beside two that are starting.
-    Path fleet =
-        Files.writeString(
-            directory.resolve("fleet.yaml"), firstExample("yaml") + "deadline: 1.5s\n");
+    Path fleet = Files.writeString(directory.resolve("fleet.yaml"), firstExample("yaml"));
     Path program = Files.writeString(directory.resolve("Storefront.java"), firstExample("java"));
     Path log = directory.resolve("log");
     try (ScratchPostgres postgres = new ScratchPostgres();

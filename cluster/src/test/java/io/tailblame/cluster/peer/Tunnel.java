@@ -1,0 +1,60 @@
+package io.tailblame.cluster.peer;
+
+import io.tailblame.cluster.link.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Passes connections on to a free port, and drops their bytes once it is cut. */
+final class Tunnel implements AutoCloseable {
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  final Address target;
+  volatile boolean cut;
+
+  Tunnel() throws IOException {
+    try (ServerSocket free = new ServerSocket(0)) {
+      target = Address.loopback(free.getLocalPort());
+    }
+    threads.execute(() -> accept(target.port()));
+  }
+
+  Address address() {
+    return Address.loopback(listener.getLocalPort());
+  }
+
+  private void accept(int port) {
+    try {
+      while (true) {
+        Socket near = listener.accept();
+        Socket far = new Socket(InetAddress.getLoopbackAddress(), port);
+        threads.execute(() -> copy(near, far));
+        threads.execute(() -> copy(far, near));
+      }
+    } catch (IOException ignored) {
+      // It was closed.
+    }
+  }
+
+  private void copy(Socket from, Socket to) {
+    try (from;
+        to) {
+      to.setTcpNoDelay(true);
+      byte[] bytes = new byte[64 << 10];
+      for (int read; (read = from.getInputStream().read(bytes)) >= 0; ) {
+        to.getOutputStream().write(bytes, 0, cut ? 0 : read);
+      }
+    } catch (IOException ignored) {
+      // One end has gone.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    threads.shutdown();
+  }
+}
