@@ -79,4 +79,7 @@ A restarted server's miss curve knew nothing of the entries that it held, so eve
 
 ## Left alone
 
+On real processes, with 20 servers on 12 cores, `zone-loss.yaml` scored 8.3% / 2.0% (0.4.0: 39% / 12%) and `rolling.yaml` 8.3% / 0.85% (92% / 7.8%), once each. In the first, the three windows over
+were those in which six JVMs started. Earlier runs on an overloaded machine, whose load fell behind, had 33% and 15% of windows over.
+
 A new JVM is no home until it has been filled, which takes seconds, while it compiles for most of a minute. Weighting it down for that long would move keys twice.
