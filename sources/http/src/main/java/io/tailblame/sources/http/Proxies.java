@@ -25,6 +25,15 @@ final class Proxies {
   private static final Pattern SILENT_CACHES =
       Pattern.compile("(?i)nginx|openresty|tengine|angie|kong|apisix");
 
+  /**
+   * nginx writes these headers itself, in this order, ahead of the service's. So it shows even when
+   * it is set to pass on the service's {@code Server} or {@code Date}, which then come later.
+   */
+  private static final Pattern NGINX_ORDER =
+      Pattern.compile(
+          "(?i)(?=.*\\bdate )(date )?(content-type )?"
+              + "(content-length (last-modified )?|(last-modified )?transfer-encoding )connection ");
+
   private Proxies() {}
 
   /** Returns whether something on the way could answer from a cache. */
@@ -32,7 +41,17 @@ final class Proxies {
     return headers.contains(HttpHeaderNames.AGE)
         || headers.contains(HttpHeaderNames.VIA)
         || VERDICTS.stream().anyMatch(headers::contains)
-        || SILENT_CACHES.matcher(headers.get(HttpHeaderNames.SERVER, "")).lookingAt();
+        || SILENT_CACHES.matcher(headers.get(HttpHeaderNames.SERVER, "")).lookingAt()
+        || (headers.contains(HttpHeaderNames.CONNECTION)
+            && NGINX_ORDER.matcher(namesInOrder(headers)).lookingAt());
+  }
+
+  private static CharSequence namesInOrder(HttpHeaders headers) {
+    StringBuilder names = new StringBuilder();
+    headers
+        .iteratorCharSequence()
+        .forEachRemaining(each -> names.append(each.getKey()).append(' '));
+    return names;
   }
 
   /** Refuses an answer that a cache admits to, or that is older than its request. */

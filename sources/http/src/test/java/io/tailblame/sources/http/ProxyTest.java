@@ -107,14 +107,39 @@ class ProxyTest {
     }
   }
 
-  @Test
-  void aCacheThatLeavesNoTraceIsPassedWhenTheSourceIsToldOfIt() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "proxy_pass_header Date;", "keepalive_timeout 0;"})
+  void anNginxThatHidesItsNameIsPassedToo(String more) throws IOException {
+    String chunked =
+        one.service.on(
+            "/chunked/",
+            exchange -> {
+              exchange.getResponseHeaders().set("Content-Type", "text/plain");
+              exchange.getResponseHeaders().set("Last-Modified", "Wed, 01 Jan 2020 00:00:00 GMT");
+              exchange.getResponseHeaders().set("Server", "shop");
+              exchange.sendResponseHeaders(200, 0);
+              exchange.getResponseBody().write(values.get("a").getBytes(UTF_8));
+              exchange.close();
+            });
     try (ScratchNginx nginx =
-            new ScratchNginx(one.upstream(), CACHING + "proxy_pass_header Server;");
-        OpenSource source = through(nginx).cacheBuster(CacheBuster.ALWAYS).openSource()) {
-      assertThat(Outcomes.of("a").from(source)).containsExactly("old");
-      one.write("a", "new");
-      assertThat(Outcomes.of("a").from(source)).containsExactly("new");
+        new ScratchNginx(one.upstream(), CACHING + "proxy_pass_header Server;" + more)) {
+      for (String path : List.of("/v/", URI.create(chunked).getPath())) {
+        try (OpenSource source = HttpBackend.at(nginx.url() + path + "{key}").openSource()) {
+          for (String value : List.of("new", "newer")) {
+            one.write("a", value);
+            assertThat(Outcomes.of("a").from(source)).as(path).containsExactly(value);
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void aSourceThatIsToldOfACacheAddsTheNonceUnprompted() {
+    String url = one.service.on("/query/", x -> reply(x, 200, "" + x.getRequestURI().getQuery()));
+    try (OpenSource source =
+        HttpBackend.at(url + "{key}").cacheBuster(CacheBuster.ALWAYS).openSource()) {
+      assertThat(Outcomes.of("a").from(source).get(0)).startsWith("tailblame-nonce=");
     }
   }
 
