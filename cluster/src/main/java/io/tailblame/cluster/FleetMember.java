@@ -30,7 +30,7 @@ public final class FleetMember implements AutoCloseable {
   private FleetMember(Engine engine, Network network, FleetSettings settings) {
     PolicyFile saved = open(settings.stateDirectory());
     CellSettings pooling = settings.cell();
-    network.identify(settings.identity());
+    settings.identify(network);
     cell = pooling == null ? null : Cell.join(engine, network, settings.name(), pooling);
     if (cell != null) {
       logPlace(cell.advertised(), settings);

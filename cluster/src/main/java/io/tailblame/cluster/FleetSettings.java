@@ -1,7 +1,7 @@
 package io.tailblame.cluster;
 
 import io.tailblame.cluster.link.Address;
-import io.tailblame.cluster.link.Identity;
+import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.peer.CellSettings;
 import java.nio.file.Path;
 import java.util.List;
@@ -35,9 +35,9 @@ public record FleetSettings(
     return new FleetSettings(name, controllers, null, null);
   }
 
-  /** Returns what tells this server's fleet from another. */
-  public Identity identity() {
-    return Identity.ofServer(controllers, cell == null ? List.of() : cell.seeds());
+  /** Tells the network which fleet this server is in. */
+  public void identify(Network network) {
+    network.identifyServer(controllers, cell == null ? List.of() : cell.seeds());
   }
 
   public FleetSettings withStateDirectory(Path directory) {

@@ -56,7 +56,7 @@ final class FleetServer {
     var owner = CacheMemory.Owner.of(node.id(), fleet.security().fleetName(), fleet.controllers());
     CacheMemory memory = node.own(CacheMemory.open(options.sharedMemory(), owner, capacityBytes));
     engine = newEngine.apply(memory.store());
-    node.network().identify(membership.identity());
+    membership.identify(node.network());
     relays =
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
     backends = node.own(new OpenBackends(node, this::open));

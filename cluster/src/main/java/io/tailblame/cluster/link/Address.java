@@ -44,6 +44,11 @@ public record Address(String host, int port) {
     return literal == null ? host.equalsIgnoreCase("localhost") : literal.isLoopbackAddress();
   }
 
+  /** Returns whether the host is a DNS name. */
+  boolean isName() {
+    return NetUtil.createByteArrayFromIpAddressString(host) == null;
+  }
+
   static Address of(InetSocketAddress resolved) {
     return new Address(NetUtil.toAddressString(resolved.getAddress()), resolved.getPort());
   }

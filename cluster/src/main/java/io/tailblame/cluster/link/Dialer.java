@@ -27,7 +27,6 @@ import org.slf4j.LoggerFactory;
 @SuppressWarnings("FutureReturnValueIgnored") // Timers check for closing, and are never cancelled.
 public final class Dialer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Dialer.class);
-  private static final long RESOLVE_EVERY_MILLIS = 2000;
   private static final long FIRST_BACKOFF_MILLIS = 50;
   private static final long MAX_BACKOFF_MILLIS = 1000;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
@@ -57,10 +56,8 @@ public final class Dialer implements AutoCloseable {
     this.handler = handler;
   }
 
-  void resolve() {
-    if (!closed) {
-      resolver.resolve().thenAcceptAsync(this::follow, loop);
-    }
+  void start() {
+    resolver.follow(loop, () -> !closed, this::follow);
   }
 
   private void follow(Set<InetSocketAddress> machines) {
@@ -71,9 +68,6 @@ public final class Dialer implements AutoCloseable {
         targets.put(machine, target);
         target.connect();
       }
-    }
-    if (resolver.hasNames()) {
-      loop.schedule(this::resolve, RESOLVE_EVERY_MILLIS, MILLISECONDS);
     }
   }
 

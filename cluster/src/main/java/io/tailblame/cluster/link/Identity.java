@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Identity {
   /** A process that has not said which fleet it is in. Only a name can keep it out. */
-  static final Identity UNKNOWN = new Identity(Role.UNKNOWN, List.of(), List.of(), List.of());
+  static final Identity UNKNOWN =
+      new Identity(Role.UNKNOWN, List.of(), List.of(), List.of(), List.of());
 
   private static final int MAX_ITEMS = 64;
   private static final String FIX =
@@ -41,24 +42,33 @@ public final class Identity {
   /** A controller's own random number, or those of the controllers that a server last reached. */
   private final List<Long> reached;
 
-  private Identity(Role role, List<Long> controllers, List<Long> seeds, List<Long> reached) {
+  /** Hashes of the machines that a server's controllers, or else its seeds, now resolve to. */
+  private final List<Long> resolved;
+
+  private Identity(
+      Role role,
+      List<Long> controllers,
+      List<Long> seeds,
+      List<Long> reached,
+      List<Long> resolved) {
+    this.resolved = resolved;
     this.role = role;
     this.controllers = controllers;
     this.seeds = seeds;
     this.reached = reached;
   }
 
-  public static Identity ofServer(List<Address> controllers, List<Address> seeds) {
-    return new Identity(Role.SERVER, hashes(controllers), hashes(seeds), List.of());
+  static Identity ofServer(List<Address> controllers, List<Address> seeds) {
+    return new Identity(Role.SERVER, hashes(controllers), hashes(seeds), List.of(), List.of());
   }
 
   public static Identity ofController(List<Address> controllers) {
     List<Long> self = List.of(new SecureRandom().nextLong());
-    return new Identity(Role.CONTROLLER, hashes(controllers), List.of(), self);
+    return new Identity(Role.CONTROLLER, hashes(controllers), List.of(), self, List.of());
   }
 
   public static Identity ofRelay(List<Address> controllers) {
-    return new Identity(Role.RELAY, hashes(controllers), List.of(), List.of());
+    return new Identity(Role.RELAY, hashes(controllers), List.of(), List.of(), List.of());
   }
 
   private static List<Long> hashes(List<Address> addresses) {
@@ -81,7 +91,13 @@ public final class Identity {
     }
     List<Long> latest =
         Stream.concat(other.reached.stream(), reached.stream()).limit(MAX_ITEMS).toList();
-    return new Identity(role, controllers, seeds, latest);
+    return new Identity(role, controllers, seeds, latest, resolved);
+  }
+
+  /** Returns this identity as it is once its list has been resolved to these machines. */
+  Identity afterResolving(List<Address> machines) {
+    List<Long> latest = hashes(machines);
+    return latest.equals(resolved) ? this : new Identity(role, controllers, seeds, reached, latest);
   }
 
   /**
@@ -118,21 +134,28 @@ public final class Identity {
     if (!controllers.equals(peer.controllers)) {
       return "it lists other controllers";
     }
-    boolean bySeeds = controllers.isEmpty() && !seeds.isEmpty() && !peer.seeds.isEmpty();
-    return bySeeds && !seeds.equals(peer.seeds) ? "it lists other servers for the cell" : null;
+    if (controllers.isEmpty() && (seeds.isEmpty() || peer.seeds.isEmpty())) {
+      return null;
+    }
+    if (controllers.isEmpty() && !seeds.equals(peer.seeds)) {
+      return "it lists other servers for the cell";
+    }
+    return Collections.disjoint(resolved, peer.resolved)
+        ? "the names that both list do not resolve to any machine in common"
+        : null;
   }
 
   @SuppressWarnings("EnumOrdinal") // New roles go last.
   void write(ByteBuf out) {
     Wire.writeCount(out, role.ordinal());
-    for (List<Long> items : List.of(controllers, seeds, reached)) {
+    for (List<Long> items : List.of(controllers, seeds, reached, resolved)) {
       Wire.writeList(out, items, ByteBuf::writeLong);
     }
   }
 
   static Identity read(ByteBuf in) {
     Role role = Role.values()[Wire.readCount(in, Role.values().length - 1)];
-    return new Identity(role, readItems(in), readItems(in), readItems(in));
+    return new Identity(role, readItems(in), readItems(in), readItems(in), readItems(in));
   }
 
   private static List<Long> readItems(ByteBuf in) {

@@ -25,6 +25,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -165,6 +166,25 @@ public final class Network implements AutoCloseable {
     identity.compareAndSet(Identity.UNKNOWN, own);
   }
 
+  /**
+   * Does so for a server. Two files may list the same names and mean other machines, so the server
+   * is also known by what its list resolves to.
+   */
+  public void identifyServer(List<Address> controllers, List<Address> seeds) {
+    List<Address> listed = controllers.isEmpty() ? seeds : controllers;
+    List<Address> plain =
+        listed.stream().filter(each -> each.onLoopback() || !each.isName()).toList();
+    Identity own = Identity.ofServer(controllers, seeds).afterResolving(plain);
+    if (identity.compareAndSet(Identity.UNKNOWN, own) && !plain.equals(listed)) {
+      new Resolver(listed, dns, dnsThreads).follow(upkeepLoop(), () -> true, this::resolvedTo);
+    }
+  }
+
+  private void resolvedTo(Set<InetSocketAddress> machines) {
+    List<Address> found = machines.stream().map(Address::of).toList();
+    identity.updateAndGet(own -> own.afterResolving(found));
+  }
+
   AtomicReference<Identity> identity() {
     return identity;
   }
@@ -205,7 +225,7 @@ public final class Network implements AutoCloseable {
       LinkHandler handler) {
     Resolver resolver = new Resolver(addresses, dns, dnsThreads);
     Dialer dialer = new Dialer(this, loop, resolver, protocol, name, handler);
-    loop.execute(dialer::resolve);
+    loop.execute(dialer::start);
     return dialer;
   }
 

@@ -1,6 +1,8 @@
 package io.tailblame.cluster.link;
 
-import io.netty.util.NetUtil;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.channel.EventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -12,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,6 +26,7 @@ import org.slf4j.LoggerFactory;
 final class Resolver {
   private static final Logger LOG = LoggerFactory.getLogger(Resolver.class);
   private static final int MAX_MACHINES_A_NAME = 128;
+  private static final long EVERY_SECONDS = 2;
 
   private final List<Address> addresses;
   private final Network.Dns dns;
@@ -34,14 +39,22 @@ final class Resolver {
     this.blocking = blocking;
   }
 
-  /** Returns whether any address is a name, so that a later answer may differ. */
-  boolean hasNames() {
-    return addresses.stream()
-        .anyMatch(address -> NetUtil.createByteArrayFromIpAddressString(address.host()) == null);
-  }
-
-  CompletableFuture<Set<InetSocketAddress>> resolve() {
-    return CompletableFuture.supplyAsync(this::lookUpAll, hasNames() ? blocking : Runnable::run);
+  /** Gives the answer on {@code loop}, and again every two seconds if any address is a name. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The timer asks if it is wanted.
+  void follow(EventLoop loop, BooleanSupplier wanted, Consumer<Set<InetSocketAddress>> onAnswer) {
+    if (!wanted.getAsBoolean()) {
+      return;
+    }
+    boolean hasNames = addresses.stream().anyMatch(Address::isName);
+    CompletableFuture.supplyAsync(this::lookUpAll, hasNames ? blocking : Runnable::run)
+        .thenAcceptAsync(
+            machines -> {
+              onAnswer.accept(machines);
+              if (hasNames) {
+                loop.schedule(() -> follow(loop, wanted, onAnswer), EVERY_SECONDS, SECONDS);
+              }
+            },
+            loop);
   }
 
   private Set<InetSocketAddress> lookUpAll() {

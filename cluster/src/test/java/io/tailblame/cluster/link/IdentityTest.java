@@ -18,11 +18,11 @@ class IdentityTest {
   }
 
   private static Identity server(String... controllers) {
-    return Identity.ofServer(at(controllers), List.of());
+    return Identity.ofServer(at(controllers), List.of()).afterResolving(at(controllers));
   }
 
   private static Identity seeded(String... seeds) {
-    return Identity.ofServer(List.of(), at(seeds));
+    return Identity.ofServer(List.of(), at(seeds)).afterResolving(at(seeds));
   }
 
   private static boolean link(Identity one, Identity other, boolean direct) {
@@ -63,11 +63,11 @@ class IdentityTest {
   }
 
   @Test
-  void aLinkEndsOnceItsServerLearnsThatTheSameNameMeansOtherControllers() {
+  void aLinkEndsOnceItsServerLearnsThatTheSameListMeansOtherControllers() {
     try (Network production = new Network(Security.NONE, 1);
         Network staging = new Network(Security.NONE, 1)) {
-      production.identify(server("controllers:7400").afterMeeting(ofController(at())));
-      staging.identify(server("controllers:7400"));
+      production.identify(server("7400").afterMeeting(ofController(at())));
+      staging.identify(server("7400"));
       Inbox dialled = new Inbox();
       Inbox accepted = new Inbox();
       Address taken = staging.listen(Address.loopback(0), PROTOCOL, "s", accepted).address();
@@ -80,6 +80,19 @@ class IdentityTest {
       Await.until("the link closes", () -> !dialled.closed.isEmpty());
       assertThat(accepted.frames).isEmpty();
     }
+  }
+
+  @Test
+  void theSameListIsNotEnoughIfItsNamesMeanOtherMachinesOrNone() {
+    assertKnownByMachines(server("a:1").afterMeeting(ofController(at())), server("a:1"));
+    assertKnownByMachines(seeded("a:1"), seeded("a:1"));
+  }
+
+  private static void assertKnownByMachines(Identity one, Identity other) {
+    Identity here = one.afterResolving(at("10.0.0.1:1", "10.0.0.2:1"));
+    assertThat(link(here, other.afterResolving(at("10.0.0.2:1", "10.0.0.3:1")), true)).isTrue();
+    assertThat(link(here, other.afterResolving(at("10.0.9.1:1")), true)).isFalse();
+    assertThat(link(here, other.afterResolving(at()), true)).isFalse();
   }
 
   @Test
