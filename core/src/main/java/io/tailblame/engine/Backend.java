@@ -40,13 +40,18 @@ public final class Backend {
   private final long addedNanos;
   private final @Nullable FeedFollower follower;
 
-  Backend(BackendSettings settings, Store store, BackendRecorder recorder, Scheduler scheduler) {
+  Backend(
+      BackendSettings settings,
+      Store store,
+      BackendRecorder recorder,
+      Scheduler scheduler,
+      long seed) {
     this.settings = settings;
     String dataset = settings.source().dataset();
     this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
     this.scheduler = scheduler;
-    SpotChecks checks = new SpotChecks(settings.name(), recorder);
+    SpotChecks checks = new SpotChecks(settings.name(), recorder, seed);
     this.refetcher = new Refetcher(recorder, checks);
     this.freshness =
         new Freshness(

@@ -41,6 +41,7 @@ public final class Engine implements AutoCloseable {
   private final Store store;
   private final Scheduler scheduler;
   private final Recorder recorder;
+  private final long seed;
   private final SplittableRandom random;
 
   // Replaced whole, under this engine's lock.
@@ -58,6 +59,7 @@ public final class Engine implements AutoCloseable {
   public Engine(Store store, Scheduler scheduler, long seed) {
     this.store = store;
     this.scheduler = scheduler;
+    this.seed = seed;
     this.random = new SplittableRandom(seed);
     this.recorder = new Recorder(random.nextLong());
     scheduler.schedule(1 + random.nextLong(TICK_NANOS), this::tick);
@@ -73,7 +75,7 @@ public final class Engine implements AutoCloseable {
             closed ? "the cache is closed" : "there is already a backend named " + name);
       }
       BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
-      backend = new Backend(settings, store, counts, scheduler);
+      backend = new Backend(settings, store, counts, scheduler, seed + name.hashCode());
       Map<String, Backend> next = new LinkedHashMap<>(backends);
       next.put(name, backend);
       publish(next);

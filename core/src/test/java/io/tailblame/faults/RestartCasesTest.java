@@ -234,7 +234,7 @@ class RestartCasesTest {
     long fetches = 0;
     for (Server server : everStarted) {
       BackendMeasurements counts = server.engine.measure().backends().get("stock");
-      fetches += server.fetches - counts.count(Counter.REFETCHES);
+      fetches += server.fetches - counts.count(Counter.SPOT_CHECKS);
     }
     return fetches;
   }

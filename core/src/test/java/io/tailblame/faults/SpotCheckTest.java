@@ -23,6 +23,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Feeds that omit changes are caught, and honest ones are left alone. */
 class SpotCheckTest {
@@ -74,12 +76,13 @@ class SpotCheckTest {
     assertEveryKeyIsFreshFromNowOn();
   }
 
-  @Test
-  void oneServersVerdictEndsItsPeersCopies() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void oneServersVerdictEndsItsPeersCopies(int misses) {
     Server checking = start(1, settings -> settings);
     start(3, settings -> settings.withRefresh(false));
     omittedShare = 1;
-    missesAStep = 2;
+    missesAStep = misses;
     runUntil(() -> disbelieves(checking), 60);
 
     run(2);
@@ -143,6 +146,39 @@ class SpotCheckTest {
 
     assertThat(count(Counter.SPOT_CHECKS)).isBetween(100L, count(Counter.FETCHES) / 100);
     assertThat(count(Counter.OMITTED_CHANGES)).isZero();
+  }
+
+  @Test
+  void aCellThatNeverFetchesMakesAboutOneCheckIn30Seconds() {
+    start(8, settings -> settings);
+    writesAStep = 0;
+    run(120);
+    long whileYoung = count(Counter.SPOT_CHECKS);
+    run(600);
+
+    assertThat(count(Counter.SPOT_CHECKS) - whileYoung).isBetween(600L / 45, 600L / 30);
+  }
+
+  @Test
+  void aYoungCacheChecksSoonerOnlyWithinOnePercentOfItsFetches() {
+    start(1, settings -> settings);
+    writesAStep = 0;
+    run(60);
+
+    assertThat(count(Counter.SPOT_CHECKS)).isBetween(5L, KEYS / 100L);
+  }
+
+  @Test
+  void serversThatStartTogetherAndDoNotPoolCheckAtDifferentTimes() {
+    start(20, settings -> settings.withPooled(false));
+    writesAStep = 0;
+    run(60);
+
+    for (int second = 0; second < 90; second++) {
+      long before = count(Counter.SPOT_CHECKS);
+      run(1);
+      assertThat(count(Counter.SPOT_CHECKS) - before).isLessThanOrEqualTo(5);
+    }
   }
 
   @Test

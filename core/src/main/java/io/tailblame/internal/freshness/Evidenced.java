@@ -11,12 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param goodAt it reflects every change up to this feed position, if one is known
  */
 public record Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {
-  /**
-   * Stands for the position of a value from a server that has caught its feed omitting changes. The
-   * warning thus reaches the whole cell with the next replies, in no message of its own.
-   */
-  static final Position FEED_NOT_BELIEVED = new Position(0x756e74727573742eL, 0);
-
   Evidenced noOlderThan(long nanos) {
     return nanos > evidenceNanos ? new Evidenced(value, nanos, goodAt) : this;
   }

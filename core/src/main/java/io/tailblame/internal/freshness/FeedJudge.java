@@ -1,6 +1,7 @@
 package io.tailblame.internal.freshness;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -23,6 +24,7 @@ final class FeedJudge {
   private static final long CLEAN_NANOS = MINUTES.toNanos(10);
 
   private static final long PEERS_WORD_NANOS = MINUTES.toNanos(1);
+  private static final long WARN_EVERY_NANOS = SECONDS.toNanos(10);
   private static final int MAX_LOGGED_KEYS = 20;
   private static final int MAX_LOGGED_KEY_CHARS = 200;
 
@@ -36,6 +38,7 @@ final class FeedJudge {
   private long omissions;
   private long cleanAtNanos;
   private long peersWordEndsNanos = Long.MIN_VALUE;
+  private long warnAtNanos = Long.MIN_VALUE;
   private Trust trust = Trust.BELIEVED;
 
   FeedJudge(String backend, BackendRecorder recorder) {
@@ -55,6 +58,13 @@ final class FeedJudge {
           backend,
           omissions);
     }
+  }
+
+  /** Returns whether it is time to tell peers that this server has caught the feed. */
+  boolean takeWarning(long nowNanos) {
+    boolean due = trust == Trust.CAUGHT_HERE && nowNanos >= warnAtNanos;
+    warnAtNanos = due ? nowNanos + WARN_EVERY_NANOS : warnAtNanos;
+    return due;
   }
 
   void peerCaughtIt(long nowNanos) {

@@ -72,12 +72,7 @@ public record FeedState(
   /** Attaches that evidence to the entry's value. */
   Evidenced vouchFor(Value value, long stamp) {
     boolean everyChangeAnnounced = renews(stamp) && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
-    Position goodAt =
-        switch (trust) {
-          case BELIEVED -> everyChangeAnnounced ? position : null;
-          case CAUGHT_BY_PEER -> null;
-          case CAUGHT_HERE -> Evidenced.FEED_NOT_BELIEVED;
-        };
+    Position goodAt = everyChangeAnnounced && trust == Trust.BELIEVED ? position : null;
     return new Evidenced(value, evidenceFor(stamp), goodAt);
   }
 }

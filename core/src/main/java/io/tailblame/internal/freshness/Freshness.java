@@ -79,6 +79,10 @@ public final class Freshness {
     return source;
   }
 
+  public SpotChecks checks() {
+    return checks;
+  }
+
   public FeedState feed() {
     return feed;
   }
@@ -105,9 +109,6 @@ public final class Freshness {
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
   public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
-    if (Evidenced.FEED_NOT_BELIEVED.equals(arrival.goodAt())) {
-      checks.peerCaughtIt(clock.nanos());
-    }
     FeedState before = feed;
     boolean renewable = missedNoChange(key, arrival, before);
     long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
@@ -135,10 +136,7 @@ public final class Freshness {
   private boolean missedNoChange(Key key, Evidenced arrival, FeedState state) {
     Position goodAt = arrival.goodAt();
     Position first = state.first();
-    if (goodAt == null
-        || first == null
-        || goodAt.equals(Evidenced.FEED_NOT_BELIEVED)
-        || arrival.evidenceNanos() <= state.firstNanos()) {
+    if (goodAt == null || first == null || arrival.evidenceNanos() <= state.firstNanos()) {
       return false;
     }
     if (goodAt.epoch() != first.epoch()) {

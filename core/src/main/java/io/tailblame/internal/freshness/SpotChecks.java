@@ -11,8 +11,8 @@ import io.tailblame.source.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +29,16 @@ public final class SpotChecks {
 
   private static final double MAX_SAVED = 2;
 
-  // A cache that always hits makes no fetches, and earns nothing. It checks anyway, after an eighth
-  // of the ticks for which it has had hits, since a fault of set-up is there from the start.
+  // A cache that always hits makes no fetches, and earns nothing. Its cell checks anyway, after 30
+  // s
+  // of use. A fault of set-up is there from the start, so a young cache checks sooner, after an
+  // eighth of its age: once, and then while that keeps its checks within 1% of its fetches.
   private static final int AGE_DIVISOR = 8;
   private static final int LEAST_TICKS_APART = 20;
   private static final int MOST_TICKS_APART = 120;
+  private static final int LEAST_FETCHES_A_CHECK = 100;
+
+  private static final double MOST_STRETCH = 1.5;
 
   private static final int MAX_SUSPECTS = 16;
   private static final long EXPLAINED_WITHIN_NANOS = SECONDS.toNanos(2);
@@ -41,6 +46,12 @@ public final class SpotChecks {
 
   /** A fetch that was asked for has begun by this much later, or was passed over. */
   private static final long BEGINS_WITHIN_NANOS = MILLISECONDS.toNanos(100);
+
+  /** What a server tells its cell. */
+  public enum News {
+    CHECKED,
+    FEED_CAUGHT
+  }
 
   private static final class Suspect {
     final Key key;
@@ -75,6 +86,7 @@ public final class SpotChecks {
 
   private final BackendRecorder recorder;
   private final FeedJudge judge;
+  private final SplittableRandom random;
   private final List<Suspect> suspects = new ArrayList<>();
   private volatile int suspectCount;
 
@@ -88,18 +100,28 @@ public final class SpotChecks {
   private long creditedFetches;
   private long busyTicks;
   private long checkedAtTick;
+  private long checks;
 
-  public SpotChecks(String backend, BackendRecorder recorder) {
-    this.recorder = recorder;
-    this.judge = new FeedJudge(backend, recorder);
-  }
+  /** When the cell last heard of a check, from this server or another. */
+  private long sharedAtTick;
+
+  private boolean checkIsNews;
 
   /**
-   * Returns a key to fetch from the backend at once, or null. There is at most one a tick.
-   *
-   * @param isHome tells whether this server is a key's home
+   * What the next wait is multiplied by, so that one server of a cell goes first, and servers with
+   * no pool check apart.
    */
-  public synchronized @Nullable Key take(Predicate<Key> isHome, long nowNanos) {
+  private double stretch;
+
+  public SpotChecks(String backend, BackendRecorder recorder, long seed) {
+    this.random = new SplittableRandom(seed);
+    this.recorder = recorder;
+    this.judge = new FeedJudge(backend, recorder);
+    restartWait();
+  }
+
+  /** Returns a key to fetch from the backend at once, or null. There is at most one a tick. */
+  public synchronized @Nullable Key take(long nowNanos) {
     Key key = due;
     due = null;
     if (key == null) {
@@ -107,16 +129,17 @@ public final class SpotChecks {
     }
     Suspect suspect = suspect(key);
     boolean second = suspect != null && suspect.awaitsSecondFetch();
-    checkedAtTick = busyTicks;
-    // A cell shares the checks that no fetches paid for. Being home to a made-up key is the draw.
-    if (!second && !isPaidFor() && !isHome.test(Key.of(Long.toString(nowNanos)))) {
-      return null;
+    if (!isPaidFor() || busyTicks - sharedAtTick >= MOST_TICKS_APART / 2) {
+      checkIsNews = true;
+      sharedAtTick = busyTicks;
     }
+    restartWait();
     if (suspect != null && second) {
       suspect.askedNanos = nowNanos;
     }
     taken = second ? null : key;
     saved = Math.max(-MAX_SAVED, saved - 1);
+    checks++;
     recorder.count(Counter.SPOT_CHECKS);
     return key;
   }
@@ -168,8 +191,21 @@ public final class SpotChecks {
         : evidenceNanos >= suspect.unexplainedNanos;
   }
 
-  synchronized void peerCaughtIt(long nowNanos) {
-    judge.peerCaughtIt(nowNanos);
+  /** Returns what the cell should be told now, if anything. */
+  public synchronized @Nullable News takeNews(long nowNanos) {
+    boolean checked = checkIsNews;
+    checkIsNews = false;
+    return judge.takeWarning(nowNanos) ? News.FEED_CAUGHT : checked ? News.CHECKED : null;
+  }
+
+  /** Takes a peer's news. Its check counts as this server's, which starts its wait again. */
+  public synchronized void hear(News news, long nowNanos) {
+    if (news == News.FEED_CAUGHT) {
+      judge.peerCaughtIt(nowNanos);
+    } else {
+      sharedAtTick = busyTicks;
+      restartWait();
+    }
   }
 
   /**
@@ -193,7 +229,7 @@ public final class SpotChecks {
       }
     }
     judge.tick(nowNanos);
-    due = next(picker.take(nowNanos));
+    due = next(picker.take(random.nextLong()));
     return judge.trust();
   }
 
@@ -203,7 +239,7 @@ public final class SpotChecks {
     creditedFetches = fetches;
     busyTicks += picked == null ? 0 : 1;
     // A cache that has just started is at its hardest on the backend, and has no old entry.
-    if (judge.trust() != Trust.BELIEVED || busyTicks < LEAST_TICKS_APART) {
+    if (judge.trust() != Trust.BELIEVED || busyTicks < stretch * LEAST_TICKS_APART) {
       return null;
     }
     for (Suspect each : suspects) {
@@ -215,8 +251,16 @@ public final class SpotChecks {
   }
 
   private boolean mayCheck() {
-    long apart = Math.max(LEAST_TICKS_APART, Math.min(MOST_TICKS_APART, busyTicks / AGE_DIVISOR));
-    return isPaidFor() || busyTicks - checkedAtTick >= apart;
+    boolean affordable =
+        checkedAtTick == 0 || (checks + 1) * LEAST_FETCHES_A_CHECK <= creditedFetches - checks;
+    long byAge = Math.max(LEAST_TICKS_APART, Math.min(MOST_TICKS_APART, busyTicks / AGE_DIVISOR));
+    long apart = affordable ? byAge : MOST_TICKS_APART;
+    return isPaidFor() || busyTicks - checkedAtTick >= stretch * apart;
+  }
+
+  private void restartWait() {
+    checkedAtTick = busyTicks;
+    stretch = random.nextDouble(1, MOST_STRETCH);
   }
 
   /** After an omission, every tick has a check until the feed is cleared or caught. */

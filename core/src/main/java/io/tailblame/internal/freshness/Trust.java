@@ -7,6 +7,6 @@ public enum Trust {
   /** A peer has stopped believing it. This is not passed on, so it ends when that peer relents. */
   CAUGHT_BY_PEER,
 
-  /** This server has stopped believing it, and says so with every value that it gives a peer. */
+  /** This server has stopped believing it, and tells its peers so. */
   CAUGHT_HERE
 }

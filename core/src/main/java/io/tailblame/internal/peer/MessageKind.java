@@ -36,7 +36,10 @@ public enum MessageKind {
   HINT,
 
   /** A hint that must be answered with a pull, however empty, before the next is sent. */
-  TRANSFER;
+  TRANSFER,
+
+  /** Has a backend that the sender has spot-checked, and whether it has caught the feed (1). */
+  SPOT_CHECK;
 
   private static final MessageKind[] ALL = values();
 

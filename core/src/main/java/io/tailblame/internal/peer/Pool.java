@@ -37,6 +37,7 @@ public final class Pool {
   private final PeerClient client;
   private final PeerServer server;
   private final Spares spares;
+  private final SpotCheckNews news;
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
   private BackendTable backends = new BackendTable(List.of());
@@ -52,6 +53,7 @@ public final class Pool {
     client =
         new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
     spares = new Spares(members, network);
+    news = new SpotCheckNews(members, network, frame);
     server = new PeerServer(lock, network, frame, spares);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
@@ -141,6 +143,7 @@ public final class Pool {
     switch (kind) {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY -> client.onReply(from, in, nowNanos, dispatch);
+      case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }
@@ -214,6 +217,7 @@ public final class Pool {
     members.tick(nowNanos);
     client.tick(nowNanos);
     spares.tick();
+    backends.all.forEach(backend -> news.send(backend, nowNanos));
     backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
     advance(nowNanos, dispatch);
   }

@@ -111,8 +111,8 @@ public final class Refetcher implements EntryListener {
   }
 
   /** Returns a key to fetch for a spot check, or null if none is due or the backend is unwell. */
-  public @Nullable Key takeSpotCheck(Predicate<Key> isHome, long nowNanos) {
-    return health.isFailing() || health.isSlow(nowNanos) ? null : checks.take(isHome, nowNanos);
+  public @Nullable Key takeSpotCheck(long nowNanos) {
+    return health.isFailing() || health.isSlow(nowNanos) ? null : checks.take(nowNanos);
   }
 
   private synchronized @Nullable Key takeOldest(Predicate<Key> isHome) {

@@ -102,7 +102,7 @@ class FreshnessInterleavingTest {
             keys -> {},
             RECORDER,
             new EntryListener() {},
-            new SpotChecks("stock", RECORDER),
+            new SpotChecks("stock", RECORDER, 1),
             () -> nowNanos);
 
     Cache() {

@@ -34,7 +34,7 @@ class FreshnessTest {
           keys -> {},
           recorder,
           new EntryListener() {},
-          new SpotChecks("stock", recorder),
+          new SpotChecks("stock", recorder, 1),
           () -> 0);
 
   @Test
