@@ -2,13 +2,16 @@ package io.tailblame;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tailblame.data.Key;
 import io.tailblame.engine.LookupException;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.source.ChangeLog;
 import java.lang.management.ManagementFactory;
 import java.net.URL;
@@ -24,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -36,7 +40,7 @@ import org.junit.jupiter.api.Timeout.ThreadMode;
  * Whatever the app's code throws, blocks on or looks up, it hurts only its own lookup. Code that
  * blocks here does so until the test ends, so a lookup that waited for it would never return.
  */
-@Timeout(value = 30, threadMode = ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("FutureReturnValueIgnored")
 class AppCodeCasesTest {
   /** Not a future, since a fork-join pool would see that wait and add a thread. */
@@ -274,6 +278,49 @@ class AppCodeCasesTest {
           .hasMessageContainingAll(cards.name(), "a loader looked up backend prices");
     }
     assertServed(prices);
+  }
+
+  /** No lookup can be tied to the loader that asked another thread for it. */
+  @Test
+  void aLoaderThatReadsTheCacheOnAnotherThreadIsCaughtBySpotChecks() throws Exception {
+    AtomicReference<String> price = new AtomicReference<>("old");
+    ChangeLog priceChanges = ChangeLog.origin();
+    BackendCache<String> prices = backend("prices").feed(priceChanges).build(key -> price.get());
+    BackendCache<String> cards =
+        backend("cards")
+            .buildAsync(
+                keys ->
+                    CompletableFuture.supplyAsync(() -> prices.get("all").orElseThrow())
+                        .thenApply(text -> keys.stream().collect(toMap(key -> key, key -> text))));
+    SECONDS.sleep(1); // An entry is renewed only if the feed had begun before it was fetched.
+    assertThat(cards.getAll(keys(1000)).values()).containsOnly("old");
+
+    priceChanges.write("all", () -> price.set("new"));
+
+    while (cards.getAll(keys(1000)).containsValue("old")) {
+      MILLISECONDS.sleep(100);
+    }
+    assertThat(cache.engine().measure().backends().get("cards").conditions())
+        .containsKey(Condition.FEED_NOT_BELIEVED);
+  }
+
+  @Test
+  void aChangeThatIsAnnouncedBeforeAnUnseenCommitIsAnnouncedAgain() throws Exception {
+    Map<String, String> committed = new ConcurrentHashMap<>(Map.of("quick", "old", "slow", "old"));
+    ChangeLog changes = ChangeLog.origin(1, 1 << 20);
+    BackendCache<String> rows = backend("rows").feed(changes).build(committed::get);
+    SECONDS.sleep(1);
+    committed.keySet().forEach(key -> changes.append(Key.of(key)));
+    MILLISECONDS.sleep(600);
+    assertThat(rows.getAll(committed.keySet()).values()).containsOnly("old");
+
+    committed.put("quick", "new");
+    SECONDS.sleep(2);
+    assertThat(rows.getAll(committed.keySet())).isEqualTo(Map.of("quick", "new", "slow", "old"));
+
+    committed.put("slow", "new");
+    SECONDS.sleep(10);
+    assertThat(rows.get("slow")).contains("new");
   }
 
   @Test

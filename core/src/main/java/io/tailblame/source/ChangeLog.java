@@ -1,5 +1,7 @@
 package io.tailblame.source;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.data.Key;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
@@ -54,6 +56,8 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** The latest entry for each hash. A collision only lets a repeat through. */
   private final @Nullable Entry[] recent = new Entry[RECENT_SLOTS];
 
+  private final List<Repeats> repeats;
+
   private long heldBytes;
   private @Nullable Position head;
   private long oldestOffset;
@@ -67,6 +71,10 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     this.window = window;
     this.mirrorClock = mirrorClock;
     this.capacityBytes = capacityBytes;
+    this.repeats =
+        List.of(
+            new Repeats(SECONDS.toNanos(1), capacityBytes),
+            new Repeats(SECONDS.toNanos(10), capacityBytes));
   }
 
   /** Returns a log for an app that makes every write itself, in one process. It keeps 8 MB. */
@@ -120,8 +128,6 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /**
    * Makes a write, and then adds its change as {@link #append(Key)} does. It does so even if the
    * write throws, since that may have taken effect.
-   *
-   * @param write includes the commit, unless the transaction is one that {@link Transactions} knows
    */
   public <E extends Exception> void write(String key, Write<E> write) throws E {
     try {
@@ -132,18 +138,30 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   }
 
   /**
-   * Adds one change at the next offset, and returns its position. Reads must already see the write,
-   * or caches would fetch the old value again and keep it. Inside one of the {@link Transactions}
-   * that the cache knows of, such as Spring's, the change is added again when that ends.
+   * Adds one change at the next offset, and returns its position.
+   *
+   * <p>If the write has yet to commit, caches fetch the old value again. So the change is added
+   * again when one of the {@link Transactions} that the cache knows of ends, such as Spring's. For
+   * the sake of any other, it is also added again after 1 s and after 10 s.
    */
   public Position append(Key key) {
-    Position position = appendNext(key);
-    Transactions.afterAny(() -> appendNext(key));
-    return position;
+    Transactions.afterAny(() -> appendCommitted(key));
+    synchronized (this) {
+      long nowNanos = Clock.SYSTEM.nanos();
+      repeats.forEach(each -> each.add(key, nowNanos));
+      addDueRepeats();
+      return appendCommitted(key);
+    }
   }
 
-  private synchronized Position appendNext(Key key) {
+  /** Adds a change that reads already see, once. That saves up to two fetches of its key. */
+  public synchronized Position appendCommitted(Key key) {
     return append(started().offset() + 1, List.of(key));
+  }
+
+  private void addDueRepeats() {
+    long nowNanos = Clock.SYSTEM.nanos();
+    repeats.forEach(each -> each.release(nowNanos, this::appendCommitted));
   }
 
   /** Adds the keys that changed after the head, up to {@code offset}, and returns the new head. */
@@ -188,6 +206,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   /** Answers as {@link #changesSince} does, for a log that has started. */
   public synchronized Changes read(@Nullable Position since) {
+    addDueRepeats();
     Position latest = started();
     if (since == null || since.epoch() != latest.epoch() || since.offset() < oldestOffset) {
       return Changes.startAt(latest, lossReason);
@@ -264,7 +283,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     return bytes - bytes / 4;
   }
 
-  private static int weight(Key key) {
+  static int weight(Key key) {
     return key.length() + ENTRY_OVERHEAD_BYTES;
   }
 

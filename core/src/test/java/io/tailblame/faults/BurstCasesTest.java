@@ -44,7 +44,7 @@ class BurstCasesTest {
     server.send(origin, KEYS);
     for (int ms = 0; ms < 1000; ms++) {
       for (int i = 0; i < changesASecond / 1000; i++) {
-        log.append(Key.of("other " + ms + " " + i));
+        log.appendCommitted(Key.of("other " + ms + " " + i));
       }
       time.pass(MS);
     }
@@ -139,7 +139,7 @@ class BurstCasesTest {
     time.pass(SECOND);
     assertThat(conditions().get(Condition.REFILLING)).contains("new epoch");
 
-    IntStream.range(0, 50_000).forEach(i -> origin.log().append(Key.of("other" + i)));
+    IntStream.range(0, 50_000).forEach(i -> origin.log().appendCommitted(Key.of("other" + i)));
     time.pass(SECOND);
     assertThat(conditions().get(Condition.REFILLING)).contains("Keep a longer log");
   }

@@ -96,8 +96,8 @@ final class Origin {
 
   private void put(String key, String content) {
     history(key).add(new Write(time.now(), content));
-    log.append(Key.of(key));
-    ownLogs.values().forEach(own -> own.append(Key.of(key)));
+    log.appendCommitted(Key.of(key));
+    ownLogs.values().forEach(own -> own.appendCommitted(Key.of(key)));
   }
 
   private List<Write> history(String key) {

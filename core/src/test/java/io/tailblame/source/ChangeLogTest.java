@@ -39,10 +39,27 @@ class ChangeLogTest {
   }
 
   @Test
+  void aKeyIsRepeatedOnceAfterItsLatestChangeAndEarlyOnlyIfItDoesNotFit() {
+    Repeats repeats = new Repeats(10, 2 * CHANGE_BYTES);
+    List<Key> announced = new ArrayList<>();
+    repeats.add(A, 0);
+    repeats.add(B, 1);
+    repeats.add(A, 2);
+    repeats.release(10, announced::add);
+    assertThat(announced).isEmpty();
+
+    repeats.add(Key.of("c"), 10);
+    repeats.release(10, announced::add);
+    assertThat(announced).containsExactly(B);
+    repeats.release(12, announced::add);
+    assertThat(announced).containsExactly(B, A);
+  }
+
+  @Test
   void givesTheChangesAfterAPosition() {
     ChangeLog log = ChangeLog.origin(7, 1 << 20);
-    Position first = log.append(A);
-    Position second = log.append(B);
+    Position first = log.appendCommitted(A);
+    Position second = log.appendCommitted(B);
 
     assertThat(log.read(first)).isEqualTo(new Changes(first, second, List.of(B), 0, false));
   }
@@ -54,7 +71,7 @@ class ChangeLogTest {
     List<Key> written = new ArrayList<>();
     for (int i = 0; i < 100_000; i++) {
       written.add(Key.of("k" + (int) Math.pow(100_000, random.nextDouble())));
-      log.append(written.get(i));
+      log.appendCommitted(written.get(i));
     }
 
     for (int since = 55_000; since < written.size(); since += 4999) {
@@ -70,7 +87,7 @@ class ChangeLogTest {
     ChangeLog log = ChangeLog.origin(7, 1 << 20);
     log.append(50, List.of(A));
     log.restartAt(new Position(8, 0));
-    log.append(A);
+    log.appendCommitted(A);
 
     assertThat(log.read(new Position(8, 0)).keys()).containsExactly(A);
   }
@@ -79,7 +96,7 @@ class ChangeLogTest {
   void startsAfreshAReaderThatItCannotAccountFor() {
     ChangeLog log = ChangeLog.origin(7, 1000);
     for (int i = 0; i < 100; i++) {
-      log.append(A);
+      log.appendCommitted(A);
     }
     Changes afresh = Changes.startAt(new Position(7, 100));
 
@@ -95,7 +112,7 @@ class ChangeLogTest {
     ChangeLog.Window window = new ChangeLog.Window(changesThatFit * CHANGE_BYTES);
     List<ChangeLog> logs = Stream.generate(() -> mirror(1 << 20, window)).limit(10).toList();
     for (int i = 0; i < 5000; i++) {
-      logs.forEach(log -> log.append(A));
+      logs.forEach(log -> log.appendCommitted(A));
     }
 
     for (ChangeLog log : logs) {
@@ -110,9 +127,9 @@ class ChangeLogTest {
     ChangeLog.Window window = new ChangeLog.Window(100 * CHANGE_BYTES);
     ChangeLog quiet = mirror(1 << 20, window);
     ChangeLog busy = mirror(1 << 20, window);
-    Position head = quiet.append(A);
+    Position head = quiet.appendCommitted(A);
     for (int i = 0; i < 200; i++) {
-      busy.append(B);
+      busy.appendCommitted(B);
     }
     quiet.confirm(0);
 
@@ -124,7 +141,7 @@ class ChangeLogTest {
   void aTransactionTooLargeForOneMirrorCostsTheOthersNothing() {
     ChangeLog.Window window = new ChangeLog.Window(100 * CHANGE_BYTES);
     ChangeLog other = mirror(10 * CHANGE_BYTES, window);
-    other.append(A);
+    other.appendCommitted(A);
     mirror(10 * CHANGE_BYTES, window).append(1, Collections.nCopies(1000, B));
     other.confirm(0);
 

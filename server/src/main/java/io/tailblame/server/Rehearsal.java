@@ -106,7 +106,7 @@ final class Rehearsal {
       long endNanos = scheduler.nanos() + MAX_NANOS;
       for (int i = 0, left = CONNECTIONS; left > 0 && scheduler.nanos() < endNanos; i++) {
         left -= formed.isDone() ? 1 : 0;
-        changes.append(Key.of(Integer.toString(rank())));
+        changes.appendCommitted(Key.of(Integer.toString(rank())));
         sendPages(port, i);
       }
       asker.measure().toBytes();

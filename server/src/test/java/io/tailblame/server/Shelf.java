@@ -35,7 +35,7 @@ public final class Shelf implements Source {
 
   public void put(Key key, byte[] value) {
     putUnannounced(key, value);
-    log.append(key);
+    log.appendCommitted(key);
   }
 
   public void putUnannounced(Key key, byte[] value) {

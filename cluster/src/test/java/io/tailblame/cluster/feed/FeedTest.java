@@ -69,8 +69,8 @@ class FeedTest {
   void givesWhatTheFeedItselfWould() {
     server.offer("reviews", log);
     ChangeFeed remote = read("reviews", server.address());
-    log.append(Key.of("a"));
-    log.append(Key.wrap(new byte[] {0, (byte) 0xff}));
+    log.appendCommitted(Key.of("a"));
+    log.appendCommitted(Key.wrap(new byte[] {0, (byte) 0xff}));
 
     assertThat(ask(remote, null)).isEqualTo(log.read(null));
     assertThat(ask(remote, START)).isEqualTo(log.read(START));
@@ -131,12 +131,12 @@ class FeedTest {
       }
       ask(feeds.get(0), START);
       tap.cut(true);
-      log.append(Key.of("during"));
+      log.appendCommitted(Key.of("during"));
       for (var lost : feeds.stream().map(feed -> feed.changesSince(START)).toList()) {
         assertThatThrownBy(lost::join).hasMessageContaining("link");
       }
       tap.cut(false);
-      log.append(Key.of("after"));
+      log.appendCommitted(Key.of("after"));
 
       for (ChangeFeed feed : feeds) {
         assertThat(ask(feed, START).keys()).containsExactly(Key.of("during"), Key.of("after"));
@@ -261,7 +261,8 @@ class FeedTest {
     try (Network oneLoop = new Network(Security.NONE, 1)) {
       FeedServer relay = new FeedServer(oneLoop, Address.loopback(0));
       IntStream.range(0, Changes.MAX_KEYS)
-          .forEach(i -> log.append(Key.of("a key so long that an answer fills a frame " + i)));
+          .forEach(
+              i -> log.appendCommitted(Key.of("a key so long that an answer fills a frame " + i)));
       CompletableFuture<Boolean> otherTurn = new CompletableFuture<>();
       AtomicInteger answered = new AtomicInteger();
       relay.offer("ready", log);

@@ -58,7 +58,7 @@ class MirrorTest {
     time.runMillis(1000);
     cut = true;
     time.runMillis(5);
-    backend.append(Key.of("a"));
+    backend.appendCommitted(Key.of("a"));
     time.runMillis(2000);
 
     Changes stale = relay.changesSince(START).join();
@@ -86,7 +86,7 @@ class MirrorTest {
 
   @Test
   void aRestartedRelayDoesNotMakeItsReadersStartAfresh() {
-    backend.append(Key.of("while it was down"));
+    backend.appendCommitted(Key.of("while it was down"));
     Mirror relay = relay();
     time.runMillis(500);
     CompletableFuture<Changes> answer = relay.changesSince(START);
@@ -102,7 +102,7 @@ class MirrorTest {
     int writes = 0;
     for (int tenth = 0; tenth < 6000; tenth++) {
       for (int i = 0; i < 100; i++) {
-        backend.append(Key.of("k" + writes++));
+        backend.appendCommitted(Key.of("k" + writes++));
       }
       time.runMillis(100);
     }
@@ -168,7 +168,7 @@ class MirrorTest {
     for (int step = 0; step < 20_000; step++) {
       time.runMillis(1 + random.nextInt(20));
       cut = random.nextInt(200) == 0 ? !cut : cut;
-      backend.append(Key.of("k" + writtenNanos.size()));
+      backend.appendCommitted(Key.of("k" + writtenNanos.size()));
       writtenNanos.add(time.nanos());
 
       Changes changes = relays.get(random.nextInt(2)).changesSince(at).join();

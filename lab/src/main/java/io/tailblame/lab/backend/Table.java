@@ -91,9 +91,9 @@ final class Table {
 
   private void publish(long id) {
     Key key = Keyspace.key(id);
-    log.append(key);
+    log.appendCommitted(key);
     for (int width = key.length(); (width = paddedWidths.nextSetBit(width + 1)) >= 0; ) {
-      log.append(Key.of("0".repeat(width - key.length()) + key));
+      log.appendCommitted(Key.of("0".repeat(width - key.length()) + key));
     }
   }
 }

@@ -145,7 +145,7 @@ final class FanOutCommand implements Callable<Integer> {
     long dueNanos = Clock.SYSTEM.nanos();
     for (int step = 0; step < PHASE_SECONDS * STEPS_A_SECOND; step++) {
       for (int i = 0; i < writes / STEPS_A_SECOND; i++) {
-        logs.get(random.nextInt(backends)).append(Keyspace.key(1 + random.nextInt(KEYS)));
+        logs.get(random.nextInt(backends)).appendCommitted(Keyspace.key(1 + random.nextInt(KEYS)));
       }
       dueNanos += SECONDS.toNanos(1) / STEPS_A_SECOND;
       LockSupport.parkNanos(dueNanos - Clock.SYSTEM.nanos());

@@ -110,7 +110,7 @@ final class StormCommand implements Callable<Integer> {
       for (int i = 0; i < WRITES_A_STEP; i++) {
         int id = (int) ranks.draw(random);
         versions.incrementAndGet(id);
-        log.append(Keyspace.key(id));
+        log.appendCommitted(Keyspace.key(id));
       }
       dueNanos += STEP_NANOS;
       LockSupport.parkNanos(dueNanos - Clock.SYSTEM.nanos());

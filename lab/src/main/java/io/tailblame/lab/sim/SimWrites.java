@@ -36,7 +36,7 @@ final class SimWrites {
 
   /** Makes the writes of the step that ends at this time. No server may be running. */
   void makeBefore(long endNanos) {
-    stepKeys.forEach(log::append);
+    stepKeys.forEach(log::appendCommitted);
     beforeStep += stepKeys.size();
     stepKeys.clear();
     for (; next != null && next.atNanos() < endNanos; next = generator.next()) {

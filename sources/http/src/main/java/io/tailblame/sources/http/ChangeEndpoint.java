@@ -7,6 +7,7 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import java.security.SecureRandom;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,12 +34,21 @@ public final class ChangeEndpoint {
 
   private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong() >>> 5, LOG_BYTES);
 
-  /** Records a write or delete. Call it once reads see the write, or if its outcome is unknown. */
+  /**
+   * Records a write or delete. Call it once reads see the write, or if its outcome is unknown. In
+   * case it has yet to commit, it is repeated as {@link ChangeLog#append(Key)} describes.
+   */
   public void changed(String key) {
-    Key bytes = Key.of(key);
-    if (bytes.length() <= Key.MAX_BYTES) { // No cache can hold a longer one.
-      log.append(bytes);
-    }
+    cacheable(key).ifPresent(log::append);
+  }
+
+  /** Records a write or delete that reads already see, once. That saves up to two fetches. */
+  public void committed(String key) {
+    cacheable(key).ifPresent(log::appendCommitted);
+  }
+
+  private static Optional<Key> cacheable(String key) {
+    return Optional.of(Key.of(key)).filter(bytes -> bytes.length() <= Key.MAX_BYTES);
   }
 
   /** Returns the headers for a reply about one key, spelt as {@link #changed} would be told it. */

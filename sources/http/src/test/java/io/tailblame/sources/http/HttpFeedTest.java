@@ -47,10 +47,10 @@ class HttpFeedTest {
   @Test
   void namesChangesInPiecesAndStartsAfreshAfterARestart() {
     FeedReader reader = FeedReader.caughtUp(feed);
-    changes.changed("a b+é\n");
-    changes.changed("");
+    changes.committed("a b+é\n");
+    changes.committed("");
     assertThat(reader.catchUp()).containsExactly("", "a b+é\n");
-    IntStream.range(0, 20_000).forEach(i -> changes.changed("k" + i));
+    IntStream.range(0, 20_000).forEach(i -> changes.committed("k" + i));
     assertThat(reader.catchUp()).hasSize(20_000);
     changes = new ChangeEndpoint();
     assertThat(reader.catchUp()).containsExactly(EVERYTHING);
@@ -60,8 +60,8 @@ class HttpFeedTest {
   void getsPastAFullReplyOfTheLongestKeys() {
     FeedReader reader = FeedReader.caughtUp(feed);
     String filler = "é".repeat(Key.MAX_BYTES / 2 - 2);
-    IntStream.range(0, Changes.MAX_KEYS).forEach(i -> changes.changed(i + filler));
-    changes.changed("too long to look up".repeat(1 << 20));
+    IntStream.range(0, Changes.MAX_KEYS).forEach(i -> changes.committed(i + filler));
+    changes.committed("too long to look up".repeat(1 << 20));
     assertThat(reader.catchUp()).hasSize(Changes.MAX_KEYS);
   }
 
@@ -199,7 +199,7 @@ class HttpFeedTest {
 
   private void write(String key, String value) {
     values.put(key, value);
-    changes.changed(key);
+    changes.committed(key);
   }
 
   private void serveChanges(HttpExchange exchange) throws IOException {

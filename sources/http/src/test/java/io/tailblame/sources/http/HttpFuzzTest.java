@@ -110,7 +110,7 @@ class HttpFuzzTest {
     ChangeEndpoint endpoint = new ChangeEndpoint();
     String start = endpoint.batchHeaders().get(Protocol.POSITION_HEADER);
     List<Key> changed = List.of(Key.of("a b"), Key.of(""), Key.of("é+\n%"));
-    changed.forEach(key -> endpoint.changed(key.toString()));
+    changed.forEach(key -> endpoint.committed(key.toString()));
     Fuzzer.ofText(start)
         .splicing(WORDS)
         .run(
