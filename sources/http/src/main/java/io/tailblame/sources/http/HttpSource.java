@@ -19,6 +19,7 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * service can restart while its feed is out of reach. One from the epoch before is behind the feed.
  *
  * <p>The first answer that shows a proxy is thrown away, and asked for again with a nonce. Once the
- * service has given a value despite the nonce, every GET has one.
+ * service has given a value despite the nonce, every request to that endpoint has one.
  */
 final class HttpSource implements OpenSource {
   /**
@@ -55,11 +56,11 @@ final class HttpSource implements OpenSource {
 
   private record Endpoint(Pool pool, String target) {}
 
-  /** How a GET keeps caches from answering. */
+  /** How a request keeps caches from answering. */
   private enum Attempt {
     PLAIN,
     WITH_NONCE,
-    /** With a nonce, just after a plain GET through a proxy had found the key. */
+    /** With a nonce, just after a plain request through a proxy had succeeded. */
     CONFIRMING
   }
 
@@ -71,6 +72,7 @@ final class HttpSource implements OpenSource {
   private final Positions positions = new Positions();
   private final RivalLogs rivals = new RivalLogs();
   private volatile Attempt firstAttempt;
+  private volatile Attempt firstBatchAttempt;
 
   HttpSource(Client client, Settings settings) {
     this.client = client;
@@ -82,6 +84,7 @@ final class HttpSource implements OpenSource {
         batchUrl == null ? null : new Endpoint(client.poolFor(batchUrl), Origin.target(batchUrl));
     this.firstAttempt =
         settings.buster() == CacheBuster.ALWAYS ? Attempt.WITH_NONCE : Attempt.PLAIN;
+    this.firstBatchAttempt = firstAttempt;
   }
 
   @Override
@@ -101,11 +104,15 @@ final class HttpSource implements OpenSource {
       }
     }
     if (batches != null && !together.isEmpty()) {
-      StringBuilder lines = new StringBuilder(Protocol.BATCH_FORMAT).append('\n');
-      together.keySet().forEach(key -> lines.append(Protocol.escape(key)).append('\n'));
-      fetch.send(batches.pool(), new Post(fetch, batches.target(), lines.toString(), together));
+      fetch.send(batches.pool(), new Post(fetch, batches, together, firstBatchAttempt));
     }
     fetch.requestEnded();
+  }
+
+  private static String batchRequest(Set<String> keys) {
+    StringBuilder lines = new StringBuilder(Protocol.BATCH_FORMAT).append('\n');
+    keys.forEach(key -> lines.append(Protocol.escape(key)).append('\n'));
+    return lines.toString();
   }
 
   @Override
@@ -177,11 +184,36 @@ final class HttpSource implements OpenSource {
 
   private abstract class Part extends Exchange {
     final Fetch fetch;
+    final Attempt attempt;
     boolean renewable = true;
 
-    Part(Fetch fetch, String target, @Nullable String posted) {
-      super(target, posted, fetch.deadlineNanos, client.newBody(Body.Limit.VALUE));
+    /** How to ask again, if this answer is to be thrown away. */
+    @Nullable Attempt next;
+
+    Part(Fetch fetch, String target, @Nullable String posted, Attempt attempt) {
+      super(
+          attempt == Attempt.PLAIN ? target : Proxies.withNonce(target, Protocol.NONCE_PARAMETER),
+          posted,
+          fetch.deadlineNanos,
+          client.newBody(Body.Limit.VALUE));
       this.fetch = fetch;
+      this.attempt = attempt;
+    }
+
+    void requireNonceTaken(int status) throws Refusal {
+      if (attempt == Attempt.CONFIRMING && status >= 400 && status < 500) {
+        throw new Refusal(
+            ("a proxy has this key, but the service answers %d once %s is added to get past any"
+                    + " cache; have it ignore that parameter or, if nothing caches, set"
+                    + " cache_buster to never")
+                .formatted(status, Protocol.NONCE_PARAMETER));
+      }
+    }
+
+    boolean needsNonce(HttpResponse response) {
+      return attempt == Attempt.PLAIN
+          && settings.buster() == CacheBuster.AUTO
+          && Proxies.mayCache(response.headers());
     }
 
     abstract void failUnanswered(String reason);
@@ -224,39 +256,23 @@ final class HttpSource implements OpenSource {
   private final class Get extends Part {
     private final Item item;
     private final String key;
-    private final Attempt attempt;
     private boolean found;
-    private @Nullable Attempt next;
 
     Get(Fetch fetch, Item item, String key, Attempt attempt) {
-      super(
-          fetch,
-          attempt == Attempt.PLAIN
-              ? template.target(key)
-              : Proxies.withNonce(template.target(key), Protocol.NONCE_PARAMETER),
-          null);
+      super(fetch, template.target(key), null, attempt);
       this.key = key;
       this.item = item;
-      this.attempt = attempt;
     }
 
     @Override
     void onHeaders(HttpResponse response) throws Refusal {
       int status = response.status().code();
       boolean hasValue = status == 200 || status == 204;
-      if (attempt == Attempt.CONFIRMING && status >= 400 && status < 500) {
-        throw new Refusal(
-            ("a proxy has this key, but the service answers %d once %s is added to get past any"
-                    + " cache; have it ignore that parameter or, if nothing caches, set"
-                    + " cache_buster to never")
-                .formatted(status, Protocol.NONCE_PARAMETER));
-      }
+      requireNonceTaken(status);
       if (!hasValue && status != 404) {
         throw unexpected(response);
       }
-      if (attempt == Attempt.PLAIN
-          && settings.buster() == CacheBuster.AUTO
-          && Proxies.mayCache(response.headers())) {
+      if (needsNonce(response)) {
         next = hasValue ? Attempt.CONFIRMING : Attempt.WITH_NONCE;
         return;
       }
@@ -314,17 +330,29 @@ final class HttpSource implements OpenSource {
   }
 
   private final class Post extends Part {
+    private final Endpoint endpoint;
+    private final Map<String, Item> items;
     private final BatchReader reader;
 
-    Post(Fetch fetch, String target, String lines, Map<String, Item> items) {
-      super(fetch, target, lines);
+    Post(Fetch fetch, Endpoint endpoint, Map<String, Item> items, Attempt attempt) {
+      super(fetch, endpoint.target(), batchRequest(items.keySet()), attempt);
+      this.endpoint = endpoint;
+      this.items = items;
       reader = new BatchReader(items, body);
     }
 
     @Override
     void onHeaders(HttpResponse response) throws Refusal {
+      requireNonceTaken(response.status().code());
       if (response.status().code() != 200) {
         throw unexpected(response);
+      }
+      if (needsNonce(response)) {
+        next = Attempt.CONFIRMING;
+        return;
+      }
+      if (attempt != Attempt.PLAIN) {
+        firstBatchAttempt = Attempt.WITH_NONCE;
       }
       requireUncached(response);
       requirePlain(response, IDENTITY);
@@ -334,12 +362,18 @@ final class HttpSource implements OpenSource {
 
     @Override
     void onContent(ByteBuffer content) throws Refusal {
-      reader.read(content);
+      if (next == null) {
+        reader.read(content);
+      }
     }
 
     @Override
     void onEnd() {
-      failUnanswered("the batch endpoint left this key out, or spells it another way");
+      if (next == null) {
+        failUnanswered("the batch endpoint left this key out, or spells it another way");
+      } else {
+        fetch.send(endpoint.pool(), new Post(fetch, endpoint, items, next));
+      }
       fetch.requestEnded();
     }
 

@@ -93,6 +93,28 @@ class ProxyTest {
   }
 
   @Test
+  void aCacheOfBatchesIsPassedToo() throws IOException {
+    one.service.on(
+        "/batch",
+        x ->
+            reply(
+                x,
+                200,
+                "tailblame-batch/1\n200 3 a\n%1$s\n200 3 b\n%1$s\n".formatted(values.get("a"))));
+    String location = "proxy_cache_methods POST; proxy_cache_key $request_uri$request_body;";
+    try (ScratchNginx nginx = new ScratchNginx(one.upstream(), CACHING + location);
+        OpenSource source =
+            HttpBackend.at(nginx.url() + "/v/{key}")
+                .batchUrl(nginx.url() + "/batch")
+                .openSource()) {
+      for (String value : List.of("one", "two", "six")) {
+        one.write("a", value);
+        assertThat(Outcomes.of("a", "b").from(source)).containsExactly(value, value);
+      }
+    }
+  }
+
+  @Test
   void aFeedRenewsThroughNginxsCache() throws IOException {
     try (ScratchNginx nginx = new ScratchNginx(one.upstream(), CACHING)) {
       HttpBackend backend = through(nginx);
@@ -233,9 +255,10 @@ class ProxyTest {
     }
   }
 
-  @Test
-  void twoLogsBehindABalancerRenewNothing() throws IOException {
-    try (ScratchNginx nginx = new ScratchNginx(one.upstream() + other.upstream(), "")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "hash $uri;"})
+  void twoLogsBehindABalancerRenewNothing(String balance) throws IOException {
+    try (ScratchNginx nginx = new ScratchNginx(balance + one.upstream() + other.upstream(), "")) {
       assertThatWritesToEitherAreSeen(through(nginx));
     }
   }
@@ -254,9 +277,11 @@ class ProxyTest {
         TestCache cache = new TestCache(source, feed)) {
       letTheBoundPass();
       keys.forEach(cache::get);
-      keys.forEach(key -> other.write(key, "new"));
-      letTheBoundPass();
-      assertThat(keys.stream().map(cache::get)).containsOnly("new");
+      for (Instance writer : List.of(other, one)) {
+        keys.forEach(key -> writer.write(key, writer.url));
+        letTheBoundPass();
+        assertThat(keys.stream().map(cache::get)).containsOnly(writer.url);
+      }
       ChangeFeed judged = source.follow(feed);
       eventually().until(() -> judged.changesSince(null).join().reason(), RivalLogs.REASON::equals);
     }
