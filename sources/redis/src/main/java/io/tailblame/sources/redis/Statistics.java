@@ -21,7 +21,7 @@ record Statistics(long commands, Map<String, String> silentWrites, boolean wasRe
   private static final Pattern SILENT_WRITES =
       Pattern.compile(
           "cmdstat_(swapdb|replicaof|slaveof|failover|debug|pfdebug|bitfield"
-              + "|acl\\|setuser|acl\\|load):calls=([1-9]\\d*)");
+              + "|acl\\|(?:setuser|deluser|load)):calls=([1-9]\\d*)");
 
   private static final Pattern COMMANDS = Pattern.compile("total_commands_processed:(\\d{1,16})");
   private static final Pattern RESET = Pattern.compile("cmdstat_config\\|resetstat:calls=[1-9]");

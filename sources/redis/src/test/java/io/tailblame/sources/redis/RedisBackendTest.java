@@ -223,17 +223,18 @@ class RedisBackendTest {
     }
   }
 
-  @Test
-  void aKeyThatItsUserMayNoLongerReadIsNotServed() {
+  @ParameterizedTest
+  @ValueSource(strings = {"ACL SETUSER cache resetkeys", "ACL DELUSER cache"})
+  void aKeyThatItsUserMayNoLongerReadIsNotServed(String command) {
     redis.set("s:a", "v");
     run("ACL SETUSER cache on >hunter2 ~s:* &* +@all");
     try (OpenSource limited = backend.user("cache").password("hunter2").openSource();
         OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(limited, feed)) {
       cache.awaitCached(Map.of("a", "v"));
-      run("ACL SETUSER cache resetkeys");
+      run(command);
       letTheBoundPass();
-      assertThat(cache.tryGet("a")).contains("NOPERM");
+      assertThat(cache.tryGet("a")).containsAnyOf("NOPERM", "WRONGPASS");
     }
   }
 
