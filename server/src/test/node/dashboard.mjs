@@ -141,6 +141,15 @@ function live() {
     await shows(page, "#timeline", "stock is failing");
   });
 
+  check("a slowdown is over the goal, and has one figure for blame", DESKTOP, async (page) => {
+    await pull("slow-stock");
+    await shows(page, "#verdict.ALARM", /p99 2\d\d(\.\d)? ?ms, OVER the goal of 150 ?ms/);
+    assert.match(await row(page, "stock").textContent(), /^stock100.0%/);
+    assert.doesNotMatch(await page.innerText("body"), /tail pages/);
+    await pull("speed-stock");
+    await shows(page, "#verdict:not(.ALARM)", /p99 \d\d(\.\d)? ?ms, within the goal/);
+  });
+
   check("offline it warns in view, and afterwards fills in what it missed", PHONE, async (page) => {
     const before = await pieces(page, "pages");
     await page.context().setOffline(true);
@@ -168,6 +177,12 @@ function live() {
     );
   });
 
+  check("a server that comes back under a new name is counted once", DESKTOP, async (page) => {
+    await pull("kill-s3");
+    await pull("start-s4");
+    await shows(page, "#facts", /^(299|300|301) pages\/s.*3 of 4 servers heard/);
+  });
+
   check(
     "restarted and silent servers are named, and no data is not zero",
     DESKTOP,
@@ -175,7 +190,8 @@ function live() {
       await pull("restart-s1");
       await shows(page, "#timeline", "server s1 restarted");
       await pull("pause-s2");
-      await shows(page, "#notices", "the verdict and all rates leave out server s2");
+      await shows(page, "#facts", "2 of 4 servers heard");
+      await shows(page, "#notices", "the verdict and all rates leave out servers s2, s3");
       await pull("pause-all");
       await shows(page, "#verdict.ALARM", "NO SERVER IS HEARD");
       assert.match(await readout(page, "p99").textContent(), /no data$/);
@@ -204,7 +220,14 @@ function report() {
   check("users' text stays text", DESKTOP, async (page) => {
     await shows(page, "#title", "</script><b id=planted>");
     await shows(page, "#backends", "</script><b id=planted>");
+    await shows(page, "#moves", "<i id=planted> is slow");
     assert.equal(await page.locator("#planted").count(), 0);
+  });
+
+  check("it draws each backend, with its figures and its moves joined", DESKTOP, async (page) => {
+    await page.locator('#share [data-series="reviews"]').first().waitFor({ state: "attached" });
+    assert.match(await row(page, "reviews").textContent(), /3\.0 GB.*no feed$/);
+    await shows(page, "#moves li", "reviews 50.0% → 62.5%");
   });
 
   check("charts with no room do not hang the page", DESKTOP, async (page) => {

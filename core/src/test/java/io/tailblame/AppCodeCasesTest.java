@@ -324,6 +324,16 @@ class AppCodeCasesTest {
   }
 
   @Test
+  void aFreshReadThatHadToSitOutAnotherFetchSaysSo() throws Exception {
+    BackendCache<String> slow = backend("slow").build(key -> after(this::block, key));
+    slow.getAsync("a");
+    blocked.acquire();
+
+    assertThatThrownBy(() -> slow.getFresh("a"))
+        .hasMessageContaining("one fetch of a key at a time");
+  }
+
+  @Test
   void aCallbackMayWaitForAnotherLookup() {
     BackendCache<String> rows = healthy();
     List<CompletableFuture<Optional<String>>> results = new ArrayList<>();

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpServer;
 import io.tailblame.server.Daemon.Running;
+import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,16 +29,19 @@ class TwoFleetsTest {
   private final Resources running = new Resources();
   private final CapturedLog log = running.own(new CapturedLog());
   private final int taken = freePort();
-  private int backendPort;
+
+  /** The backend's fields, with a place for the fleet's name. */
+  private String backend;
+
   private int started;
   private int nextKey;
 
   /** Every value is the name of the fleet that fetched it. */
   @BeforeEach
   void startBackend() throws IOException {
-    HttpServer backend =
+    HttpServer service =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    backend.createContext(
+    service.createContext(
         "/",
         exchange -> {
           try (exchange) {
@@ -46,9 +50,12 @@ class TwoFleetsTest {
             exchange.getResponseBody().write(value);
           }
         });
-    backend.start();
-    running.own(() -> backend.stop(0));
-    backendPort = backend.getAddress().getPort();
+    service.start();
+    running.own(() -> service.stop(0));
+    backend =
+        "type: http, source: {url: 'http://127.0.0.1:"
+            + service.getAddress().getPort()
+            + "/{key}', headers: {Authorization: %s, Tailblame-Dataset: shop}}";
   }
 
   @AfterEach
@@ -62,10 +69,7 @@ class TwoFleetsTest {
     String staging = withController("staging");
     RawClient client = client(server("production", production, 0));
     Running stopped = server("production", production, taken);
-    eventually(
-        () ->
-            readsOnly("production", client)
-                && info(client).matches("(?s).*peer_bytes_sent:\\d{3}.*"));
+    awaitReadsThroughAPeer(client);
     stopped.close();
 
     server("staging", staging, taken);
@@ -105,6 +109,35 @@ class TwoFleetsTest {
     server("production", "controllers: [" + freePort() + relays, 0);
 
     eventually(() -> log.text().matches("(?s).*changes link to \\S+: " + REFUSED + ".*"));
+  }
+
+  @Test
+  void serversOfOneCellThatLogInAsOtherTenantsGetTheirOwnRows() throws IOException {
+    ScratchPostgres db = running.own(new ScratchPostgres());
+    db.sql(
+        """
+        CREATE ROLE staging LOGIN; CREATE ROLE production LOGIN;
+        CREATE TABLE p AS SELECT id, tenant FROM generate_series(0, 20000) id, unnest('{staging,production}'::text[]) tenant;
+        CREATE INDEX ON p (id); GRANT SELECT ON p TO PUBLIC;
+        ALTER TABLE p ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON p USING (tenant = current_user)
+        """);
+    backend =
+        "type: postgres, source: {url: '"
+            + db.url()
+            + "', user: %s, query: 'SELECT id, tenant FROM p WHERE id = ANY(?)'}";
+    String cell = "cells: {default: [" + taken + "]}";
+    server("staging", cell, taken);
+    RawClient client = client(server("production", cell, 0));
+
+    awaitReadsThroughAPeer(client);
+    readsOnly("production", client);
+  }
+
+  private void awaitReadsThroughAPeer(RawClient production) {
+    eventually(
+        () ->
+            readsOnly("production", production)
+                && info(production).matches("(?s).*peer_bytes_sent:\\d{3}.*"));
   }
 
   private void assertKeptApart(RawClient production) {
@@ -157,13 +190,9 @@ class TwoFleetsTest {
         deadline: 1.5s
         %s
         backends:
-          - name: a
-            type: http
-            source:
-              url: http://127.0.0.1:%d/{key}
-              headers: {Authorization: %s, Tailblame-Dataset: shop}
+          - {name: a, %s}
         """
-            .formatted(fields, backendPort, fleet));
+            .formatted(fields, backend.formatted(fleet)));
     String all = "%s --id node%d --threads 1 --listen %d %s".formatted(file, started, port, flags);
     Main.configure(new CommandLine(command)).parseArgs(all.strip().split(" "));
     return running.own(command.open());

@@ -178,8 +178,8 @@ class SimulationTest {
     Summary summary =
         new Simulation(scenario, timeline, log.replay(scenario, timeline), setup, 1)
             .run(windows::add);
-    assertThat(windows.stream().mapToLong(Window::pages).sum()).isEqualTo(20);
     assertThat(summary.failedPages()).isZero();
+    assertThat(windows.stream().mapToLong(Window::pages).sum()).isEqualTo(20);
   }
 
   private static String loggedPage(int number) {

@@ -1,5 +1,8 @@
 package io.tailblame.server.dashboard;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_DEFAULT;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.tailblame.server.status.BackendStatus;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Verdict;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What the charts keep of one status. Parts of a whole are in thousandths, and -1 is no data.
+ * Fields that are nearly always false or 0 are then left out of the JSON.
  *
  * @param afterGap whether the time before it is not covered
  * @param p99Ms null with no pages, or if the p99 is a failed page
@@ -18,13 +22,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Frame(
     double seconds,
-    boolean afterGap,
+    @JsonInclude(NON_DEFAULT) boolean afterGap,
     Verdict verdict,
     @Nullable Double p99Ms,
     long pagesPerSecond,
     long heard,
-    long blameOnPeers,
-    long blameOutside,
+    @JsonInclude(NON_DEFAULT) long blameOnPeers,
+    @JsonInclude(NON_DEFAULT) long blameOutside,
     Map<String, long[]> backends) {
   private static final long NO_DATA = -1;
 

@@ -109,8 +109,8 @@ export function drawCharts(data, colours) {
     p99Chart,
     chart("blame", points, parts).stack([
       ...backends(BLAME),
-      series("(peers)", "#7d8799", (frame) => frame.blame_on_peers),
-      series("(outside)", "#a9b1bf", (frame) => frame.blame_outside),
+      series("(peers)", "#7d8799", (frame) => frame.blame_on_peers ?? 0),
+      series("(outside)", "#a9b1bf", (frame) => frame.blame_outside ?? 0),
     ]),
     chart("share", points, parts).stack(backends(SHARE)),
     chart("hits", points, { ...parts, lowIsBad: true }).lines(backends(HITS)),

@@ -2,16 +2,21 @@ package io.tailblame.server.dashboard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.server.Programs;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
+import io.tailblame.server.status.Json;
 import io.tailblame.server.status.VirtualFleet;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -35,6 +40,27 @@ class DashboardTest {
       FleetStatus status = fleet.run(1);
       dashboard.add(fleet.nanos() / 1e9, status);
     }
+  }
+
+  private static FleetStatus edited(FleetStatus status, Consumer<ObjectNode> edit)
+      throws IOException {
+    ObjectNode json = (ObjectNode) new ObjectMapper().readTree(Json.write(status));
+    edit.accept(json);
+    return (FleetStatus) Json.read(json.toString());
+  }
+
+  private static Consumer<ObjectNode> move(double from, double to, String reason) {
+    return json ->
+        json.putArray("moves")
+            .addObject()
+            .put("backend", "reviews")
+            .put("from", from)
+            .put("to", to)
+            .put("reason", reason);
+  }
+
+  private static void holdThreeGigabytesWithNoFeed(ObjectNode json) {
+    json.withObject("/backends/reviews").put("held_bytes", 3L << 30).put("feed_age_seconds", -1);
   }
 
   private static void check(String suite, String url) throws Exception {
@@ -67,9 +93,13 @@ class DashboardTest {
     lever(http, "break-stock", 8, () -> fleet.backend("stock").failing = true);
     lever(http, "mend-stock", 20, () -> fleet.backend("stock").failing = false);
     lever(http, "restart-s1", 2, () -> fleet.start("s1"));
+    lever(http, "slow-stock", 6, () -> fleet.backend("stock").millis = 200);
+    lever(http, "speed-stock", 20, () -> fleet.backend("stock").millis = 5);
+    lever(http, "kill-s3", 2, () -> fleet.silence("s3"));
+    lever(http, "start-s4", 14, () -> fleet.start("s4"));
     lever(http, "reset-ads", 3, () -> fleet.backend("ads").resetFeed());
     lever(http, "pause-s2", 6, () -> fleet.silence("s2"));
-    lever(http, "pause-all", 12, () -> List.of("s1", "s2", "s3").forEach(fleet::silence));
+    lever(http, "pause-all", 12, () -> List.of("s1", "s2", "s4").forEach(fleet::silence));
     lever(
         http,
         "restart-controller",
@@ -97,7 +127,16 @@ class DashboardTest {
   void aReport() throws Exception {
     fleet = new VirtualFleet("reviews", PLANTED);
     dashboard = Dashboard.report(PLANTED);
-    record(20);
+    for (int second = 1; second < 19; second++) {
+      dashboard.add(second, edited(fleet.run(1), json -> json.putArray("moves")));
+    }
+    dashboard.add(19, edited(fleet.run(1), move(0.5, 0.6, "<i id=planted> is slow")));
+    dashboard.add(
+        20,
+        edited(
+            fleet.run(1),
+            move(0.6, 0.625, "a smaller step")
+                .andThen(DashboardTest::holdThreeGigabytesWithNoFeed)));
     for (int window = 0; window < 10; window++) {
       dashboard.addMeasured(2 * window, window == 3 ? 9000 : window < 7 ? 200 : 20);
     }
@@ -109,17 +148,23 @@ class DashboardTest {
   }
 
   @Test
-  void aLongReportStaysSmallAndKeepsItsWorstSecondAndItsGaps() {
+  void aLongReportStaysSmallAndKeepsItsWorstSecondAndItsGaps() throws IOException {
     fleet = new VirtualFleet("reviews", "stock");
     FleetStatus calm = fleet.run(10);
     fleet.backend("stock").failing = true;
     FleetStatus failing = fleet.run(10);
+    FleetStatus slow = edited(calm, json -> json.put("p99_seconds", 0.4321));
+    List<FleetStatus> jitter =
+        List.of(edited(calm, move(0, 1, "jitter")), edited(calm, move(1, 0, "jitter")));
     dashboard = Dashboard.report("long");
     for (int second = 0; second < 50_000; second += second == 9000 ? 10 : 1) {
-      dashboard.add(second, second == 777 ? failing : calm);
+      dashboard.add(
+          second, second == 777 ? failing : second == 7777 ? slow : jitter.get(second % 2));
     }
 
-    assertThat(dashboard.html()).contains("\"verdict\":\"FAILING\"").hasSizeLessThan(300_000);
+    assertThat(dashboard.html())
+        .contains("\"verdict\":\"FAILING\"", "\"p99_ms\":432.")
+        .hasSizeLessThan(200_000);
     assertThat(dashboard.html().split("\"after_gap\":true")).hasSize(3);
   }
 }

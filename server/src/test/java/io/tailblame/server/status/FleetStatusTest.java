@@ -56,18 +56,19 @@ class FleetStatusTest {
     assertThat(fleet.run(8).describe()).contains("no pages").doesNotContain("within", "ALARM");
   }
 
-  /** Shares move without an outage too, so a twin fleet that has none is the measure. */
+  /** A share may stay as it was, or grow as it does in a twin fleet that has no outage. */
   @ParameterizedTest
-  @ValueSource(ints = {60, 160})
+  @ValueSource(ints = {60, 160, 300})
   void aBackendThatFailsAtOnceIsNamedAndAHealthyOneGetsNeitherBlameNorSpace(int calmSeconds) {
     double withNoOutage = warmedUp().run(calmSeconds + 60).backends().get("reviews").share();
-    fleet.run(calmSeconds);
+    double before = fleet.run(calmSeconds).backends().get("reviews").share();
     fleet.backend("stock").failing = true;
     FleetStatus status = fleet.run(60);
 
     assertThat(status.backends().get("stock").blame()).isCloseTo(1, within(0.01));
     assertThat(status.backends().get("reviews").blame()).isZero();
-    assertThat(status.backends().get("reviews").share()).isLessThan(withNoOutage + 0.01);
+    assertThat(status.backends().get("reviews").share())
+        .isLessThan(Math.max(before, withNoOutage) + 0.01);
     assertThat(status.describe())
         .contains("ALARM: stock is failing: 100.0% of its fetches fail")
         .containsPattern("\nstock .* no, failing")
@@ -103,7 +104,9 @@ class FleetStatusTest {
     fleet.start("s4");
 
     assertThat(fleet.run(12).pagesPerSecond()).isCloseTo(300, within(2.0));
-    assertThat(fleet.run(120).pagesPerSecond()).isCloseTo(300, within(2.0));
+    FleetStatus status = fleet.run(120);
+    assertThat(status.describe()).containsPattern("\\b(299|300|301) pages/s");
+    assertThat(metrics(status)).containsPattern("fleet_pages_per_second (299|300|301)\\.");
   }
 
   @Test
