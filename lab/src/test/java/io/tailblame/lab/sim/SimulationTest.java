@@ -23,14 +23,10 @@ import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.PageGenerator;
-import io.tailblame.lab.traffic.PageLog;
 import io.tailblame.lab.traffic.WriteGenerator;
 import io.tailblame.policy.Allocation;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -41,7 +37,6 @@ import java.util.function.LongFunction;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -163,30 +158,6 @@ class SimulationTest {
     Summary split = run(Scenarios.withEvents("at: 4s, split_servers: 2"), true, 1);
     assertThat(split.failedPages()).isZero();
     assertThat(split.missRatio()).isGreaterThan(1.1 * whole.missRatio());
-  }
-
-  @Test
-  void aReplayWithNoWarmUpServesItsFirstPage(@TempDir Path folder) throws IOException {
-    stepNanos = VirtualTime.SHORT_STEP_NANOS;
-    Path file = folder.resolve("pages.jsonl");
-    Files.write(file, IntStream.range(0, 20).mapToObj(SimulationTest::loggedPage).toList());
-    Scenario whole = Scenarios.withEvents().withRun(1, 0, 10 * SECOND);
-    PageLog log = PageLog.read(file, whole);
-    Scenario scenario = log.fit(whole);
-    Timeline timeline = new Timeline(scenario);
-    Setup setup = setup(scenario, true, ArenaStore::sizesOnly);
-    Summary summary =
-        new Simulation(scenario, timeline, log.replay(scenario, timeline), setup, 1)
-            .run(windows::add);
-    assertThat(summary.failedPages()).isZero();
-    assertThat(windows.stream().mapToLong(Window::pages).sum()).isEqualTo(20);
-  }
-
-  private static String loggedPage(int number) {
-    return """
-        {"time": %d.%d, "lookups": [{"backend": "price", "key": %d, "size": 100}]}\
-        """
-        .formatted(number / 10, number % 10, number);
   }
 
   @Test

@@ -228,8 +228,8 @@ class RedisBackendTest {
   void aKeyThatItsUserMayNoLongerReadIsNotServed(String command) {
     redis.set("s:a", "v");
     run("ACL SETUSER cache on >hunter2 ~s:* &* +@all");
-    try (OpenSource limited = backend.user("cache").password("hunter2").openSource();
-        OpenFeed feed = backend.openFeed();
+    try (OpenFeed feed = backend.openFeed(); // As another user, so that it goes on.
+        OpenSource limited = backend.user("cache").password("hunter2").openSource();
         TestCache cache = new TestCache(limited, feed)) {
       cache.awaitCached(Map.of("a", "v"));
       run(command);
