@@ -35,7 +35,9 @@ final class Catalog {
 
   private static final String FUNCTION =
       """
-      SELECT proname, provolatile = 'i', lanname IN ('c', 'internal'), prosqlbody, proargdefaults,
+      SELECT proname, provolatile = 'i', lanname IN ('c', 'internal') AND (prokind = 'a' OR EXISTS (
+          SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))),
+        prosqlbody, proargdefaults,
         ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[]
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       LEFT JOIN pg_aggregate ON aggfnoid = p.oid AND p.oid >= 16384
@@ -56,7 +58,8 @@ final class Catalog {
   /**
    * A function or an aggregate.
    *
-   * @param compiled whether it is written in C, which only a superuser can install
+   * @param compiled whether it is in C, and came with an extension or a type. An aggregate counts,
+   *     since its steps are checked.
    * @param body its tree, if it is written with {@code RETURN} or {@code BEGIN ATOMIC}
    * @param defaults the trees of its arguments' defaults
    */

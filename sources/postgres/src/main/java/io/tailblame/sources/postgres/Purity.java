@@ -51,6 +51,10 @@ final class Purity {
       Pattern.compile(
           "(?i)['$][^'$]*?(?<![a-z_])(now|today|tomorrow|yesterday)(?![a-z_])[^'$]*['$]");
 
+  /** A literal with escapes, or in two parts, could spell one of those words unseen. */
+  private static final Pattern DISGUISED_LITERAL =
+      Pattern.compile("(?i)\\be'[^']*\\\\|\\bu&'|'(?:\\s|--.*+)*?\\n\\s*+'");
+
   /** The numbers of CURRENT_ROLE, CURRENT_USER and USER. Lower ones read the clock. */
   private static final Set<Long> CURRENT_USER = Set.of(9L, 10L, 11L);
 
@@ -83,13 +87,18 @@ final class Purity {
 
   /** Returns whether the text has a literal that the parser may take from the clock. */
   static boolean mayQuoteTheClock(String sql) {
-    return QUOTED_CLOCK.matcher(sql).find();
+    return QUOTED_CLOCK.matcher(sql).find() || DISGUISED_LITERAL.matcher(sql).find();
   }
 
   private static void refuseClockLiteral(String sql) throws Refusal {
     var literal = QUOTED_CLOCK.matcher(sql);
     if (literal.find()) {
       throw new Refusal("the query uses '" + literal.group(1) + "'" + CLOCK_ADVICE);
+    }
+    if (DISGUISED_LITERAL.matcher(sql).find()) {
+      throw new Refusal(
+          "the query has a date or time, and a literal that could spell 'now'; write each literal"
+              + " in one part, with chr() for escapes");
     }
   }
 

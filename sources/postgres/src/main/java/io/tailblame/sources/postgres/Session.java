@@ -23,7 +23,7 @@ record Session(String timeZone, @Nullable String role, @Nullable String searchPa
         current_setting('lc_numeric'), current_setting('lc_time'), current_setting('xmlbinary'),
         current_setting('xmloption'), current_setting('array_nulls'),
         current_setting('transform_null_equals'), current_setting('row_security'),
-        current_setting('standard_conforming_strings'))""";
+        current_setting('standard_conforming_strings'), current_setting('quote_all_identifiers'))""";
 
   /** An expression for the defaults that a new session would get from ALTER ROLE or DATABASE. */
   static final String ROLE_DEFAULTS =

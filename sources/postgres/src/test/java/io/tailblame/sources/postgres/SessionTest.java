@@ -19,6 +19,8 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A value depends neither on a pooler nor on which server fetched it. */
 class SessionTest extends EachVersion {
@@ -120,18 +122,23 @@ class SessionTest extends EachVersion {
     }
   }
 
-  @Test
-  void aConnectionWithARolesOldDefaultsRenewsNothingAndIsReplaced() {
-    PostgresBackend backend = at(db.url(), "SELECT id, at - at FROM p WHERE id = ANY(?)");
+  @ParameterizedTest
+  @CsvSource({
+    "at - at, IntervalStyle = iso_8601, 00:00:00, PT0S",
+    "quote_ident(v), quote_all_identifiers = on, old, '\"old\"'"
+  })
+  void aConnectionWithARolesOldDefaultsRenewsNothingAndIsReplaced(
+      String value, String setting, String before, String after) {
+    PostgresBackend backend = at(db.url(), "SELECT id, " + value + " FROM p WHERE id = ANY(?)");
     try (OpenFeed feed = backend.openFeed();
         OpenSource source = backend.connections(1).openSource()) {
       FeedReader.caughtUp(feed);
-      assertThat(Outcomes.of("1").from(source)).containsExactly("00:00:00");
-      db.sql("ALTER ROLE postgres SET IntervalStyle = iso_8601");
+      assertThat(Outcomes.of("1").from(source)).containsExactly(before);
+      db.sql("ALTER ROLE postgres SET " + setting);
       Position position = requireNonNull(FeedReader.caughtUp(feed).position());
-      assertThat(Outcomes.of("1").after(position).from(source).get(0)).isNotEqualTo("00:00:00");
+      assertThat(Outcomes.of("1").after(position).from(source).get(0)).isNotEqualTo(before);
       eventually()
-          .until(() -> Outcomes.of("1").after(position).from(source), List.of("PT0S")::equals);
+          .until(() -> Outcomes.of("1").after(position).from(source), List.of(after)::equals);
     }
   }
 

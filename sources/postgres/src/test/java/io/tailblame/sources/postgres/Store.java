@@ -34,6 +34,9 @@ final class Store {
           AS 'SELECT cents FROM prices WHERE pid = $1 AND day = 1';
         CREATE FUNCTION lying(int) RETURNS text IMMUTABLE LANGUAGE plpgsql
           AS 'BEGIN RETURN (SELECT name FROM cats); END';
+        CREATE FUNCTION alias(oid) RETURNS bytea IMMUTABLE LANGUAGE internal AS 'be_lo_get';
+        CREATE EXTENSION citext; CREATE TYPE span AS RANGE (subtype = float8);
+        CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int);
         CREATE FUNCTION reading() RETURNS text IMMUTABLE RETURN (SELECT name FROM cats);
         CREATE FUNCTION shout(t text) RETURNS text IMMUTABLE RETURN upper(t);
         CREATE FUNCTION quoted(t text) RETURNS text RETURN '<' || shout(t) || '>';
