@@ -60,13 +60,23 @@ A card built from a cached price can be 2 s old when it is made, and the cards' 
 | **Refuse, naming both backends** | Chosen. It costs a hit one `instanceof` on the current thread. |
 
 The load fails even if the loader catches the refusal, or "price unknown" would be cached. A lookup that a loader hands to another thread is not seen.
+An inheritable thread-local would mark only threads that the loader created, and would mark a shared pool's for good. Spot checks catch it instead: in a test, a thousand cards
+built from one price are fresh again in about 15 s. If few keys are affected they take far longer.
 
 ## A change announced before its commit
 
-Announcing every change again after a second or two would cover only short transactions, and double the misses that writes cause. So `ChangeLog.write` takes the
-write and announces afterwards. That is not enough inside `@Transactional`, where the commit comes after the method returns. The starter therefore
+`ChangeLog.write` takes the write and announces afterwards. That is not enough inside `@Transactional`, where the commit comes after the method returns. The starter therefore
 provides `Transactions`, and `append` and `invalidate` repeat themselves when the transaction ends, even if the commit threw. Code written for 0.4.0 becomes
-safe with no edit. A bare `append` inside a transaction that we cannot see is still wrong, and only spot checks catch it.
+safe with no edit. That left transactions that we cannot see: plain JDBC, Jakarta's, reactive ones.
+
+| option | verdict |
+| --- | --- |
+| Leave them to spot checks | The first choice. But only a read between the change and its commit goes stale, so few entries are, and checks find those slowly. |
+| Name the key in every answer for some seconds | Keeps promise 1 for such a transaction, at four fetches a second for each hot key that changed. Not built. |
+| Do not renew a value that is unchanged after its change | Would serve any feed, but needs the old entry, which may be gone. Not built. |
+| **Repeat the change after 1 s and after 10 s** | Chosen. It costs at most two more fetches a change, and `appendCommitted` saves them. |
+
+This bounds the harm and is no proof. The old value lasts until the first repeat after the commit, and up to 2 s more if nothing refetches it. A commit later than 10 s is left to spot checks.
 
 ## What kept a closed app's classes loaded
 

@@ -8,7 +8,7 @@ an unnamed fleet can know about itself.
 | --- | --- |
 | Require a name | Safe, but it stops every existing fleet, and a copied file copies the name. |
 | A hash of the `controllers` list | The first plan. Our own audit and chaos runs refute it: each server reaches the controllers through its own tunnel, so no two lists agree. It also misses two namespaces that both write `controllers:7400`. |
-| The addresses that the list resolves to | Tells namespaces apart, but not a controller that took over an address, and it needs DNS in every handshake. Not built. |
+| The addresses that the list resolves to | Tells namespaces apart, but not a controller that took over an address. Added later as a second test: see below. |
 | A random id that the first controller mints and servers carry | Controllers have no disk and never talk, so two mint two. A new staging controller is also adopted by whichever servers redial first, and those are production's. Not built. |
 | A hash of the backends | Every edit would split the fleet, and embedded servers have none to hash. |
 | **The controllers that a server has reached, and otherwise the lists** | Chosen. |
@@ -24,5 +24,10 @@ the lists are not compared.
 
 The first version identified a server as it joined, which was after its link to the relay had opened. `TwoFleetsTest` caught that.
 
-What remains needs a name: two fleets whose files list the very same controllers or seeds, a cell's first server that lists nothing, and a controller or relay
-taken over behind a tunnel. The new fields follow the old hello, which 0.4.0 ignores but signs, so it still links, unjudged.
+That window never closed for a staging fleet that ran no controller, or for two cells with only seeds. On two processes with one file and different hosts files,
+production read staging's values. We had ruled out resolved addresses for needing DNS in each handshake, which was wrong: a server can resolve its list every 2 s, as
+its dialers do, and put the hashes in its hello. Equal lists now also need a machine in common. The other way to close the window, pooling only once a controller has been
+reached, would have cost every fleet its pool for a server restarted while controllers are down. This costs that only where their name then resolves to nothing.
+
+What remains needs a name: two fleets that list the very same machines, which by every sign are one; a cell with no controllers whose first server lists no seeds; and a controller or relay
+taken over behind a tunnel. Spot checks do not see a merged fleet, since a value from another feed's epoch is never renewed. The new fields follow the old hello, which 0.4.0 ignores but signs, so it still links, unjudged.

@@ -49,8 +49,11 @@ Behind nginx's `proxy_cache`, a plain `GET` was stale for as long as nginx chose
 | **Add a nonce once an answer shows a proxy** | Chosen. A service that is reached directly sees the same requests as before. |
 
 The answer that first shows the proxy may itself be old, so it is fetched again. If it had the key and the second gets a 4xx, the lookup fails and names the
-parameter: "not found" could be wrong. nginx with `proxy_pass_header Server` leaves no trace and needs `cache_buster: always`. One that leaves the query out of its key and
-hides its hits cannot be told from the service at all.
+parameter: "not found" could be wrong. Batches take the same steps, since nginx can be set to cache a `POST`.
+
+We first thought that nginx with `proxy_pass_header Server` left no trace. It does: it writes `Date`, `Content-Type`, the length, `Last-Modified` and `Connection` itself, in
+that order, ahead of all the service's headers. That order now counts as a proxy. A service that happens to use it gets the nonce, and a named error if it cannot take it.
+A cache that leaves the query out of its key and hides its hits cannot be told from the service at all. With a feed, its answers are refused for their old positions.
 
 An encoded body is refused, not decoded. We ask for `identity`, and inflating on an event loop would hold up other backends.
 
