@@ -169,6 +169,18 @@ class PacingTest {
     assertThat(reads).allMatch(read -> read.content.equals("v0"));
   }
 
+  @Test
+  void aDrainedQueueIsNotFloodedWithAllThatWasHeldBack() {
+    limit(0.1f);
+    server.fetchReplies.delay(30 * MS, 0);
+    IntStream.range(0, 200).forEach(i -> server.send(origin, "k" + i));
+    time.pass(70 * MS);
+    assertThat(server.fetches).isBetween(2, 15);
+
+    time.pass(400 * MS);
+    assertThat(server.fetches).isEqualTo(200);
+  }
+
   private static boolean isQuick(Read read) {
     return read.content.equals("v0") && read.tookNanos < FETCH_NANOS + 5 * MS;
   }

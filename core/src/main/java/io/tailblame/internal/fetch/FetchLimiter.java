@@ -44,7 +44,7 @@ final class FetchLimiter {
   private static final double PROMPT = 0.01;
 
   /** Nor is a mean wait of this part worth failing a lookup for, whatever the goal. */
-  static final double BRIEF = 0.1;
+  private static final double BRIEF = 0.1;
 
   private final Clock clock;
   private volatile boolean on;
@@ -54,6 +54,13 @@ final class FetchLimiter {
   private long lapsesNanos;
   private double slack;
   private long settledNanos;
+  private int settledInFlight;
+
+  /**
+   * The fetches that may be in flight past the budget, while waits are {@link #BRIEF}. It doubles
+   * each round trip. Lifting the limit at once would flood a backend whose queue had just drained.
+   */
+  private int briefWindow;
 
   /** The recent time that a fetch takes, or 0 until one sent under this budget is answered. */
   private double latencyNanos;
@@ -92,11 +99,13 @@ final class FetchLimiter {
       latencyNanos += news * (Math.max(1, tookNanos) - latencyNanos);
     }
     boolean brief = (on && latencyNanos > 0 ? latencyNanos : tookNanos) < BRIEF * deadlineNanos;
-    prompt = brief || tookNanos < PROMPT * deadlineNanos;
+    briefWindow = brief ? Math.min(briefWindow + 1, 2 * settledInFlight + 1) : 0;
+    prompt = tookNanos < PROMPT * deadlineNanos;
   }
 
   /** Accounts for the time since the last call, all through which this many were in flight. */
   void settle(int inFlight) {
+    settledInFlight = inFlight;
     if (on) {
       long nowNanos = clock.nanos();
       double turnNanos =
@@ -123,7 +132,10 @@ final class FetchLimiter {
   }
 
   private boolean hasRoom(double part, int inFlight) {
-    return !on || prompt || budget + slack - inFlight > part * fullSlack();
+    return !on
+        || prompt
+        || inFlight < briefWindow
+        || budget + slack - inFlight > part * fullSlack();
   }
 
   private double fullSlack() {
