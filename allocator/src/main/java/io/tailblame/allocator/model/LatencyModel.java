@@ -45,6 +45,9 @@ public final class LatencyModel implements Inheritable {
   /** The 90th percentile of a normal distribution. */
   private static final double Z90 = 1.2816;
 
+  /** Latencies are counted in buckets, so none can be seen to spread less. */
+  private static final double LEAST_SPREAD = 0.1;
+
   private final Support support = new Support();
 
   private double usualNanos;
@@ -116,6 +119,15 @@ public final class LatencyModel implements Inheritable {
     return queueing;
   }
 
+  /** Returns the spread of these latencies over its usual one. A queue or a delay lowers it. */
+  public double relativeSpread(Latencies fetches) {
+    return spread(fetches) / Math.max(LEAST_SPREAD, usualSpread);
+  }
+
+  private static double spread(Latencies fetches) {
+    return Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
+  }
+
   /** Returns the most fetches a second that it is known to manage when well. */
   public double provenPerSecond() {
     return provenPerSecond;
@@ -131,14 +143,14 @@ public final class LatencyModel implements Inheritable {
     if (usualNanos == 0) {
       return 0;
     }
-    double z = Math.log(nanos / usualNanos) * 2 * Z90 / Math.max(0.1, usualSpread);
+    double z = Math.log(nanos / usualNanos) * 2 * Z90 / Math.max(LEAST_SPREAD, usualSpread);
     return 1 / (1 + Math.exp(1.5976 * z + 0.070566 * z * z * z));
   }
 
   private void judge(Latencies fetches, boolean wholeFleet) {
     double count = fetches.perSecond();
     double median = fetches.quantileNanos(0.5);
-    double spread = Math.log(fetches.quantileNanos(0.9) / fetches.quantileNanos(0.1));
+    double spread = spread(fetches);
     double calm = CALM * Math.exp(usualSpread / Math.sqrt(count));
     reviewUsual(count, median, spread, calm);
     double stretch = median / usualNanos;

@@ -16,76 +16,75 @@ import io.tailblame.internal.stats.Counter;
  *
  * <p>Holding fetches back from a backend that is merely slow would only fail them, and one round of
  * latencies cannot tell a flat delay from a queue. But a delay comes in one step, while a queue
- * builds. So a budget starts when latencies are bunched, late and still rising, or when many misses
- * are failing already. It never goes below what the backend has had in flight with no queue. And if
- * a cut leaves the latency as it was, or answers are late with nothing left to cut, that latency is
- * taken as the backend's own, and the budget grows until it rises.
+ * builds. So a budget starts when latencies are bunched and still rising, or when many misses are
+ * failing already. Two signs show that there is no queue to cut: fewer fetches are in flight than
+ * the backend is known to have workers for, or a cut has cost throughput. Such a cut is undone, and
+ * the latency is taken as the backend's own.
  */
 final class FetchBudgetController {
   /** It starts when this part of the misses fail twice in a row, and most answers are late. */
   private static final double LOSING = 0.25;
 
-  private static final double MOST = 0.5;
-
-  /** It also starts when a queue has raised the median by this factor, and made this part late. */
+  /** It also starts when a queue has raised the median by this factor within one spell. */
   private static final double BUILT = 1.25;
-
-  private static final double BUILT_LATE = 0.15;
 
   /** A median this many times the usual one begins a spell. */
   private static final double RAISED = 2;
 
-  /** The part that may miss the goal. More may when many are held back, to keep workers busy. */
-  private static final double LATE = 0.03;
+  /** The part of the fetches sent that may miss the goal. */
+  private static final double LATE = 0.04;
 
-  private static final double LATE_PER_HELD = 0.12;
-  private static final double LATE_IF_ALL_HELD = 0.3;
+  /** A cut is vain if throughput falls by this part, and by more than its noise. */
+  private static final double LOST_THROUGHPUT = 0.15;
 
-  /** With this much room and most fetches quick, cuts are just following a slowdown. */
-  private static final double NEAR = 0.85;
+  private static final double NOISE_DEVIATIONS = 1.5;
+
+  /** Latencies with under this part of their usual spread look like a flat delay. */
+  private static final double FLAT_SPREAD = 0.3;
+
+  /** Latencies and loads within this factor of each other count as the same. */
+  private static final double MARGIN = 1.2;
+
+  /** Undoing a vain cut must raise throughput by this factor before it does latency. */
+  private static final double RISEN = 1.1;
 
   /** Each step covers this part of the way, since its effect takes two to be seen. */
   private static final double GAIN = 0.5;
 
   private static final double DEEPEST_CUT = 0.6;
-  private static final double STEEPEST_RISE = 2;
 
   /** With room for this many times the latency, the spell is over. */
   private static final double RECOVERED = 4;
-
-  /** A cut to this part of the fetches in flight is vain, unless latency falls to the next. */
-  private static final double TELLING_CUT = 0.7;
-
-  private static final double TELLING_FALL = 0.8;
-
-  /** Latency within this factor of what was taken as innate has risen with the budget. */
-  private static final double RISEN = 1.05;
-
-  /** This many failures for each answer are a queue that overflows. */
-  private static final double DROPPING = 0.2;
 
   /** Servers let a budget lapse unless it is renewed, so it always changes by this factor. */
   private static final double NUDGE = 1.01;
 
   private static final double IDLE_SECONDS = 2.5;
-  private static final double SETTLING_SECONDS = 3;
   private static final double FEWEST_FETCHES = 4;
 
   /** Older reports would make it swing. */
   private static final double OLDEST_SECONDS = 3;
 
   /**
-   * The fleet's fetches in one observation.
+   * The fleet's answered fetches in one observation.
    *
-   * @param inFlight the mean, of those that were answered
+   * @param heldPart the part of all wanted fetches that a budget held back
    * @param failedPerAnswer the fetches that failed for each that was answered
    */
-  private record Load(double meanNanos, double inFlight, double heldPart, double failedPerAnswer) {
-    static Load of(BackendObservation backend) {
+  private record Load(double perSecond, double meanNanos, double heldPart, double failedPerAnswer) {
+    static final Load NONE = new Load(0, 0, 0, 0);
+
+    static Load of(BackendObservation backend, boolean paced) {
       double answered = backend.fetchLatency().perSecond();
-      double inFlight = (backend.perSecond(Counter.FETCH_MICROS) + 1) / 1e6;
-      double failed = backend.perSecond(Counter.FETCH_FAILURES);
-      return new Load(1e9 * inFlight / answered, inFlight, backend.heldPart(), failed / answered);
+      return new Load(
+          answered,
+          1000 * (backend.perSecond(Counter.FETCH_MICROS) + 1) / answered,
+          paced ? backend.heldPart() : 0,
+          backend.perSecond(Counter.FETCH_FAILURES) / answered);
+    }
+
+    double inFlight() {
+      return perSecond * meanNanos / 1e9;
     }
 
     boolean isFailing() {
@@ -96,17 +95,22 @@ final class FetchBudgetController {
   private final LatencyModel speed = new LatencyModel();
   private final double goalNanos;
   private boolean losing;
-  private double pacedSeconds;
   private double idleSeconds;
 
   /** The lowest median of the present spell, or infinity if there is none. */
   private double spellNanos = Double.POSITIVE_INFINITY;
 
-  /** The load before the present run of cuts. */
-  private Load uncut = new Load(0, 0, 0, 0);
+  /** The round with the most throughput in the present run of cuts. */
+  private Load uncut = Load.NONE;
+
+  /** The rounds in a row in which cuts have cost throughput. */
+  private int vainRounds;
+
+  /** The round that last showed a cut to be vain. */
+  private Load vain = Load.NONE;
 
   /** A mean latency that cuts have failed to lower, with a margin; or 0. */
-  private double innateNanos;
+  private double ownNanos;
 
   FetchBudgetController(double goalNanos) {
     this.goalNanos = goalNanos;
@@ -115,46 +119,45 @@ final class FetchBudgetController {
   /** Takes the budget in force and returns the next. A budget of 0 is no limit. */
   double next(double budget, BackendObservation backend, Observation fleet) {
     speed.learn(backend, fleet.seconds(), fleet.isMostlyHeard(), budget > 0);
-    pacedSeconds = budget > 0 ? pacedSeconds + fleet.seconds() : 0;
     idleSeconds = budget > 0 ? idleSeconds + fleet.seconds() : 0;
     boolean wasLosing = losing;
-    losing =
-        backend.perSecond(Counter.FAILED_LOOKUPS) > LOSING * backend.perSecond(Counter.FETCHES);
+    double sent = backend.perSecond(Counter.FETCHES);
+    losing = backend.perSecond(Counter.FAILED_LOOKUPS) > LOSING * sent;
     Latencies fetches = backend.fetchLatency();
+    double heardSeconds = fleet.seconds() * fleet.coverage();
     if (fleet.ageSeconds() > OLDEST_SECONDS) {
       return 0;
     }
-    if (fetches.perSecond() * fleet.seconds() * fleet.coverage() < FEWEST_FETCHES) {
-      return idleSeconds > IDLE_SECONDS ? 0 : budget / TELLING_FALL;
+    if (fetches.perSecond() * heardSeconds < FEWEST_FETCHES) {
+      return idleSeconds > IDLE_SECONDS ? 0 : budget * MARGIN;
     }
-    Load load = Load.of(backend);
-    reviewInnate(load);
-    double room = room(fetches, load, budget > 0 ? load.heldPart : 0);
-    double each = load.inFlight / fleet.serversKnown();
-    boolean late = fetches.perSecondOver(goalNanos) > MOST * fetches.perSecond();
+    Load load = Load.of(backend, budget > 0);
+    double goalRoom = goalNanos / fetches.quantileNanos(1 - LATE);
+    double room = Math.max(goalRoom, unqueuedRoom(load, goalRoom));
+    double each = load.inFlight() / fleet.serversKnown();
     boolean building = isBuilding(fetches);
-    if (budget == 0) {
+
+    boolean flat = speed.relativeSpread(fetches) < FLAT_SPREAD;
+    countVainRounds(load, goalRoom, heardSeconds);
+    // But for a flat delay, one such round can be a backend that is still slowing down.
+    if (vainRounds >= (flat ? 1 : 2)) {
+      // A flat delay limits no throughput, so all that is wanted may go.
+      double regained = flat ? MARGIN / (1 - load.heldPart) : uncut.perSecond / load.perSecond;
+      ownNanos = MARGIN * load.meanNanos;
+      vain = load;
       uncut = load;
-      boolean queued = late && (speed.isQueueing() || load.isFailing());
-      return (building || (losing && wasLosing && queued)) && room < 1 ? each * room : 0;
+      vainRounds = 0;
+      return Math.max(budget * NUDGE, each * regained);
     }
-    boolean yetToBite =
-        load.isFailing() && each * (1 + load.failedPerAnswer) * TELLING_CUT > budget;
-    if (late && room >= NEAR && load.heldPart > 0 && innateNanos == 0) {
-      innateNanos = load.meanNanos / TELLING_FALL;
+    if (budget > 0) {
+      return steer(budget, load, room, each);
     }
-    if (room >= (late ? 1 : NEAR)
-        || yetToBite
-        || load.meanNanos < TELLING_FALL * uncut.meanNanos
-        || load.inFlight > uncut.inFlight) {
-      uncut = load;
-    } else if (load.inFlight < TELLING_CUT * uncut.inFlight) {
-      double undone = budget * uncut.inFlight / load.inFlight;
-      innateNanos = load.meanNanos / TELLING_FALL;
-      uncut = load;
-      return undone;
-    }
-    return steer(budget, load, room, each);
+    boolean late = fetches.quantileNanos(0.5) > goalNanos;
+    boolean overloaded = losing && wasLosing && late && (speed.isQueueing() || load.isFailing());
+    // Fetches that were sent and never answered may be from a stall that is over.
+    return (building || overloaded) && room < 1
+        ? each * room * Math.max(1, sent / load.perSecond)
+        : 0;
   }
 
   /** Takes a round's latencies, and returns whether a queue has built up over several rounds. */
@@ -162,49 +165,50 @@ final class FetchBudgetController {
     double medianNanos = fetches.quantileNanos(0.5);
     boolean raised = medianNanos > RAISED * speed.usualNanos();
     spellNanos = raised ? Math.min(spellNanos, medianNanos) : Double.POSITIVE_INFINITY;
-    return speed.isQueueing()
-        && medianNanos > BUILT * spellNanos
-        && fetches.perSecondOver(goalNanos) > BUILT_LATE * fetches.perSecond();
+    return speed.isQueueing() && medianNanos > BUILT * spellNanos;
   }
 
-  /** A backend that was still slowing down can make a cut look vain. Undoing it shows the queue. */
-  private void reviewInnate(Load load) {
-    boolean rose = pacedSeconds > 0 && load.meanNanos * RISEN > innateNanos;
-    boolean dropping = load.failedPerAnswer > DROPPING;
-    boolean over = 2 * load.meanNanos < TELLING_FALL * innateNanos;
-    if (rose || dropping || over) {
-      innateNanos = 0;
+  /** Takes a round, and returns the factor by which its load could change with next to no queue. */
+  private double unqueuedRoom(Load load, double goalRoom) {
+    // A backend that was still slowing down can make a cut look vain. Undoing it shows the queue.
+    boolean queued =
+        load.meanNanos > RISEN * vain.meanNanos && load.perSecond < RISEN * vain.perSecond;
+    if (queued || goalRoom > MARGIN || load.failedPerAnswer > LOSING) {
+      ownNanos = 0;
     }
-  }
-
-  /** Returns the factor by which the fetches in flight should change. */
-  private double room(Latencies fetches, Load load, double heldPart) {
-    double late = LATE + LATE_PER_HELD * heldPart + LATE_IF_ALL_HELD * Math.pow(heldPart, 4);
-    double tailNanos = fetches.quantileNanos(1 - late);
     // A usual latency over the goal is likely a queue that has stood since the start.
     double workers =
         speed.usualNanos() > goalNanos ? 0 : speed.provenPerSecond() * speed.usualNanos() / 1e9;
     return Math.max(
-        Math.max(goalNanos / tailNanos, innateNanos / load.meanNanos),
-        (workers + Math.sqrt(workers)) / (load.inFlight * (1 + load.failedPerAnswer)));
+        ownNanos / load.meanNanos,
+        (workers + Math.sqrt(workers)) / (load.inFlight() * (1 + load.failedPerAnswer)));
+  }
+
+  private void countVainRounds(Load load, double goalRoom, double heardSeconds) {
+    // If latency has risen, throughput may have fallen because the backend is slower.
+    boolean cutting =
+        load.heldPart > 0 && goalRoom < 1 && load.meanNanos < MARGIN * uncut.meanNanos;
+    if (!cutting || load.perSecond > uncut.perSecond) {
+      uncut = load;
+    }
+    double noise = NOISE_DEVIATIONS / Math.sqrt(uncut.perSecond * heardSeconds);
+    boolean lost = 1 - load.perSecond / uncut.perSecond > Math.max(LOST_THROUGHPUT, noise);
+    vainRounds = lost && !load.isFailing() ? vainRounds + 1 : 0;
   }
 
   private double steer(double budget, Load load, double room, double each) {
-    boolean binds = load.heldPart > 0 && budget < load.inFlight + 1;
+    boolean binds = load.heldPart > 0 && budget < load.inFlight() + 1;
     boolean cuts = room < 1 && (load.heldPart > 0 || load.isFailing());
     if (binds || cuts) {
       idleSeconds = 0;
     }
-    // A new budget that is far from needed came from the late answers of an outage that is over.
-    boolean needless = pacedSeconds <= SETTLING_SECONDS && room > RECOVERED && load.heldPart == 0;
-    if (needless || idleSeconds > IDLE_SECONDS) {
+    if (idleSeconds > IDLE_SECONDS || (room > RECOVERED && load.heldPart == 0)) {
       return 0;
     }
-    double step = Math.pow(Math.max(DEEPEST_CUT, Math.min(STEEPEST_RISE, room)), GAIN);
+    double step = Math.pow(Math.max(DEEPEST_CUT, room), GAIN);
     if (cuts) {
       return Math.max(budget * step, Math.min(budget / NUDGE, each * room));
     }
-    boolean recovered = room > RECOVERED && pacedSeconds > SETTLING_SECONDS;
-    return budget * (!binds ? NUDGE : recovered ? room / 2 : Math.max(NUDGE, step));
+    return budget * (binds ? Math.max(NUDGE, Math.max(step, room / 2)) : NUDGE);
   }
 }

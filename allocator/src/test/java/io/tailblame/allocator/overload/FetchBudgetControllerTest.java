@@ -74,6 +74,16 @@ class FetchBudgetControllerTest {
   }
 
   @Test
+  void keepsItsWorkersBusyWhenManyFetchesAreLateWithNoQueue() {
+    workers = 200;
+    run(30).serviceSeconds = 0.13;
+    run(15);
+
+    // Its 200 workers can serve 77% of what is wanted, though it has only ever needed 10.
+    assertThat(run(60).heldPart).isBetween(0.22, 0.33);
+  }
+
+  @Test
   void holdsNothingBackOnceItRecoversAndThenLiftsTheBudget() {
     run(30).serviceSeconds = 0.025;
     run(30).serviceSeconds = 0.005;
