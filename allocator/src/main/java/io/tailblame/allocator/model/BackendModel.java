@@ -11,6 +11,7 @@ import java.util.function.DoubleUnaryOperator;
 /** All that {@code TailBlame} has learned about one backend. */
 public final class BackendModel implements Inheritable {
   static final double RECENT_SECONDS = 3;
+  static final double FILL_SECONDS = 30;
   private static final double USUAL_SECONDS = 3600;
 
   /** A queue this early is from empty caches, and says nothing of how backends are sized. */
@@ -58,6 +59,9 @@ public final class BackendModel implements Inheritable {
 
   double foreseenSeconds;
 
+  /** The part of {@link #fillPerSecond} that is fetched, and not passed on by a peer. */
+  private final Average fetchedPerSecond = new Average();
+
   private final Average fetchRatio = new Average();
   private final Average curveRatio = new Average();
 
@@ -75,6 +79,10 @@ public final class BackendModel implements Inheritable {
     lookupsPerSecond.add(rate, heardSeconds, recent);
     usualLookupsPerSecond.add(rate, heardSeconds, Average.kept(heardSeconds, USUAL_SECONDS));
     fillPerSecond.add(fleet.fillPerSecond(backend), heardSeconds, recent);
+    fetchedPerSecond.add(
+        fleet.fillPerSecond(backend) * backend.fetchedPart(),
+        heardSeconds,
+        Average.kept(heardSeconds, FILL_SECONDS));
     growthPerSecond.add(
         (backend.heldBytes() - homeBytes - copyBytes) / seconds, heardSeconds, recent);
     homeBytes = Math.max(0, backend.heldBytes() - backend.copyBytes());
@@ -152,6 +160,11 @@ public final class BackendModel implements Inheritable {
 
   public double hopNanos() {
     return hopNanos.get();
+  }
+
+  /** Returns how long its fetches would take to replace what it holds, up to an hour. */
+  double refillSeconds() {
+    return Math.min(USUAL_SECONDS, homeBytes / (fetchedPerSecond.get() + 1));
   }
 
   /** Puts on record that a guessed ceiling predicts this much queueing. */

@@ -5,7 +5,7 @@ package io.tailblame.allocator.model;
  *
  * @param capacityBytes the mean server's cache
  * @param backends how many share it
- * @param lagSeconds how long a move takes to tell: the caches' turnover, and the age of the reports
+ * @param lagSeconds how long a change takes to be seen and acted on
  * @param slowdowns the mean backend's {@link SpellHistory#history}
  * @param trust how far guesses at unmeasured ceilings have come true, from 0 to 1
  */

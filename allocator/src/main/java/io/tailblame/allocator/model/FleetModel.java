@@ -10,8 +10,6 @@ import java.util.TreeMap;
 
 /** Each backend's model, and what they say of one another. */
 public final class FleetModel {
-  private static final double TURNOVER_MEMORY_SECONDS = 30;
-  private static final double LONGEST_TURNOVER_SECONDS = 3600;
 
   /**
    * Trust is whole if backends queue for a fifth of the time foreseen, since the guesses are wary.
@@ -42,13 +40,12 @@ public final class FleetModel {
     double seconds = observation.seconds() * observation.coverage();
     double filled =
         observation.backends().values().stream().mapToDouble(observation::fillPerSecond).sum();
-    fillPerSecond.add(filled, seconds, Average.kept(seconds, TURNOVER_MEMORY_SECONDS));
+    fillPerSecond.add(filled, seconds, Average.kept(seconds, BackendModel.FILL_SECONDS));
     pagesPerSecond.add(
         observation.pages().perSecond(),
         seconds,
         Average.kept(seconds, BackendModel.RECENT_SECONDS));
-    double turnoverSeconds =
-        Math.min(LONGEST_TURNOVER_SECONDS, observation.capacityBytes() / fillPerSecond.get());
+    double turnoverSeconds = observation.capacityBytes() / fillPerSecond.get();
     observation
         .backends()
         .forEach(
@@ -62,7 +59,7 @@ public final class FleetModel {
         observation.capacityBytes(),
         all.size(),
         pagesPerSecond.get(),
-        turnoverSeconds + observation.ageSeconds() + observation.seconds(),
+        observation.ageSeconds() + observation.seconds(),
         meanSlowdowns(all),
         trust(all));
   }

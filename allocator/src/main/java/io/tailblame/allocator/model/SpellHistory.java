@@ -16,8 +16,8 @@ final class SpellHistory implements Inheritable {
   /** Before any evidence, the level is taken to be raised this much of the time. */
   private static final double PRIOR_PART = 0.03;
 
-  /** The prior weighs as much as this long a history. */
-  private static final double PRIOR_SECONDS = 300;
+  /** The prior weighs as much as this long a history: little, since backends differ so much. */
+  private static final double PRIOR_SECONDS = 100;
 
   /** A spell is counted once it has spent this long at twice the usual level. */
   private static final double COUNTED_SECONDS = 5;

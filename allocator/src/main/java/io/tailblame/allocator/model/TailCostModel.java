@@ -12,8 +12,8 @@ import java.util.List;
  * over the states that the backend may be in while the space lasts: each a slowdown and a rate of
  * lookups. In each state, fetches do harm if they are more than the backend can serve, or if they
  * are just slow. Overload is a breach, but with a fetch budget only the excess makes slow pages.
- * The present state counts for more when the cache turns over quickly, and when the spell has
- * already lasted long.
+ * The present state counts for more when its space refills quickly, and when the spell has already
+ * lasted long.
  *
  * <p>Two terms need no model, and cover what it gets wrong: the backend's present blame, and the
  * mean wait, which settles what nothing else does.
@@ -36,8 +36,8 @@ public final class TailCostModel {
   /** The harm of all pages being slow, on top of the breach itself. */
   private static final double SLOW_PAGE_WEIGHT = 30;
 
-  /** A backend's next slowdowns are as likely to be like the others' as like its own. */
-  private static final double OTHERS_WEIGHT = 0.5;
+  /** The chance that a backend's next slowdowns are like the others' and not like its own. */
+  private static final double OTHERS_WEIGHT = 0.2;
 
   /** The harm of all the blame, with the p99 at the goal. */
   private static final double BLAME_WEIGHT = 0.02;
@@ -70,7 +70,8 @@ public final class TailCostModel {
 
     double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), OTHERS_WEIGHT);
     double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
-    double presence = spellSeconds / (spellSeconds + outlook.lagSeconds());
+    double lagSeconds = model.refillSeconds() + outlook.lagSeconds();
+    double presence = spellSeconds / (spellSeconds + lagSeconds);
     addPresent(presence, slowdowns);
     addFuture(1 - presence, slowdowns);
   }

@@ -62,6 +62,13 @@ public final class BackendObservation {
     return held > 0 ? held / (held + perSecond(Counter.FETCHES)) : 0;
   }
 
+  /** Returns the part of the values that arrive which come from the backend, and not a peer. */
+  public double fetchedPart() {
+    double fetches = perSecond(Counter.FETCHES);
+    double passed = perSecond(Counter.PEER_ASKS) + perSecond(Counter.TAKEN_FROM_PEERS);
+    return fetches > 0 ? fetches / (fetches + passed) : 0;
+  }
+
   /** Returns the capacity that it occupies on the mean server. */
   public double heldBytes() {
     return heldBytes;

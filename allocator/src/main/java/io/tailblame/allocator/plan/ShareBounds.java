@@ -21,8 +21,15 @@ final class ShareBounds {
   /** A donor's fetches may grow by this part each second, and by less as it nears its ceiling. */
   private static final double BEARABLE_GROWTH = 0.05;
 
-  /** A backend that uses less than this part of its ceiling can bear as much as one that does. */
-  private static final double IDLE = 0.1;
+  /** Under this part of the load that it has been seen to serve, a donor is known to be safe. */
+  private static final double SAFE_OF_PROVEN = 0.7;
+
+  /**
+   * Each second its fetches may go this part of the way to that load, and it may lose this much.
+   */
+  private static final double SAFE_APPROACH = 0.3;
+
+  private static final double FASTEST_SAFE_SHRINK = 0.05;
 
   /** Nor does a donor lose more than this each second, in case its curve is wrong. */
   private static final double FASTEST_SHRINK = 0.01;
@@ -273,10 +280,13 @@ final class ShareBounds {
   /** Returns the smallest size that the backend can bear to go to from this one. */
   private double shrunk(double size, double seconds) {
     double before = fetchRatio(size);
-    double used = Math.max(1e-3, used(before));
-    double growth = BEARABLE_GROWTH * Math.max(1, IDLE / used) * Math.max(0.1, 1 - used);
-    double lowest = Math.max(0, size - FASTEST_SHRINK * seconds);
-    return smallestWith(before * (1 + growth * seconds), lowest, size);
+    double load = Math.max(1e-3, model.lookupsPerSecond() * model.speed().slowdown());
+    double safe = SAFE_OF_PROVEN * harm.ceiling().proven() / load;
+    double growth = BEARABLE_GROWTH * Math.max(0.1, 1 - used(before)) * seconds * before;
+    double approach = Math.min(1, SAFE_APPROACH * seconds) * (safe - before);
+    double fastest = approach > growth ? FASTEST_SAFE_SHRINK : FASTEST_SHRINK;
+    double lowest = Math.max(0, size - fastest * seconds);
+    return smallestWith(before + Math.max(growth, approach), lowest, size);
   }
 
   /** Returns about the smallest size in a range that makes no more fetches than {@code ratio}. */

@@ -137,6 +137,18 @@ class TailBlameTest {
   }
 
   @Test
+  void aDonorGivesWayQuicklyWithinALoadThatItHasServed() {
+    ToyFleet.Backend media = fleet.backend("media");
+    media.incurable = 0.9;
+    fleet.run(5);
+    media.incurable = 0.02;
+    double held = fleet.run(60).held("media");
+
+    assertThat(fleet.terms("media").leastMillionths() / 1e6).isLessThan(held - 0.04);
+    assertThat(fleet.terms("ads").leastMillionths() / 1e6).isGreaterThan(fleet.held("ads") - 0.02);
+  }
+
+  @Test
   void grantsANewFloorInFullToABackendThatNeverFillsIt() {
     fleet.backend("ads").incurable = 1;
     fleet.run(120);
