@@ -62,7 +62,7 @@ public final class Redundancy {
     double hitsAFetch = hits / (fetches + PRIOR_FETCHES);
     // It falls only when it is well above the need, so that it does not flap.
     int wanted = Math.max(needed(hitsAFetch), Math.min(homes, needed(2 * hitsAFetch)));
-    homes = Math.max(1, Math.min(wanted, servers / SERVERS_A_HOME));
+    homes = Math.min(wanted, 1 + (servers - 1) / SERVERS_A_HOME);
   }
 
   /** Returns the homes that a backend needs if the pool has this many hits for each fetch. */
