@@ -7,6 +7,7 @@ package io.tailblame.allocator.model;
  * @param backends how many share it
  * @param lagSeconds how long a change takes to be seen and acted on
  * @param slowdowns the mean backend's {@link SpellHistory#history}
+ * @param novelty the chance that the next slow spell is not at a past offender
  * @param trust how far guesses at unmeasured ceilings have come true, from 0 to 1
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
@@ -17,4 +18,5 @@ public record FleetForecast(
     double pagesPerSecond,
     double lagSeconds,
     double[] slowdowns,
+    double novelty,
     double trust) {}

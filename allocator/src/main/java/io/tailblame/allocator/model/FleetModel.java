@@ -61,6 +61,7 @@ public final class FleetModel {
         pagesPerSecond.get(),
         observation.ageSeconds() + observation.seconds(),
         meanSlowdowns(all),
+        novelty(all),
         trust(all));
   }
 
@@ -93,6 +94,20 @@ public final class FleetModel {
       Arrays.setAll(mean, degree -> mean[degree] + history[degree] / all.size());
     }
     return mean;
+  }
+
+  /**
+   * The Good-Turing estimate: the part of all spells that were their backend's only one. The very
+   * first is no evidence, and in its place stands half a spell at even odds.
+   */
+  private static double novelty(List<BackendModel> all) {
+    double spells = 0;
+    double lone = 0;
+    for (BackendModel model : all) {
+      spells += model.slowSpells();
+      lone += Math.max(0, Math.min(model.slowSpells(), 2 - model.slowSpells()));
+    }
+    return (Math.max(0, lone - 1) + 0.25) / (Math.max(0, spells - 1) + 0.5);
   }
 
   private static double trust(List<BackendModel> all) {

@@ -36,9 +36,6 @@ public final class TailCostModel {
   /** The harm of all pages being slow, on top of the breach itself. */
   private static final double SLOW_PAGE_WEIGHT = 30;
 
-  /** The chance that a backend's next slowdowns are like the others' and not like its own. */
-  private static final double OTHERS_WEIGHT = 0.2;
-
   /** The harm of all the blame, with the p99 at the goal. */
   private static final double BLAME_WEIGHT = 0.02;
 
@@ -68,7 +65,7 @@ public final class TailCostModel {
         BLAME_WEIGHT * model.urgentBlame.get() / presentRatio
             + ofWaits(model.speed.usualNanos() * model.speed.slowdown());
 
-    double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), OTHERS_WEIGHT);
+    double[] slowdowns = model.slowdowns.forecast(outlook.slowdowns(), outlook.novelty());
     double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
     double lagSeconds = model.refillSeconds() + outlook.lagSeconds();
     double presence = spellSeconds / (spellSeconds + lagSeconds);

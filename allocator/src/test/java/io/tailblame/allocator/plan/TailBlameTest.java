@@ -111,6 +111,24 @@ class TailBlameTest {
   }
 
   @Test
+  void favoursPastOffendersLessWhileEachSpellComesFromANewBackend() {
+    ToyFleet repeating = afterSpellsAt("ads", "ads", "media", "media");
+    ToyFleet wandering = afterSpellsAt("ads", "media", "reviews");
+
+    assertThat(repeating.part("ads")).isGreaterThan(2 * repeating.part("stock"));
+    assertThat(wandering.part("ads")).isLessThan(1.5 * wandering.part("stock"));
+  }
+
+  private static ToyFleet afterSpellsAt(String... names) {
+    ToyFleet fleet = fleet(SETTINGS);
+    for (String name : names) {
+      fleet.run(40).backend(name).slowdown = 5;
+      fleet.run(40).backend(name).slowdown = 1;
+    }
+    return fleet.run(120);
+  }
+
+  @Test
   void rescuesABackendThatQueuesAndKeepsItUnderItsCeiling() {
     ToyFleet.Backend reviews = fleet.run(60).backend("reviews");
     reviews.ceilingPerSecond = 0.8 * reviews.fetchesPerSecond;
