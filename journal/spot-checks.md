@@ -71,6 +71,9 @@ a feed that broke later would never be caught: omitting changes is just what kee
 
 Checks first waited for an idle backend, like refetches. A 300 ms backend is never idle, and was never checked.
 
+A backend that answers in twice its usual time gets one check in 10 s. For a loader that takes 2 ms, a cold thread is enough for that. In 24 runs of a cache whose every
+entry was stale, 7 had not caught the feed after 40 s. Checks that follow up a difference now go on while answers take under a tenth of the deadline: all 24 caught it in 10 to 16 s.
+
 ## False alarms
 
 `bench scenarios/chaos.yaml --chaos`, seeds 1 to 6 with the pool on and off, counted by a patch: 948 faults, 51 million reads, 7,738 checks and

@@ -166,7 +166,7 @@ public final class Fetcher {
     limiter.lapseIfDue(nowNanos);
     drainQueue(dispatch);
     if (limits.refresh() && !limiter.isOn() && !freshness.hasLostEntries()) {
-      refetch(refetcher.takeSpotCheck(nowNanos), dispatch);
+      refetch(refetcher.takeSpotCheck(limits.deadlineNanos(), nowNanos), dispatch);
     }
     refetchIfIdle(dispatch);
   }

@@ -29,10 +29,9 @@ public final class SpotChecks {
 
   private static final double MAX_SAVED = 2;
 
-  // A cache that always hits makes no fetches, and earns nothing. Its cell checks anyway, after 30
-  // s
-  // of use. A fault of set-up is there from the start, so a young cache checks sooner, after an
-  // eighth of its age: once, and then while that keeps its checks within 1% of its fetches.
+  // A cache that always hits makes no fetches, and earns nothing. Its cell checks anyway, after
+  // 30 s of use. A fault of set-up is there from the start, so a young cache checks sooner, after
+  // an eighth of its age: once, and then while that keeps its checks within 1% of its fetches.
   private static final int AGE_DIVISOR = 8;
   private static final int LEAST_TICKS_APART = 20;
   private static final int MOST_TICKS_APART = 120;
@@ -142,6 +141,12 @@ public final class SpotChecks {
     checks++;
     recorder.count(Counter.SPOT_CHECKS);
     return key;
+  }
+
+  /** Returns whether the next check comes of a difference that the feed did not explain. */
+  public synchronized boolean isFollowingUp() {
+    Suspect next = due == null ? null : suspect(due);
+    return judge.isSuspicious() || (next != null && next.awaitsSecondFetch());
   }
 
   boolean hasSuspects() {

@@ -106,13 +106,21 @@ public final class Refetcher implements EntryListener {
     if (!mayBeWaiting || health.isFailing()) {
       return null;
     }
-    boolean brief = health.recentNanos() < BRIEF * deadlineNanos;
-    return brief && health.isSlow(clock.nanos()) ? null : takeOldest(isHome);
+    return isBrief(deadlineNanos) && health.isSlow(clock.nanos()) ? null : takeOldest(isHome);
   }
 
-  /** Returns a key to fetch for a spot check, or null if none is due or the backend is unwell. */
-  public @Nullable Key takeSpotCheck(long nowNanos) {
-    return health.isFailing() || health.isSlow(nowNanos) ? null : checks.take(nowNanos);
+  /**
+   * Returns a key to fetch for a spot check, or null if none is due or the backend is unwell. Noise
+   * can double a quick backend's latency, so while its answers are brief it still gets the checks
+   * that follow up a difference.
+   */
+  public @Nullable Key takeSpotCheck(long deadlineNanos, long nowNanos) {
+    boolean spared = health.isSlow(nowNanos) && !(isBrief(deadlineNanos) && checks.isFollowingUp());
+    return health.isFailing() || spared ? null : checks.take(nowNanos);
+  }
+
+  private boolean isBrief(long deadlineNanos) {
+    return health.recentNanos() < BRIEF * deadlineNanos;
   }
 
   private synchronized @Nullable Key takeOldest(Predicate<Key> isHome) {
