@@ -20,6 +20,9 @@ import java.util.concurrent.atomic.LongAdder;
  * replayed to the present without naming its key. Every other entry is stamped as never renewable,
  * and so is one with a time to live, since the downtime is not measured.
  *
+ * <p>The samples behind its miss curves go with them. They remember keys that were evicted too, and
+ * without those every backend would seem to have all the space that it can use.
+ *
  * <p>Nothing is kept of a source that names no dataset, such as an app's loader with no version:
  * the next process may be a deploy that changes what it gives.
  */
@@ -28,7 +31,7 @@ public final class KeptEntries {
       Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
-  /** A hash of the dataset, the feed's epoch and offset, and the count of good entries. */
+  /** A hash of the dataset, the feed's epoch and offset, and the count of good entries. Samples follow. */
   private static final int NOTE_BYTES = 4 * Long.BYTES;
 
   /** A feed that takes longer than this to replay is not waited for. */
@@ -37,6 +40,7 @@ public final class KeptEntries {
   private final Partition partition;
   private final Freshness freshness;
   private final String dataset;
+  private final BackendRecorder recorder;
   private final long openedNanos;
   private final boolean resumed;
 
@@ -48,7 +52,7 @@ public final class KeptEntries {
         backend,
         note ->
             hasFeed
-                && note.length == NOTE_BYTES
+                && note.length >= NOTE_BYTES
                 && ByteBuffer.wrap(note).getLong() == hash(dataset));
   }
 
@@ -62,6 +66,7 @@ public final class KeptEntries {
     this.partition = partition;
     this.freshness = freshness;
     this.dataset = dataset;
+    this.recorder = recorder;
     this.openedNanos = nowNanos;
     ByteBuffer note = ByteBuffer.wrap(partition.note());
     resumed = note.hasRemaining();
@@ -69,6 +74,7 @@ public final class KeptEntries {
       note.position(Long.BYTES);
       freshness.resumeAt(new Position(note.getLong(), note.getLong()));
       recorder.add(Counter.REATTACHED, note.getLong());
+      recorder.loadSamples(note);
     }
   }
 
@@ -106,11 +112,13 @@ public final class KeptEntries {
   }
 
   private byte[] note(Position position, long entries) {
-    return ByteBuffer.allocate(NOTE_BYTES)
+    ByteBuffer samples = recorder.saveSamples();
+    return ByteBuffer.allocate(NOTE_BYTES + samples.remaining())
         .putLong(hash(dataset))
         .putLong(position.epoch())
         .putLong(position.offset())
         .putLong(entries)
+        .put(samples)
         .array();
   }
 }

@@ -32,7 +32,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
 
   /** Reads hints, and lines up a pull of those that are not held. */
   static void follow(
-      Peer from, ByteBuffer in, BackendTable backends, PeerClient client, long nowNanos) {
+      Peer from, ByteBuffer in, BackendTable backends, Members members, PeerClient client, long nowNanos) {
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
       PooledBackend backend = backends.get(in.getLong());
@@ -41,6 +41,9 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
       int uses = Math.max(0, in.getShort());
       if (backend == null) {
         continue;
+      }
+      if (members.isTakingOver(key)) {
+        backend.recorder.inherited(key.hash(), sizeBytes, Math.max(1, uses));
       }
       Reading held =
           uses > 0

@@ -56,6 +56,11 @@ final class Members {
     return home == self ? null : home;
   }
 
+  /** Returns whether this server is filling, and will be the key's first home. */
+  boolean isTakingOver(Key key) {
+    return self.phase == Phase.FILLING && receivers.first(key) == self;
+  }
+
   Placement holders() {
     return holders;
   }

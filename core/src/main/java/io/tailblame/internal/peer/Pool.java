@@ -164,7 +164,7 @@ public final class Pool {
       if (kind == MessageKind.TRANSFER) {
         client.form(MessageKind.PULL, peer, nowNanos);
       }
-      Hint.follow(peer, in, backends, client, nowNanos);
+      Hint.follow(peer, in, backends, members, client, nowNanos);
     }
   }
 

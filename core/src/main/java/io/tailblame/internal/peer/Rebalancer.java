@@ -50,7 +50,6 @@ final class Rebalancer {
   private final Map<String, PooledBackend> backends = new HashMap<>();
   private @Nullable Layout reached;
   private @Nullable Pass pass;
-  private Scan inherited = Scan.EMPTY;
   private Map<Peer, Long> lastRuns = Map.of();
   private long settledNanos;
 
@@ -67,14 +66,13 @@ final class Rebalancer {
   }
 
   boolean busy() {
-    return pass != null || !inherited.done();
+    return pass != null;
   }
 
   /** Starts out as a holder, which owes nothing to those that were holders before it. */
   void settle(long nowNanos) {
     members.holders().servers().forEach(holder -> holder.filledRun = holder.run);
     reached = layout();
-    inherited = store.scan(Tier.HOME);
     settledNanos = nowNanos;
   }
 
@@ -126,9 +124,6 @@ final class Rebalancer {
 
   /** Does a fraction of a millisecond's work on the pass. */
   void step(long nowNanos) {
-    for (int i = 0; i < SCANS_A_STEP && !inherited.done(); i++) {
-      inherited.next(ENTRIES_A_SCAN).forEach(this::measure);
-    }
     Pass current = pass;
     Layout before = reached;
     if (current == null || before == null) {
@@ -147,17 +142,6 @@ final class Rebalancer {
     transfers.values().forEach(transfer -> transfer.send(scan.done(), network, frame, nowNanos));
     if (scan.done() && transfers.values().stream().allMatch(Transfer::done)) {
       finish(current.goal(), before);
-    }
-  }
-
-  /**
-   * Puts an entry that this server started with on its miss curve. Otherwise, after a deploy, every
-   * backend would seem to fit in little space, and the allocator would give the rest to copies.
-   */
-  private void measure(Scan.Entry entry) {
-    PooledBackend backend = backends.get(entry.backend());
-    if (backend != null && members.homeOf(entry.key()) == null) {
-      backend.recorder.inherited(entry.key().hash(), entry.sizeBytes(), Math.max(1, entry.uses()));
     }
   }
 

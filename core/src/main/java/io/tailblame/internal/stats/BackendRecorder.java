@@ -1,5 +1,6 @@
 package io.tailblame.internal.stats;
 
+import java.nio.ByteBuffer;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
 import java.util.List;
@@ -67,9 +68,23 @@ public final class BackendRecorder {
     (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
   }
 
-  /** Notes a home entry that was reattached or taken over, and has had this many uses. */
+  /** Notes a home entry that is being taken over from a peer, and has had this many uses. */
   public void inherited(long keyHash, int sizeBytes, int uses) {
     homeKeys.inherited(keyHash, sizeBytes, uses);
+  }
+
+  /** Returns the samples behind its miss curves, for this server's next process. */
+  public ByteBuffer saveSamples() {
+    ByteBuffer out = ByteBuffer.allocate(2 * KeySample.MAX_SAVED_BYTES);
+    homeKeys.save(out);
+    copyKeys.save(out);
+    return out.flip();
+  }
+
+  /** Goes on from saved samples, before the backend's first lookup. */
+  public void loadSamples(ByteBuffer in) {
+    homeKeys.load(in);
+    copyKeys.load(in);
   }
 
   /** Notes that the feed named a key. */

@@ -1,5 +1,6 @@
 package io.tailblame.internal.stats;
 
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
@@ -18,6 +19,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 final class KeySample {
   private static final int SLOTS = 1 << 13;
   private static final int MAX_KEYS = SLOTS * 3 / 4;
+  static final int MAX_SAVED_BYTES = 28 + 13 * MAX_KEYS;
   private static final int STRIPES = 16;
   private static final int MAX_SHIFT = 30;
   private static final float HOT_USES = 64;
@@ -34,7 +36,7 @@ final class KeySample {
   @SuppressWarnings("unused")
   private long before0, before1, before2, before3, before4, before5, before6;
 
-  private final long salt;
+  private long salt;
 
   /** One key in 2^shift is sampled. */
   private long shift;
@@ -89,7 +91,7 @@ final class KeySample {
     }
   }
 
-  /** Learns of a key from its uses before this process began. It counts no use. */
+  /** Learns of a key from its uses at another server. It counts no use. */
   void inherited(long keyHash, int sizeBytes, int uses) {
     long mixed = mix(keyHash);
     if (isSampled(mixed)) {
@@ -140,6 +142,32 @@ final class KeySample {
       shift--;
       rebuild(SLOTS, 1);
     }
+  }
+
+  /** Writes the keys that it follows, in at most {@link #MAX_SAVED_BYTES}. */
+  synchronized void save(ByteBuffer out) {
+    catchUp();
+    out.putLong(salt).putLong(shift).putLong(filledBytes).putInt(keys);
+    for (int slot = 0; slot < table.slots(); slot++) {
+      if (table.tag(slot) != 0) {
+        out.putInt(table.tag(slot)).putFloat(table.uses(slot)).putInt(table.bytes(slot));
+        out.put((byte) (table.isChanged(slot) ? 1 : 0));
+      }
+    }
+  }
+
+  /** Goes on from a saved sample. It must not have been used yet. */
+  synchronized void load(ByteBuffer in) {
+    salt = in.getLong();
+    shift = in.getLong();
+    filledBytes = in.getLong();
+    for (int left = in.getInt(); left > 0; left--) {
+      int tag = in.getInt();
+      table.set(table.slot(tag), tag, in.getFloat(), in.getInt(), in.get() != 0);
+      keys++;
+      makeRoom();
+    }
+    rebuild(table.slots(), 1);
   }
 
   synchronized long capacityMisses() {
