@@ -126,7 +126,7 @@ public final class CacheMemory implements AutoCloseable {
     } else if (CacheDirectory.waitedTooLong(file)) {
       doubt = "it is over an hour old";
     } else if (trailerBytes <= 0
-        || trailerBytes > Math.min(MAX_TRAILER_BYTES, arenaBytes / 32 + (64 << 20))) {
+        || trailerBytes > Math.min(MAX_TRAILER_BYTES, arenaBytes / 32 + (192 << 20))) {
       doubt = "it has another capacity";
     } else {
       try {

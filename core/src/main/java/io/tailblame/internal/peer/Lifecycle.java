@@ -61,7 +61,7 @@ final class Lifecycle {
     Phase phase = members.self.phase;
     if (phase == Phase.SERVING) {
       enter(Phase.LEAVING, backends, nowNanos, dispatch);
-      rebalancer.beginPass();
+      rebalancer.beginHandover();
     } else if (phase != Phase.LEAVING) {
       dispatch.later(() -> handedOver.complete(null));
     }
@@ -101,7 +101,7 @@ final class Lifecycle {
       }
     }
     if (next == Phase.SERVING) {
-      rebalancer.settle(nowNanos);
+      rebalancer.settle(warm, nowNanos);
       dispatch.later(() -> serving.complete(null));
     }
   }

@@ -41,7 +41,14 @@ final class Rebalancer {
     }
   }
 
-  private record Pass(Layout goal, Placement donors, Scan scan, Map<Peer, Transfer> transfers) {}
+  /**
+   * A pass under way.
+   *
+   * @param fillOnly whether it serves only newcomers. In a rolling deploy others are away meanwhile,
+   *     and making their spares again would push out entries that have no other home.
+   */
+  private record Pass(
+      Layout goal, boolean fillOnly, Placement donors, Scan scan, Map<Peer, Transfer> transfers) {}
 
   private final Members members;
   private final Store store;
@@ -69,10 +76,16 @@ final class Rebalancer {
     return pass != null;
   }
 
-  /** Starts out as a holder, which owes nothing to those that were holders before it. */
-  void settle(long nowNanos) {
+  /**
+   * Starts out as a holder, which owes nothing to those that were holders before it. The spares of a
+   * {@code warm} one were made by its last process.
+   */
+  void settle(boolean warm, long nowNanos) {
     members.holders().servers().forEach(holder -> holder.filledRun = holder.run);
     reached = layout();
+    if (warm) {
+      reached.counts().replaceAll((backend, count) -> Redundancy.MAX_HOMES);
+    }
     settledNanos = nowNanos;
   }
 
@@ -89,7 +102,7 @@ final class Rebalancer {
     }
     lastRuns = wanted.runs();
     if (newcomer || nowNanos - settledNanos > REPAIR_DELAY_NANOS) {
-      beginPass();
+      beginPass(newcomer);
     }
   }
 
@@ -102,9 +115,13 @@ final class Rebalancer {
     return peer == members.self || peer.filledRun == peer.run;
   }
 
-  void beginPass() {
+  void beginHandover() {
+    beginPass(false);
+  }
+
+  private void beginPass(boolean fillOnly) {
     Placement donors = members.holders().only(this::isFilled);
-    pass = new Pass(layout(), donors, store.scan(Tier.HOME), new LinkedHashMap<>());
+    pass = new Pass(layout(), fillOnly, donors, store.scan(Tier.HOME), new LinkedHashMap<>());
   }
 
   private Layout layout() {
@@ -141,7 +158,7 @@ final class Rebalancer {
     }
     transfers.values().forEach(transfer -> transfer.send(scan.done(), network, frame, nowNanos));
     if (scan.done() && transfers.values().stream().allMatch(Transfer::done)) {
-      finish(current.goal(), before);
+      finish(current, before);
     }
   }
 
@@ -156,11 +173,14 @@ final class Rebalancer {
     Placement goal =
         members.self.phase == Phase.LEAVING ? members.receivers() : current.goal().homes();
     List<Peer> homes = goal.homes(entry.key(), current.goal().count(backend.name));
-    List<Peer> had = before.homes().homes(entry.key(), before.count(backend.name));
+    List<Peer> had =
+        current.fillOnly()
+            ? homes
+            : before.homes().homes(entry.key(), Math.min(homes.size(), before.count(backend.name)));
     for (int rank = 0; rank < homes.size(); rank++) {
       Peer home = homes.get(rank);
       // A spare may have been evicted, so a key's new first home is told in any case.
-      if (home != members.self && (rank == 0 || !isFilled(home) || !had.contains(home))) {
+      if (home != members.self && (rank == 0 || isEmpty(home) || !had.contains(home))) {
         int uses = rank == 0 ? usesAtFirstHome(entry) : entry.uses() / Spares.DISCOUNT;
         current
             .transfers()
@@ -168,6 +188,11 @@ final class Rebalancer {
             .add(new Hint(backend, entry.key(), entry.sizeBytes(), uses));
       }
     }
+  }
+
+  /** A newcomer that serves at once has come back with its memory, and so with its spares. */
+  private boolean isEmpty(Peer peer) {
+    return !isFilled(peer) && peer.phase == Phase.FILLING;
   }
 
   /** A server that leaves may be back with its memory, so its long tail must displace nothing. */
@@ -180,12 +205,15 @@ final class Rebalancer {
     return new Transfer(to, Math.min(MAX_BATCH_BYTES, WINDOW_BYTES / peers));
   }
 
-  private void finish(Layout goal, Layout before) {
+  private void finish(Pass done, Layout before) {
+    Layout goal = done.goal();
     pass = null;
+    if (!done.fillOnly()) {
     // Spares stay when a count falls, so one that rises again needs no pass.
     Map<String, Integer> counts = new HashMap<>(goal.counts());
     counts.replaceAll((backend, count) -> Math.max(count, before.count(backend)));
     reached = new Layout(goal.homes(), goal.runs(), counts);
+}
     goal.runs()
         .forEach(
             (peer, run) -> {

@@ -13,7 +13,7 @@ import io.tailblame.internal.stats.Counter;
  * is then for the store to judge, by the cost that blame has put on the backend's misses.
  */
 public final class Redundancy {
-  private static final int MAX_HOMES = 4;
+  static final int MAX_HOMES = 4;
 
   /**
    * A spare's server also reads it for its own pages. In a small cell those reads are so many that
