@@ -48,13 +48,13 @@ final class Rehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
   private static final String BACKEND = "rehearsal";
   private static final Address ANY_PORT = Address.loopback(0);
-  private static final int CONNECTIONS = 250;
+  private static final int CONNECTIONS = 500;
 
   /** On a starved machine it is cut short, since a start must end. */
   private static final long MAX_NANOS = MILLISECONDS.toNanos(10_000);
 
   private static final int INFO_ONE_IN = 10;
-  private static final int KEYS_A_PAGE = 8;
+  private static final int KEYS_A_PAGE = 50;
   private static final int KEYS = 4000;
   private static final int UNANSWERED_ONE_IN = 400;
   private static final int SMALL_BYTES = 256 << 10;

@@ -31,6 +31,8 @@ final class CommandLines {
           "-XX:MaxDirectMemorySize=4096g",
           "-XX:+ExitOnOutOfMemoryError",
           "-XX:-UsePerfData",
+          "-XX:FreqInlineSize=100",
+          "-XX:InlineSmallCode=1000",
           "--enable-native-access=ALL-UNNAMED");
   private static final List<String> CONTROLLER = List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx4g");
 
