@@ -48,7 +48,7 @@ final class Rehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
   private static final String BACKEND = "rehearsal";
   private static final Address ANY_PORT = Address.loopback(0);
-  private static final int CONNECTIONS = 500;
+  private static final int CONNECTIONS = 400;
 
   /** On a starved machine it is cut short, since a start must end. */
   private static final long MAX_NANOS = MILLISECONDS.toNanos(10_000);
@@ -56,7 +56,7 @@ final class Rehearsal {
   private static final int INFO_ONE_IN = 10;
   private static final int KEYS_A_PAGE = 50;
   private static final int KEYS = 4000;
-  private static final int UNANSWERED_ONE_IN = 400;
+  private static final int UNANSWERED_ONE_IN = 2000;
   private static final int SMALL_BYTES = 256 << 10;
   private static final int TIMEOUT_MILLIS = 10_000;
 
