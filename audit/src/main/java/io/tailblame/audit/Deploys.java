@@ -9,7 +9,6 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Attachment;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Read;
-import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.Threads.Task;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -43,32 +42,23 @@ final class Deploys {
     var readBack = new ReadBack(fleet, history);
     // A direct Redis feed cannot be replayed.
     List<Backend> replayed = List.of(CATALOG, ACCOUNTS, STOCK, ORDERS);
-    for (Server server : fleet.servers) {
-      Task deploy = () -> deploys.deploy(server, Restart.CLEAN);
-      for (Reread reread : readBack.across("a deploy in place", replayed, deploy)) {
-        // What the others are handed may push out their local copies, but must cost no fetch.
-        boolean restarted = reread.server().equals(server.child().name);
-        (restarted ? history.revivals : history.handovers).add(reread);
-      }
-    }
+    history.revivals.addAll(
+        readBack.across("a deploy in place", replayed, () -> deploys.inTurn(Restart.CLEAN)));
     if (fleet.pool) {
       List<Backend> pooled = List.of(CATALOG, STOCK, ORDERS);
       history.handovers.addAll(
-          readBack.across("every server was replaced", pooled, deploys::replaceAll));
+          readBack.across(
+              "every server was replaced", pooled, () -> deploys.inTurn(Restart.REPLACED)));
     }
     deploys.withDoubtfulFiles();
     deploys.withFeedsLost();
   }
 
-  private void replaceAll() throws Exception {
+  private void inTurn(Restart how) throws Exception {
     for (Server server : fleet.servers) {
-      deploy(server, Restart.REPLACED);
+      restart(server, how, () -> {});
+      server.awaitReady();
     }
-  }
-
-  private void deploy(Server server, Restart how) throws Exception {
-    restart(server, how, () -> {});
-    server.awaitReady();
   }
 
   private void withDoubtfulFiles() throws Exception {

@@ -12,7 +12,7 @@ enum Promise {
   FEEDS_RETURN("after the faults, entries outlive 2 s again"),
   ENTRIES_KEPT("a silent feed, a restarted relay or a deploy empties no cache"),
   REATTACHED("a clean stop's file is used, and no doubtful one is"),
-  HANDED_OVER("restarting or replacing servers in turn costs no hot key a fetch"),
+  HANDED_OVER("replacing every server in turn costs no hot key a fetch"),
   HUB("a large and busy cell sends its requests through a hub"),
   FEED_CAUGHT("a feed that omits changes is soon no longer believed"),
   NO_FALSE_ALARM("no honest feed is said to have omitted a change"),

@@ -44,6 +44,14 @@ final class Account {
 
   /** Returns what its entries' worth is multiplied by, to compare them with another account's. */
   double weight() {
-    return heldBytes > mostBytes ? missCost * UNWANTED : missCost;
+    if (heldBytes <= mostBytes) {
+      return missCost;
+    }
+    // A copy saves a hop whatever its backend, so the coldest of all the excess copies go first.
+    return tier == Tier.COPY ? UNWANTED : missCost * UNWANTED;
+  }
+
+  boolean hasExcessCopies() {
+    return tier == Tier.COPY && heldBytes > mostBytes;
   }
 }

@@ -23,10 +23,14 @@ final class Ledger {
   private static final int NEARLY_PARTS = 128;
 
   private static final float NEAR_TIE = 1.5f;
+
+  /** While all copies take under one part in this many, those past their own part may be spared. */
+  private static final int SPARED_COPY_PARTS = 32;
+
   private static final Share NO_SHARE = new Share(0, 0, false);
 
-  /** A hint, so races on it are harmless: the result of the last search, for homes and copies. */
-  private final double[] lastLeastWorth = new double[2];
+  /** A hint, so races on it are harmless: the result of the last search of each kind. */
+  private final double[] lastLeastWorth = new double[Among.values().length];
 
   private final long capacityBytes;
   private final int segmentShift;
@@ -163,9 +167,10 @@ final class Ledger {
       rival = null;
     } else if (allocation.mode() == Mode.SHARED) {
       boolean entitled = writer.tier == Tier.COPY && excessCopyBytes() < -reserveBytes;
-      rival = entitled ? null : cheapest(writer, writer.tier);
+      rival =
+          entitled ? null : cheapest(writer, writer.tier == Tier.COPY ? Among.COPIES : Among.HOMES);
     } else if (isBorrowing(writer)) {
-      rival = cheapest(writer, null);
+      rival = cheapestBorrower(writer);
     } else {
       rival = nearlyFull ? writer : null;
     }
@@ -181,8 +186,8 @@ final class Ledger {
     Account donor =
         switch (allocation.mode()) {
           case HARD -> writer;
-          case LENDING -> cheapest(writer, null);
-          case SHARED -> cheapest(writer, excessCopyBytes() > 0 ? Tier.COPY : Tier.HOME);
+          case LENDING -> cheapestBorrower(writer);
+          case SHARED -> cheapest(writer, excessCopyBytes() > 0 ? Among.COPIES : Among.HOMES);
         };
     return donor != null ? donor : writer;
   }
@@ -203,12 +208,44 @@ final class Ledger {
   }
 
   /**
-   * Returns an account with a victim of about the least weighted worth, among a tier's or else
-   * among borrowers. Each writer starts the search at itself and settles for a near tie, or all of
-   * them would queue for one partition's lock.
+   * The part for copies follows the recent hops, so it falls in a quiet spell. The hottest copies
+   * must not then give way to the coldest home entries, such as those of a handover.
    */
-  private @Nullable Account cheapest(Account writer, @Nullable Tier tier) {
-    int group = tier == Tier.COPY ? 1 : 0;
+  private @Nullable Account cheapestBorrower(Account writer) {
+    Account first = cheapest(writer, Among.BORROWERS);
+    boolean fewCopies = copyBytes <= capacityBytes / SPARED_COPY_PARTS;
+    if (first == null || writer.tier == Tier.COPY || !fewCopies || !first.hasExcessCopies()) {
+      return first;
+    }
+    Account next = cheapest(writer, Among.BORROWERS_BUT_EXCESS_COPIES);
+    return next != null && first.victimWorth > next.victimWorth ? next : first;
+  }
+
+  /** The accounts that a search looks at. */
+  private enum Among {
+    HOMES,
+    COPIES,
+    BORROWERS,
+    BORROWERS_BUT_EXCESS_COPIES;
+
+    boolean includes(Account account) {
+      return switch (this) {
+        case HOMES -> account.tier == Tier.HOME;
+        case COPIES -> account.tier == Tier.COPY;
+        case BORROWERS -> isBorrowing(account);
+        case BORROWERS_BUT_EXCESS_COPIES -> isBorrowing(account) && !account.hasExcessCopies();
+      };
+    }
+  }
+
+  /**
+   * Returns an account with a victim of about the least weighted worth. Each writer starts the
+   * search at itself and settles for a near tie, or all of them would queue for one partition's
+   * lock.
+   */
+  private @Nullable Account cheapest(Account writer, Among among) {
+    @SuppressWarnings("EnumOrdinal") // It is only an index.
+    int group = among.ordinal();
     double goodEnough = NEAR_TIE * lastLeastWorth[group];
     Account[] all = accounts;
     Account cheapest = null;
@@ -216,7 +253,7 @@ final class Ledger {
     for (int i = 0; i < all.length; i++) {
       Account account = all[(writer.number + i) % all.length];
       double worth = account.victimWorth * account.weight();
-      if (worth < least && isAmong(account, tier)) {
+      if (worth < least && among.includes(account)) {
         if (worth < goodEnough) {
           return account;
         }
@@ -226,9 +263,5 @@ final class Ledger {
     }
     lastLeastWorth[group] = cheapest == null ? 0 : least;
     return cheapest;
-  }
-
-  private static boolean isAmong(Account account, @Nullable Tier tier) {
-    return tier == null ? isBorrowing(account) : account.tier == tier;
   }
 }

@@ -63,6 +63,23 @@ class TermsTest {
   }
 
   @Test
+  void hotCopiesPastTheirPartOutlastColdHomeEntries() {
+    Share noCopies = new Share(Share.WHOLE, 0, true, false, terms(0, 100, 1));
+    store.allocate(new Allocation(Mode.LENDING, Map.of("a", noCopies)));
+    for (int i = 0; i < 500; i++) {
+      a.write(Key.of("copy" + i), Value.standIn(new byte[8], 2000), 0, Tier.COPY);
+    }
+    for (int i = 0; i < 20_000; i++) {
+      a.read(Key.of("copy" + i % 50), sink);
+      a.write(Key.of("home" + i), Value.standIn(new byte[8], 2000), 0, Tier.HOME);
+    }
+
+    assertThat(IntStream.range(0, 50))
+        .allMatch(i -> a.read(Key.of("copy" + i), sink) != Partition.ABSENT);
+    assertThat(store.usage().get("a").copyBytes()).as("the cold ones go").isLessThan(200_000);
+  }
+
+  @Test
   void copiesThatOutlivePoolingCompeteAsHomesDo() {
     allocate(terms(0, 100, 1), terms(0, 100, 1));
     for (int i = 0; i < 100_000; i++) {
