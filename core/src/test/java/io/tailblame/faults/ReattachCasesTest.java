@@ -9,6 +9,8 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.stats.Counts;
+import io.tailblame.internal.stats.Series;
 import io.tailblame.internal.store.ArenaStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -45,6 +47,21 @@ class ReattachCasesTest {
     assertThat(server.engine.isReplaying()).isFalse();
     assertThat(server.read(origin, "same").hit).isTrue();
     assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  void theMissCurveGoesOnFromWhereItWas() {
+    for (int key = 0; key < 10_000; key++) {
+      server.read(origin, "k" + key % 7000);
+    }
+    Counts before = missCurve();
+    restart(() -> {}, settings -> settings);
+    assertThat(before.sum()).isGreaterThan(7000 * 40);
+    assertThat(missCurve()).isEqualTo(before);
+  }
+
+  private Counts missCurve() {
+    return server.engine.measure().backends().get("stock").get(Series.HOME_BYTES);
   }
 
   @Test

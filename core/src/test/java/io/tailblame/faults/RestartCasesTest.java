@@ -8,8 +8,13 @@ import io.tailblame.data.Key;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.BackendMeasurements;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.Counts;
+import io.tailblame.internal.stats.Series;
+import io.tailblame.internal.store.ArenaStore;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -121,11 +126,49 @@ class RestartCasesTest {
     start("a", "b", "c", "d", "e", "f");
     readAll("a");
     time.pass(25 * SECOND);
-    long entries =
-        Stream.of("b", "c", "d", "e", "f")
-            .mapToLong(name -> cell.servers.get(name).engine.store().usage().get("stock").entries())
-            .sum();
-    assertThat(entries).isBetween(KEYS * 8L / 10, KEYS * 9L / 10);
+    assertThat(homeEntriesOf("b", "c", "d", "e", "f")).isBetween(KEYS * 8L / 10, KEYS * 9L / 10);
+  }
+
+  @Test
+  void aNewServersMissCurveHasTheKeysThatItTookOver() {
+    start("a", "b", "c");
+    readAll("a");
+    Server joiner = start("d");
+    time.pass(SECOND);
+    Counts curve = joiner.engine.measure().backends().get("stock").get(Series.HOME_BYTES);
+    assertThat(curve.sum()).isGreaterThan(KEYS / 5 * 48);
+  }
+
+  @Test
+  void aDeployInPlaceMakesNoMoreSpares() {
+    start("a", "b", "c", "d", "e", "f", "g", "h", "i");
+    List.of("a", "b", "c", "d", "e", "f").forEach(this::readAll);
+    time.pass(25 * SECOND);
+    List<String> away = List.of("a", "b");
+    long before = homeEntriesOf("g", "h", "i");
+
+    Map<String, ArenaStore> kept = new HashMap<>();
+    for (String name : away) {
+      cell.servers.get(name).pool.handOver();
+      time.pass(SECOND);
+      kept.put(name, cell.servers.remove(name).stop());
+      cell.join();
+    }
+    for (String name : away) {
+      cell.start(name, 1, kept.get(name), settings -> settings);
+      cell.join();
+      time.pass(2 * SECOND);
+    }
+    time.pass(25 * SECOND);
+
+    assertThat(homeEntriesOf("g", "h", "i")).isBetween(before, before * 102 / 100);
+  }
+
+  /** Takes servers that have had no pages, and so hold no copies. */
+  private long homeEntriesOf(String... names) {
+    return Stream.of(names)
+        .mapToLong(name -> cell.servers.get(name).engine.store().usage().get("stock").entries())
+        .sum();
   }
 
   @Test

@@ -31,7 +31,10 @@ public final class KeptEntries {
       Lease.stamp(Lease.NO_EVIDENCE + MILLISECONDS.toNanos(1), Lease.FOREVER);
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
-  /** A hash of the dataset, the feed's epoch and offset, and the count of good entries. Samples follow. */
+  /**
+   * A hash of the dataset, the feed's epoch and offset, and the count of good entries. Samples
+   * follow.
+   */
   private static final int NOTE_BYTES = 4 * Long.BYTES;
 
   /** A feed that takes longer than this to replay is not waited for. */

@@ -32,7 +32,12 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
 
   /** Reads hints, and lines up a pull of those that are not held. */
   static void follow(
-      Peer from, ByteBuffer in, BackendTable backends, Members members, PeerClient client, long nowNanos) {
+      Peer from,
+      ByteBuffer in,
+      BackendTable backends,
+      Members members,
+      PeerClient client,
+      long nowNanos) {
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
       PooledBackend backend = backends.get(in.getLong());

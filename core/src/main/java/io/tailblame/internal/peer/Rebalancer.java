@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.store.Scan;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
@@ -44,8 +45,8 @@ final class Rebalancer {
   /**
    * A pass under way.
    *
-   * @param fillOnly whether it serves only newcomers. In a rolling deploy others are away meanwhile,
-   *     and making their spares again would push out entries that have no other home.
+   * @param fillOnly whether it serves only newcomers. In a rolling deploy others are away
+   *     meanwhile, and making their spares again would push out entries that have no other home.
    */
   private record Pass(
       Layout goal, boolean fillOnly, Placement donors, Scan scan, Map<Peer, Transfer> transfers) {}
@@ -77,8 +78,8 @@ final class Rebalancer {
   }
 
   /**
-   * Starts out as a holder, which owes nothing to those that were holders before it. The spares of a
-   * {@code warm} one were made by its last process.
+   * Starts out as a holder, which owes nothing to those that were holders before it. The spares of
+   * a {@code warm} one were made by its last process.
    */
   void settle(boolean warm, long nowNanos) {
     members.holders().servers().forEach(holder -> holder.filledRun = holder.run);
@@ -169,10 +170,7 @@ final class Rebalancer {
         || current.donors().first(entry.key()) != members.self) {
       return;
     }
-    // A server that leaves must heed those who leave after it.
-    Placement goal =
-        members.self.phase == Phase.LEAVING ? members.receivers() : current.goal().homes();
-    List<Peer> homes = goal.homes(entry.key(), current.goal().count(backend.name));
+    List<Peer> homes = homesToSupply(entry.key(), backend, current);
     List<Peer> had =
         current.fillOnly()
             ? homes
@@ -188,6 +186,16 @@ final class Rebalancer {
             .add(new Hint(backend, entry.key(), entry.sizeBytes(), uses));
       }
     }
+  }
+
+  /**
+   * A server that leaves must heed those who leave after it. It makes no spares, since it may be
+   * back in seconds, and if it is not then the others make them.
+   */
+  private List<Peer> homesToSupply(Key key, PooledBackend backend, Pass current) {
+    return members.self.phase == Phase.LEAVING
+        ? members.receivers().homes(key, 1)
+        : current.goal().homes().homes(key, current.goal().count(backend.name));
   }
 
   /** A newcomer that serves at once has come back with its memory, and so with its spares. */
@@ -209,11 +217,11 @@ final class Rebalancer {
     Layout goal = done.goal();
     pass = null;
     if (!done.fillOnly()) {
-    // Spares stay when a count falls, so one that rises again needs no pass.
-    Map<String, Integer> counts = new HashMap<>(goal.counts());
-    counts.replaceAll((backend, count) -> Math.max(count, before.count(backend)));
-    reached = new Layout(goal.homes(), goal.runs(), counts);
-}
+      // Spares stay when a count falls, so one that rises again needs no pass.
+      Map<String, Integer> counts = new HashMap<>(goal.counts());
+      counts.replaceAll((backend, count) -> Math.max(count, before.count(backend)));
+      reached = new Layout(goal.homes(), goal.runs(), counts);
+    }
     goal.runs()
         .forEach(
             (peer, run) -> {

@@ -1,8 +1,8 @@
 package io.tailblame.internal.stats;
 
-import java.nio.ByteBuffer;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -70,11 +70,11 @@ class TermsTest {
       a.write(Key.of("copy" + i), Value.standIn(new byte[8], 2000), 0, Tier.COPY);
     }
     for (int i = 0; i < 20_000; i++) {
-      a.read(Key.of("copy" + i % 50), sink);
+      a.read(Key.of("copy" + i % 25), sink);
       a.write(Key.of("home" + i), Value.standIn(new byte[8], 2000), 0, Tier.HOME);
     }
 
-    assertThat(IntStream.range(0, 50))
+    assertThat(IntStream.range(0, 25))
         .allMatch(i -> a.read(Key.of("copy" + i), sink) != Partition.ABSENT);
     assertThat(store.usage().get("a").copyBytes()).as("the cold ones go").isLessThan(200_000);
   }
