@@ -103,7 +103,7 @@ final class FetchBudgetController {
   /** The round with the most throughput in the present run of cuts. */
   private Load uncut = Load.NONE;
 
-  /** The rounds in a row in which cuts have cost throughput. */
+  /** The rounds in a row in which cuts have been vain. */
   private int vainRounds;
 
   /** The round that last showed a cut to be vain. */
@@ -138,7 +138,7 @@ final class FetchBudgetController {
     boolean building = isBuilding(fetches);
 
     boolean flat = speed.relativeSpread(fetches) < FLAT_SPREAD;
-    countVainRounds(load, goalRoom, heardSeconds);
+    countVainRounds(load, goalRoom, room, heardSeconds);
     // But for a flat delay, one such round can be a backend that is still slowing down.
     if (vainRounds >= (flat ? 1 : 2)) {
       // A flat delay limits no throughput, so all that is wanted may go.
@@ -184,7 +184,8 @@ final class FetchBudgetController {
         (workers + Math.sqrt(workers)) / (load.inFlight() * (1 + load.failedPerAnswer)));
   }
 
-  private void countVainRounds(Load load, double goalRoom, double heardSeconds) {
+  /** A round is vain if cuts have cost throughput, or answers are late with nothing left to cut. */
+  private void countVainRounds(Load load, double goalRoom, double room, double heardSeconds) {
     // If latency has risen, throughput may have fallen because the backend is slower.
     boolean cutting =
         load.heldPart > 0 && goalRoom < 1 && load.meanNanos < MARGIN * uncut.meanNanos;
@@ -193,7 +194,8 @@ final class FetchBudgetController {
     }
     double noise = NOISE_DEVIATIONS / Math.sqrt(uncut.perSecond * heardSeconds);
     boolean lost = 1 - load.perSecond / uncut.perSecond > Math.max(LOST_THROUGHPUT, noise);
-    vainRounds = lost && !load.isFailing() ? vainRounds + 1 : 0;
+    boolean spent = cutting && ownNanos == 0 && MARGIN * goalRoom < 1 && RISEN * room > 1;
+    vainRounds = (lost || spent) && !load.isFailing() ? vainRounds + 1 : 0;
   }
 
   private double steer(double budget, Load load, double room, double each) {

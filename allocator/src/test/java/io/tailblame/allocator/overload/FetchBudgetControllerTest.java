@@ -158,6 +158,18 @@ class FetchBudgetControllerTest {
     assertThat(run(40).run(10).heldPart).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.03, 0.06, 0.09, 0.105, 0.12})
+  void aBudgetDoesNotOutlastItsOverloadWhenADelayFollows(double slowedSeconds) {
+    serviceSeconds = 0.0199;
+    run(30).serviceSeconds = slowedSeconds;
+    assertThat(run(30).heldPart).isPositive();
+    serviceSeconds = 0.005;
+    networkSeconds = 0.3;
+
+    assertThat(run(8).run(30).heldPart).isZero();
+  }
+
   @Test
   void aBudgetFromAnOutageEndsWithTheFirstGoodRound() {
     run(30).networkSeconds = 2;
