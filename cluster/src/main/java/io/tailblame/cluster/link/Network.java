@@ -53,6 +53,7 @@ public final class Network implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final EventLoopGroup upkeep;
+  private final Ticker ticker;
   private final Security security;
   private final Dns dns;
   private final AtomicReference<Identity> identity = new AtomicReference<>(Identity.UNKNOWN);
@@ -78,6 +79,7 @@ public final class Network implements AutoCloseable {
     this.dns = dns;
     this.loops = newLoops("tailblame-io", threads);
     this.upkeep = newLoops("tailblame-upkeep", 1);
+    this.ticker = new Ticker((EventLoop) loops.iterator().next());
   }
 
   /** Netty 4.1, which Spring Boot 3 brings, has no other way to make them. */
@@ -99,7 +101,12 @@ public final class Network implements AutoCloseable {
 
   /** Returns the one of {@link #loops()} that peers' links share, so that they can share writes. */
   public EventLoop firstLoop() {
-    return (EventLoop) loops.iterator().next();
+    return ticker.loop();
+  }
+
+  /** Returns what lets {@link #firstLoop()} work in ticks. */
+  public Ticker ticker() {
+    return ticker;
   }
 
   /** Returns the event loops, so that a process can run its other sockets on the same threads. */

@@ -61,7 +61,7 @@ public final class Cell implements AutoCloseable {
     EventLoop loop = network.firstLoop();
     this.self = self;
     this.engine = engine;
-    this.router = new Router(self, loop, Clock.SYSTEM);
+    this.router = new Router(self, network.ticker(), Clock.SYSTEM);
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
@@ -227,7 +227,8 @@ public final class Cell implements AutoCloseable {
           }
         }
         case Records.PROBE -> router.probed(link, number);
-        case Records.ECHO -> router.echoed(link, number);
+        case Records.ECHO, Records.FULL_ECHO ->
+            router.echoed(link, number, kind == Records.FULL_ECHO);
         case Records.HELLO ->
             membership.discover(
                 link.peer.name, Wire.readAddress(frame.slice(frame.readerIndex(), length)));

@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * needs. The last candidate is only a yardstick: those who would use it go direct.
  */
 final class HubChoice {
-  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+  static final long REVIEW_NANOS = MILLISECONDS.toNanos(250);
 
   /** In a smaller cell, a page's few messages cost less than a hub's ticks. */
   private static final int MIN_MEMBERS = 8;
 
-  /** A hub pays only if a server has this many requests to send in each of the hub's ticks. */
-  private static final double MIN_REQUESTS_A_BATCH = 2;
+  /** A hub pays only if a server has a few requests for each write. */
+  static final long MIN_REQUESTS = 200;
 
   /** Where answers are larger than this on average, most go direct, and a hub only delays them. */
   private static final int MAX_BYTES_A_REQUEST = 8 << 10;
@@ -36,11 +36,17 @@ final class HubChoice {
   /** A candidate is judged by the mean of this many probes, less the worst. */
   private static final int SAMPLES = 8;
 
-  /** How much slower than the best a hub may be. A probe waits half a tick for a busy one. */
-  private static final long SLACK_NANOS = Router.BATCH_NANOS;
+  /** How much slower than the best a hub may be. */
+  private static final long SLACK_NANOS = MILLISECONDS.toNanos(2);
+
+  /** A hub with no time to spare still echoes promptly, while its own pages queue. */
+  private static final long FULL_PENALTY_NANOS = MILLISECONDS.toNanos(10);
+
+  /** A hub that is in use, and has sent nothing for this long, is to blame for a late answer. */
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(8);
 
   /** What a probe counts for until it is answered. */
-  private static final long UNKNOWN = TICK_NANOS;
+  private static final long UNKNOWN = REVIEW_NANOS;
 
   /** The users of a hub would all leave it, and all come back, if they did not take turns. */
   private static final int ODDS_AGAINST_MOVING = 8;
@@ -68,7 +74,6 @@ final class HubChoice {
   private final RandomGenerator random;
   private List<Candidate> candidates = List.of();
   private @Nullable Neighbour hub;
-  private long requests;
   private long answeredBytes;
   private int round;
   private long probedNanos;
@@ -78,12 +83,6 @@ final class HubChoice {
   HubChoice(Neighbour self, RandomGenerator random) {
     this.self = self;
     this.random = random;
-  }
-
-  /** Counts a request, and returns the hub for it, which may be this server. */
-  @Nullable Neighbour forRequest() {
-    requests++;
-    return hub;
   }
 
   void answered(int bytes) {
@@ -113,18 +112,17 @@ final class HubChoice {
   /**
    * Chooses again and sends probes.
    *
-   * @return false if there were no requests, so that there is no need to tick until there are
+   * @param requests how many there have been since the last review
    */
-  boolean tick(Consumer<Neighbour> probe, long nowNanos) {
-    long counted = requests;
-    boolean large = answeredBytes > counted * MAX_BYTES_A_REQUEST;
-    requests = 0;
+  void review(long requests, Consumer<Neighbour> probe, long nowNanos) {
+    boolean pays =
+        requests >= (hub == null ? MIN_REQUESTS : MIN_REQUESTS / 2)
+            && answeredBytes <= requests * MAX_BYTES_A_REQUEST;
     answeredBytes = 0;
-    double aBatch = counted * (double) Router.BATCH_NANOS / TICK_NANOS;
-    if (large || aBatch < (hub == null ? MIN_REQUESTS_A_BATCH : MIN_REQUESTS_A_BATCH / 2)) {
+    if (!pays) {
       hub = null;
       candidates.forEach(Candidate::forget);
-      return counted > 0;
+      return;
     }
     Neighbour best = best();
     if (best != hub && (hub == null || random.nextInt(ODDS_AGAINST_MOVING) == 0)) {
@@ -139,14 +137,13 @@ final class HubChoice {
         probe.accept(candidate.server);
       }
     }
-    return true;
   }
 
   /** Takes the echo of a probe, whose number is when it was sent. */
-  void echoed(Neighbour by, long sentNanos, long nowNanos) {
+  void echoed(Neighbour by, long sentNanos, boolean full, long nowNanos) {
     Candidate candidate = find(candidates, by);
     if (candidate != null && sentNanos == probedNanos) {
-      candidate.lagNanos[round] = nowNanos - sentNanos;
+      candidate.lagNanos[round] = nowNanos - sentNanos + (full ? FULL_PENALTY_NANOS : 0);
     }
   }
 
@@ -156,7 +153,7 @@ final class HubChoice {
     if (overdue
         && link != null
         && sentNanos >= chosenNanos
-        && nowNanos - link.heardNanos > 3 * Router.BATCH_NANOS) {
+        && nowNanos - link.heardNanos > SILENT_NANOS) {
       fail(nowNanos);
     }
     return sentNanos < failedNanos;

@@ -16,10 +16,8 @@ final class PeerLink {
   /** When a frame last came on it. */
   volatile long heardNanos;
 
-  /** Whether it is lined up for the end of this turn, and for the hub's next tick. */
-  boolean urgent;
-
-  boolean held;
+  /** Whether it is lined up for the end of this turn. */
+  boolean unflushed;
 
   private @Nullable ByteBuf waiting;
   private int usualBytes = FIRST_BYTES;

@@ -27,6 +27,9 @@ final class Records {
 
   static final byte ECHO = 5;
 
+  /** An echo from a server that has no time to spare for being a hub. */
+  static final byte FULL_ECHO = 6;
+
   private Records() {}
 
   /** Names the cell, so that the handshake refuses a server from any other. */

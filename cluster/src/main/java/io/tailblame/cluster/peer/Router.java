@@ -1,12 +1,11 @@
 package io.tailblame.cluster.peer;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.channel.EventLoop;
 import io.netty.util.collection.LongObjectHashMap;
 import io.tailblame.cluster.link.Link;
+import io.tailblame.cluster.link.Ticker;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.PeerNetwork;
@@ -16,7 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,46 +22,43 @@ import org.jspecify.annotations.Nullable;
  * its lock is taken after the pool's.
  *
  * <p>A write, and the wake-up at the other end, cost far more than the message in it. So messages
- * wait for the end of the event loop's turn, and under load they go through a <em>hub</em>: a
- * member that collects them from the whole cell and, once a tick, writes to each server everything
- * that it has for it. A reply goes back the way its request came. Large messages, which would only
- * use up the hub's bandwidth, always go direct.
+ * wait for the end of the event loop's turn. Under load they go through a <em>hub</em>: a member
+ * that collects them from the whole cell, and writes to each server at once all that it has for it.
+ * A reply goes back the way its request came. Large messages, which would only use up the hub's
+ * bandwidth, always go direct.
+ *
+ * <p>A busy hub works in {@linkplain Ticker ticks}. So does any busy server that is short of cores.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Its timers are never cancelled.
 final class Router implements PeerNetwork {
-  /** The longest that a hub holds a message. */
-  static final long BATCH_NANOS = MICROSECONDS.toNanos(2500);
-
   static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_RELAYED_BYTES = 16 << 10;
 
-  /** A hub that writes to this many servers in one tick expects as many in the next. */
-  private static final int BUSY_LINKS = 6;
+  /** A hub ticks if it has this many messages to pass on in each review: four a millisecond. */
+  private static final int BUSY_HUB_FORWARDS = 1000;
 
-  private final EventLoop loop;
+  /** Ticks delay pages that need no peer too, so there must be this many requests for each. */
+  private static final int REQUESTS_A_PROMPT_REPLY = 4;
+
+  private final Ticker ticker;
   private final Clock clock;
   private final Neighbour self;
   private final HubChoice hubs;
   private final Map<String, Neighbour> byName = new HashMap<>();
   private final LongObjectHashMap<Neighbour> byId = new LongObjectHashMap<>();
-  private final List<PeerLink> urgent = new ArrayList<>();
-  private final List<PeerLink> held = new ArrayList<>();
-  private final Runnable flushUrgent = this::flushUrgent;
-  private final Runnable flushHeld = this::flushHeld;
-  private final Runnable endBatch;
-  private final Runnable rest = this::rest;
-
-  private boolean batching;
-  private long batchedNanos;
-  private boolean ticking;
+  private final List<PeerLink> unflushed = new ArrayList<>();
+  private final Runnable flush = this::flush;
+  private final LoopMeter meter = new LoopMeter();
+  private LoopLoad load = LoopLoad.IDLE;
+  private boolean reviewing;
+  private long requests;
+  private long forwards;
   private long sentBytes;
 
-  /** Takes the loop that all its links are on. */
-  Router(String name, EventLoop loop, Clock clock) {
-    this.loop = loop;
+  /** Takes the ticker of the loop that all its links are on. */
+  Router(String name, Ticker ticker, Clock clock) {
+    this.ticker = ticker;
     this.clock = clock;
-    // Queued, so that it follows what the turn has still to do.
-    this.endBatch = () -> loop.execute(flushHeld);
     this.self = new Neighbour(name);
     this.hubs = new HubChoice(self, new SplittableRandom());
   }
@@ -73,13 +68,15 @@ final class Router implements PeerNetwork {
     byId.put(peer.id, peer);
     PeerLink opened = new PeerLink(link, peer);
     (dialled ? peer.dialled : peer.accepted).add(opened);
-    hubs.setPeers(dialledPeers(), clock.nanos());
+    if (dialled) {
+      hubs.setPeers(dialledPeers(), clock.nanos());
+    }
     return opened;
   }
 
   synchronized void closed(PeerLink link) {
     Neighbour peer = link.peer;
-    peer.dialled.remove(link);
+    boolean dialled = peer.dialled.remove(link);
     peer.accepted.remove(link);
     if (peer.dialled.isEmpty() && peer.accepted.isEmpty()) {
       byName.remove(peer.name);
@@ -88,7 +85,9 @@ final class Router implements PeerNetwork {
     for (Neighbour other : byName.values()) {
       other.replyVia = other.replyVia == link ? null : other.replyVia;
     }
-    hubs.setPeers(dialledPeers(), clock.nanos());
+    if (dialled) {
+      hubs.setPeers(dialledPeers(), clock.nanos());
+    }
   }
 
   synchronized List<Neighbour> dialledPeers() {
@@ -122,15 +121,16 @@ final class Router implements PeerNetwork {
     boolean relayed = length <= MAX_RELAYED_BYTES && !frame.isRepeat();
     PeerLink via = peer.replyVia;
     if (!answer) {
-      keepTicking();
-      Neighbour hub = hubs.forRequest();
+      keepReviewing();
+      requests++;
+      Neighbour hub = hubs.hub();
       if (hub == self && relayed) {
         return forward(self, peer, length);
       }
       via = hub == null ? null : hub.forRequests();
     }
     if (via != null && relayed) {
-      // What the hub itself has for its users waits for its tick too.
+      // A hub sends its own answers as it does those that it passes on.
       return via.peer == peer && via == peer.forAnswers()
           ? forward(self, peer, length)
           : soon(via, Records.TO, peer.id, length);
@@ -167,64 +167,32 @@ final class Router implements PeerNetwork {
     return from.name;
   }
 
-  /** Starts a record that this server, as a hub, holds until its next tick. */
+  /** Starts a record that this server passes on, as a hub. */
   private @Nullable ByteBuf forward(Neighbour from, Neighbour to, int length) {
     PeerLink link = to.forAnswers();
-    if (link == null) {
-      return null;
-    }
-    if (!batching) {
-      batching = true;
-      loop.schedule(endBatch, BATCH_NANOS, NANOSECONDS);
-    }
-    if (!link.held) {
-      link.held = true;
-      held.add(link);
-    }
-    return link.append(Records.FROM, from.id, length);
+    forwards++;
+    keepReviewing();
+    return link == null ? null : soon(link, Records.FROM, from.id, length);
   }
 
   /** Starts a record that leaves at the end of the loop's turn. */
   private ByteBuf soon(PeerLink link, byte kind, long number, int length) {
-    if (urgent.isEmpty()) {
-      loop.execute(flushUrgent);
+    if (unflushed.isEmpty()) {
+      ticker.atEndOfTurn(flush);
     }
-    if (!link.urgent) {
-      link.urgent = true;
-      urgent.add(link);
+    if (!link.unflushed) {
+      link.unflushed = true;
+      unflushed.add(link);
     }
     return link.append(kind, number, length);
   }
 
-  private synchronized void flushUrgent() {
-    for (int i = 0; i < urgent.size(); i++) {
-      urgent.get(i).urgent = false;
-      urgent.get(i).flush();
+  private synchronized void flush() {
+    for (int i = 0; i < unflushed.size(); i++) {
+      unflushed.get(i).unflushed = false;
+      unflushed.get(i).flush();
     }
-    urgent.clear();
-  }
-
-  private synchronized void flushHeld() {
-    for (int i = 0; i < held.size(); i++) {
-      held.get(i).held = false;
-      held.get(i).flush();
-    }
-    batching = held.size() >= BUSY_LINKS;
-    held.clear();
-    if (batching) {
-      loop.execute(rest);
-    }
-  }
-
-  /**
-   * A busy hub sleeps until its next tick, and then reads all that has come. Being woken by each
-   * message would cost it, and each sender, more than the message does. It delays little else,
-   * since what the loop reads would mostly have had to wait for that tick too.
-   */
-  private void rest() {
-    LockSupport.parkNanos(batchedNanos + BATCH_NANOS - clock.nanos());
-    batchedNanos = clock.nanos();
-    loop.schedule(endBatch, 0, NANOSECONDS);
+    unflushed.clear();
   }
 
   /** Sends a record of the link's own, with these bytes. */
@@ -233,11 +201,11 @@ final class Router implements PeerNetwork {
   }
 
   synchronized void probed(PeerLink link, long number) {
-    soon(link, Records.ECHO, number, 0);
+    soon(link, load.isFull() ? Records.FULL_ECHO : Records.ECHO, number, 0);
   }
 
-  synchronized void echoed(PeerLink link, long number) {
-    hubs.echoed(link.peer, number, clock.nanos());
+  synchronized void echoed(PeerLink link, long number, boolean full) {
+    hubs.echoed(link.peer, number, full, clock.nanos());
   }
 
   @Override
@@ -253,19 +221,33 @@ final class Router implements PeerNetwork {
     return hubs.rerouted(nowNanos - agoNanos, overdue, nowNanos);
   }
 
-  private void keepTicking() {
-    if (!ticking) {
-      ticking = true;
-      loop.schedule(this::tick, HubChoice.TICK_NANOS, NANOSECONDS);
+  private void keepReviewing() {
+    if (!reviewing) {
+      reviewing = true;
+      ticker.loop().schedule(this::review, HubChoice.REVIEW_NANOS, NANOSECONDS);
     }
   }
 
-  private synchronized void tick() {
+  /** Decides, from the traffic since the last review, on a hub and whether to tick. */
+  private synchronized void review() {
     long nowNanos = clock.nanos();
-    ticking = false;
-    if (hubs.tick(candidate -> probe(candidate, nowNanos), nowNanos)) {
-      keepTicking();
+    load = meter.read(nowNanos);
+    long promptReplies = ticker.takePromptReplies();
+    boolean mayTick =
+        requests >= Math.max(HubChoice.MIN_REQUESTS, REQUESTS_A_PROMPT_REPLY * promptReplies);
+    long tickNanos = mayTick ? load.tickNanos() : 0;
+    hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
+    if (forwards >= BUSY_HUB_FORWARDS) {
+      ticker.tickEvery(load.hubTickNanos());
+    } else if (tickNanos > 0) {
+      ticker.tickEvery(tickNanos);
     }
+    reviewing = false;
+    if (requests + forwards > 0) {
+      keepReviewing();
+    }
+    requests = 0;
+    forwards = 0;
   }
 
   private void probe(Neighbour candidate, long nowNanos) {

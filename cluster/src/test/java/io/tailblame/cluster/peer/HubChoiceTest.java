@@ -23,6 +23,7 @@ class HubChoiceTest {
           .toList();
   private final HubChoice choice = new HubChoice(ranked.get(11), new SplittableRandom(1));
   private final Map<Neighbour, Long> lagNanos = new HashMap<>();
+  private final List<Neighbour> full = new ArrayList<>();
   private long nowNanos;
 
   HubChoiceTest() {
@@ -32,11 +33,13 @@ class HubChoiceTest {
 
   private Neighbour after(int ticks, int requestsATick) {
     for (int tick = 0; tick < ticks; tick++) {
-      nowNanos += HubChoice.TICK_NANOS;
-      IntStream.range(0, requestsATick).forEach(unused -> choice.forRequest());
+      nowNanos += HubChoice.REVIEW_NANOS;
       List<Neighbour> probed = new ArrayList<>();
-      choice.tick(probed::add, nowNanos);
-      probed.forEach(server -> choice.echoed(server, nowNanos, nowNanos + lagNanos.get(server)));
+      choice.review(requestsATick, probed::add, nowNanos);
+      probed.forEach(
+          server ->
+              choice.echoed(
+                  server, nowNanos, full.contains(server), nowNanos + lagNanos.get(server)));
     }
     return choice.hub();
   }
@@ -92,5 +95,12 @@ class HubChoiceTest {
     assertThat(choice.hub()).isEqualTo(ranked.get(1));
     assertThat(choice.rerouted(nowNanos + 9, false, nowNanos + 20)).isTrue();
     assertThat(choice.rerouted(nowNanos + 11, false, nowNanos + 20)).isFalse();
+  }
+
+  @Test
+  void usersLeaveAHubThatHasNoTimeToSpare() {
+    assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
+    full.add(ranked.get(0));
+    assertThat(after(100, BUSY)).isEqualTo(ranked.get(1));
   }
 }

@@ -24,7 +24,7 @@ final class Encoder implements ValueSink {
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 
   /** A reply this long costs more to copy than a chunk does to keep. */
-  private static final int LARGE_BYTES = 128 << 10;
+  private static final int LARGE_BYTES = 16 << 10;
 
   private static final int FRAMING_BYTES = 16;
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
