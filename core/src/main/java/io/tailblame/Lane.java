@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  * tasks of the same lane. Any thread may call it, and it never runs a task on that thread.
  */
 final class Lane implements Executor {
-  private final AppThreads threads;
+  private final Executor threads;
+  private final ClassLoader classLoader;
   private final int maxThreads;
   private final Runnable drain = this::drain;
 
@@ -19,8 +20,9 @@ final class Lane implements Executor {
   private final Queue<Runnable> queue = new ArrayDeque<>();
   private int running;
 
-  Lane(AppThreads threads, int maxThreads) {
+  Lane(Executor threads, ClassLoader classLoader, int maxThreads) {
     this.threads = threads;
+    this.classLoader = classLoader;
     this.maxThreads = maxThreads;
   }
 
@@ -34,7 +36,7 @@ final class Lane implements Executor {
       running++;
     }
     try {
-      threads.start(drain);
+      threads.execute(drain);
     } catch (OutOfMemoryError noThread) {
       synchronized (this) {
         running--; // The task stays queued for the next thread.
@@ -53,7 +55,7 @@ final class Lane implements Executor {
     for (Runnable task = next(); task != null; task = next()) {
       // Undo what the last task may have left.
       Thread.interrupted();
-      thread.setContextClassLoader(threads.classLoader);
+      thread.setContextClassLoader(classLoader);
       Tasks.runLogged(task);
     }
   }

@@ -3,7 +3,6 @@ package io.tailblame;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.engine.Miss;
-import io.tailblame.engine.Round;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -22,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  *       on no pool, however many callbacks are blocked.
  *   <li>One of its backend's callback threads, otherwise.
  * </ul>
- *
- * <p>A caller that is waiting for one future of a page is about to ask for the rest. So those are
- * {@linkplain Page#leaveForCaller left for it} for a while, which saves waking a thread for each.
  */
 final class MissFuture<T> extends CompletableFuture<T> {
   @SuppressWarnings("rawtypes") // A class literal has no type arguments.
@@ -34,9 +30,12 @@ final class MissFuture<T> extends CompletableFuture<T> {
   private static final int READY = 0;
   private static final int CLAIMED = -1;
 
+  /** The time by which another thread must take it, to complete it within its deadline. */
+  final long handOverNanos;
+
   private final Page page;
-  private final BackendCache<?> from;
-  private final Round round;
+  private final PageWaiters waiters;
+  private final Lane callbacks;
   private final Supplier<T> decode;
 
   /** How many of its misses have yet to end, which falls to READY, and then becomes CLAIMED. */
@@ -45,10 +44,17 @@ final class MissFuture<T> extends CompletableFuture<T> {
   /** What waiting threads block on. The first of them makes it. */
   private volatile @Nullable CompletableFuture<Boolean> gate;
 
-  MissFuture(Page page, BackendCache<?> from, Round round, int misses, Supplier<T> decode) {
+  MissFuture(
+      Page page,
+      PageWaiters waiters,
+      Lane callbacks,
+      long handOverNanos,
+      int misses,
+      Supplier<T> decode) {
     this.page = page;
-    this.from = from;
-    this.round = round;
+    this.waiters = waiters;
+    this.callbacks = callbacks;
+    this.handOverNanos = handOverNanos;
     this.state = misses;
     this.decode = decode;
   }
@@ -60,11 +66,20 @@ final class MissFuture<T> extends CompletableFuture<T> {
 
   /** Runs on the engine's thread. */
   private void missEnded() {
-    if (STATE.decrementAndGet(this) != READY) {
-      return;
+    if (countDown()) {
+      page.lookupEnded();
+      waiters.lookupEnded(this);
     }
-    page.lookupEnded();
-    if (getNumberOfDependents() > 0 || !page.leaveForCaller(this)) {
+  }
+
+  /** Notes the end of one thing that it waits for, and returns whether that made it ready. */
+  boolean countDown() {
+    return STATE.decrementAndGet(this) == READY;
+  }
+
+  /** Sees to it that some thread will complete it, now that it is ready. */
+  void release() {
+    if (getNumberOfDependents() > 0 || !waiters.leaveForCaller(this)) {
       handOver();
     }
     openGate();
@@ -75,19 +90,14 @@ final class MissFuture<T> extends CompletableFuture<T> {
     return state == READY;
   }
 
-  /** Returns the time by which another thread must take it, to complete it within its deadline. */
-  long handOverNanos() {
-    return round.beganNanos() + from.backend().settings().deadlineNanos() / 2;
-  }
-
   /** Has another thread complete it, unless its caller does so first. */
   void handOver() {
-    from.callbacks.execute(this::finishOnExecutor);
+    callbacks.execute(this::finishOnExecutor);
   }
 
   /** The app's executor is its own code too: it may block, or run a task on the calling thread. */
   private void finishOnExecutor() {
-    Executor executor = from.cache.executor;
+    Executor executor = waiters.appExecutor();
     if (executor == null) {
       finish();
       return;
@@ -106,7 +116,6 @@ final class MissFuture<T> extends CompletableFuture<T> {
     T value;
     try {
       value = decode.get();
-      round.checkStillFresh(from.backend());
     } catch (Throwable failure) {
       completeExceptionally(failure);
       return;
@@ -115,7 +124,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   }
 
   /** Completes it on this thread if it is ready, unless that would run somebody's callbacks. */
-  private void finishIfFree() {
+  void finishIfFree() {
     if (unclaimed() && getNumberOfDependents() == 0) {
       finish();
     }
@@ -159,7 +168,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
       finishIfFree();
       return;
     }
-    page.beginWait();
+    waiters.beginWait();
     try {
       page.send();
       if (mustWait()) {
@@ -168,7 +177,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
     } catch (ExecutionException | TimeoutException e) {
       return; // The gate never fails, and the caller's own wait reports a timeout.
     } finally {
-      page.endWait();
+      waiters.endWait();
     }
     finishIfFree();
   }

@@ -6,14 +6,13 @@ import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
 import io.tailblame.time.Scheduler;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  * keep under the goal, and the backend that it waited for longest takes the blame.
  *
  * <p>A hit is a future that is already complete. Misses are gathered, so that each backend gets one
- * batch, and leave at the first of: a wait on one of the page's futures, {@link #send}, {@link
- * #close}, or 1 ms. A page may go on to further lookups at any time, from any thread.
+ * batch, and leave at the first of: a wait on one of the page's futures, {@link #ready}, {@link
+ * #send}, {@link #close}, or about 1 ms. A page may go on to further lookups at any time, from any
+ * thread.
  *
  * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}. Its
  * value is decoded by the thread that waits for it. Its callbacks run on the cache's callback
@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
 public final class Page implements AutoCloseable {
   /** How long a round gathers lookups. */
   static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-  /** How often futures that were left for a caller are checked. */
-  static final long LEFT_SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
   private static final long NO_ROUND = Long.MAX_VALUE;
 
@@ -48,8 +45,7 @@ public final class Page implements AutoCloseable {
   private @Nullable Round round;
   private volatile long roundDueNanos = NO_ROUND;
   private boolean timed;
-  private int waiters;
-  private @Nullable List<MissFuture<?>> left;
+  private @Nullable PageWaiters waiters;
 
   Page(Tailblame cache, boolean endsWithItsLookup) {
     this.cache = cache;
@@ -96,10 +92,7 @@ public final class Page implements AutoCloseable {
       Round current = round();
       List<Miss> misses = lookup.start(current);
       if (!misses.isEmpty()) {
-        var future = new MissFuture<>(this, from, current, misses.size(), lookup::values);
-        misses.forEach(future::follow);
-        sendLater();
-        return future;
+        return await(from, current, misses, lookup::values);
       }
     }
     try {
@@ -139,6 +132,22 @@ public final class Page implements AutoCloseable {
     }
   }
 
+  /**
+   * Sends the misses gathered so far, and returns a future that completes once no lookup of the
+   * page is waiting, whether they found values or failed. Joining their futures then waits for no
+   * backend.
+   *
+   * <p>It wakes one thread for the page, where {@code allOf} wakes one whenever some miss ends.
+   */
+  public CompletableFuture<Page> ready() {
+    CompletableFuture<Page> whole;
+    synchronized (trace) {
+      whole = waiters == null ? CompletableFuture.completedFuture(this) : waiters.whole();
+    }
+    send();
+    return whole;
+  }
+
   /** Runs with no lock held, since it may end lookups of other pages. */
   private static void send(@Nullable Round gathered) {
     if (gathered != null) {
@@ -168,7 +177,9 @@ public final class Page implements AutoCloseable {
     synchronized (trace) {
       gathered = takeRound();
       trace.close();
-      handOverLeft(future -> true);
+      if (waiters != null) {
+        waiters.close();
+      }
     }
     send(gathered);
   }
@@ -212,8 +223,25 @@ public final class Page implements AutoCloseable {
   }
 
   private <V> CompletableFuture<Optional<V>> after(Miss miss, BackendCache<V> from, Round current) {
-    var future = new MissFuture<>(this, from, current, 1, () -> from.decode(miss));
-    future.follow(miss);
+    return await(from, current, List.of(miss), () -> from.decode(miss));
+  }
+
+  private <T> CompletableFuture<T> await(
+      BackendCache<?> from, Round current, List<Miss> misses, Supplier<T> decode) {
+    Supplier<T> checked =
+        () -> {
+          T value = decode.get();
+          current.checkStillFresh(from.backend());
+          return value;
+        };
+    if (waiters == null) {
+      waiters = new PageWaiters(this, cache);
+    }
+    waiters.lookupMissed(from.callbacks);
+    long halfwayNanos = current.beganNanos() + from.backend().settings().deadlineNanos() / 2;
+    MissFuture<T> future =
+        new MissFuture<>(this, waiters, from.callbacks, halfwayNanos, misses.size(), checked);
+    misses.forEach(future::follow);
     sendLater();
     return future;
   }
@@ -232,71 +260,6 @@ public final class Page implements AutoCloseable {
   void lookupEnded() {
     if (endsWithItsLookup) {
       close();
-    }
-  }
-
-  /** Notes that a caller is about to wait for one of the page's futures. */
-  void beginWait() {
-    synchronized (trace) {
-      waiters++;
-    }
-  }
-
-  void endWait() {
-    synchronized (trace) {
-      waiters--;
-    }
-  }
-
-  /**
-   * Keeps a ready future for the caller that is waiting on this page, and returns true. If there is
-   * none, or no time, it returns false.
-   */
-  boolean leaveForCaller(MissFuture<?> future) {
-    synchronized (trace) {
-      if (waiters == 0 || isDue(future)) {
-        return false;
-      }
-      if (left == null) {
-        left = new ArrayList<>();
-        cache.leftForCallers.add(this);
-      }
-      left.add(future);
-    }
-    if (cache.closed) {
-      sweepLeft();
-    }
-    return true;
-  }
-
-  /** Hands over what the caller has not come for, or has passed to {@code allOf} meanwhile. */
-  void sweepLeft() {
-    synchronized (trace) {
-      handOverLeft(future -> isDue(future) || future.getNumberOfDependents() > 0);
-    }
-  }
-
-  private boolean isDue(MissFuture<?> future) {
-    return cache.closed || scheduler.nanos() + LEFT_SWEEP_NANOS > future.handOverNanos();
-  }
-
-  private void handOverLeft(Predicate<MissFuture<?>> due) {
-    if (left == null) {
-      return;
-    }
-    left.removeIf(
-        future -> {
-          if (future.unclaimed()) {
-            if (!due.test(future)) {
-              return false;
-            }
-            future.handOver();
-          }
-          return true;
-        });
-    if (left.isEmpty()) {
-      left = null;
-      cache.leftForCallers.remove(this);
     }
   }
 

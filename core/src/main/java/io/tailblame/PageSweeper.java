@@ -1,9 +1,10 @@
 package io.tailblame;
 
-import io.tailblame.time.Scheduler;
+import io.tailblame.engine.Engine;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -11,28 +12,33 @@ import java.util.function.Consumer;
  * so pages share one timer: one each would wake the timer's thread for every page. Any thread may
  * call it.
  */
-final class PageSweeper {
-  private final Scheduler scheduler;
+final class PageSweeper<P> {
+  private static final long NOT_SET = Long.MIN_VALUE;
+
+  /** A timer this late is set again, as the cell whose thread was to run it may have closed. */
+  private static final long LOST_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final Engine engine;
   private final long firstNanos;
   private final long againNanos;
-  private final Consumer<Page> visit;
-  private final Set<Page> pages = ConcurrentHashMap.newKeySet(256);
-  private final AtomicBoolean set = new AtomicBoolean();
+  private final Consumer<P> visit;
+  private final Set<P> pages = ConcurrentHashMap.newKeySet(256);
+  private final AtomicLong lostAtNanos = new AtomicLong(NOT_SET);
 
   /** The first sweep comes {@code firstNanos} after an idle spell, and more follow as needed. */
-  PageSweeper(Scheduler scheduler, long firstNanos, long againNanos, Consumer<Page> visit) {
-    this.scheduler = scheduler;
+  PageSweeper(Engine engine, long firstNanos, long againNanos, Consumer<P> visit) {
+    this.engine = engine;
     this.firstNanos = firstNanos;
     this.againNanos = againNanos;
     this.visit = visit;
   }
 
-  void add(Page page) {
+  void add(P page) {
     pages.add(page);
     setIn(firstNanos);
   }
 
-  void remove(Page page) {
+  void remove(P page) {
     pages.remove(page);
   }
 
@@ -42,14 +48,17 @@ final class PageSweeper {
   }
 
   private void setIn(long delayNanos) {
-    if (!set.get() && set.compareAndSet(false, true)) {
-      scheduler.schedule(delayNanos, this::sweep);
+    long nowNanos = engine.scheduler().nanos();
+    long setUntilNanos = lostAtNanos.get();
+    if (nowNanos > setUntilNanos
+        && lostAtNanos.compareAndSet(setUntilNanos, nowNanos + LOST_NANOS)) {
+      engine.sendTimers().schedule(delayNanos, this::sweep);
     }
   }
 
   /** It is set again before any visit, so one that throws strands no other page. */
   private void sweep() {
-    set.set(false);
+    lostAtNanos.set(NOT_SET);
     if (!pages.isEmpty()) {
       setIn(againNanos);
       visitAll();

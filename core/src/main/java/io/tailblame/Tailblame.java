@@ -48,14 +48,15 @@ public final class Tailblame implements AutoCloseable {
   final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
 
   final @Nullable Executor executor;
-  final PageSweeper unsent;
-  final PageSweeper leftForCallers;
+  final PageSweeper<Page> unsent;
+  final PageSweeper<PageWaiters> leftForCallers;
   volatile boolean closed;
 
   private final SystemScheduler scheduler;
   private final Engine engine;
   private final AppThreads loaderThreads = new AppThreads(LoaderThread::new);
   private final AppThreads callbackThreads = new AppThreads(Tasks.daemons("tailblame-callback"));
+  private final Executor callbacks = new CallbackQueue(callbackThreads::start);
 
   /** The calls to the app's code that each backend makes. */
   private final Map<String, List<AppCalls>> appCalls = new ConcurrentHashMap<>();
@@ -63,11 +64,12 @@ public final class Tailblame implements AutoCloseable {
   private Tailblame(ArenaStore store, @Nullable Executor executor) {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
-    this.unsent =
-        new PageSweeper(scheduler, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound);
-    this.leftForCallers =
-        new PageSweeper(scheduler, Page.LEFT_SWEEP_NANOS, Page.LEFT_SWEEP_NANOS, Page::sweepLeft);
     this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
+    this.unsent =
+        new PageSweeper<>(engine, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound);
+    this.leftForCallers =
+        new PageSweeper<>(
+            engine, PageWaiters.SWEEP_NANOS, PageWaiters.SWEEP_NANOS, PageWaiters::sweep);
   }
 
   public static Builder builder() {
@@ -148,11 +150,11 @@ public final class Tailblame implements AutoCloseable {
   }
 
   AppCalls newCalls(int maxThreads) {
-    return new AppCalls(new Lane(loaderThreads, maxThreads));
+    return new AppCalls(new Lane(loaderThreads::start, loaderThreads.classLoader, maxThreads));
   }
 
   Lane callbackLane() {
-    return new Lane(callbackThreads, MAX_CALLBACK_THREADS);
+    return new Lane(callbacks, callbackThreads.classLoader, MAX_CALLBACK_THREADS);
   }
 
   /** Describes a cache. Only the capacity must be given. */

@@ -73,6 +73,9 @@ class MissFutureTest {
       for (int i = 0; i < 12; i++) {
         futures.add(page.get(echo, prefix + i));
       }
+      if (random.nextInt(3) == 0) {
+        await(page.ready(), random.nextInt(6));
+      }
       for (int i = 0; i < 12; i++) {
         assertThat(await(futures.get(i), random.nextInt(6))).contains(prefix + i);
       }
@@ -126,5 +129,21 @@ class MissFutureTest {
       LockSupport.parkNanos(1);
     }
     assertThat(cache.engine().measure().pages().sum()).isEqualTo(1);
+  }
+
+  @Test
+  void aPageIsReadyOnceEveryLookupHasEndedHoweverItEnded() {
+    try (Page page = cache.openPage()) {
+      assertThat(page.ready()).isCompleted();
+      var found = page.get(echo, "a");
+      var failed = page.get(hung, "a");
+      CompletableFuture<Boolean> bothDone =
+          page.ready().thenApply(same -> found.isDone() && failed.isCompletedExceptionally());
+
+      assertThat(found.thenApply(Optional::orElseThrow).join()).isEqualTo("a");
+      assertThat(bothDone).isNotDone();
+      assertThat(bothDone.join()).isTrue();
+      assertThat(page.ready()).isCompleted();
+    }
   }
 }

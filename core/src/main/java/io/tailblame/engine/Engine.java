@@ -49,6 +49,7 @@ public final class Engine implements AutoCloseable {
   private volatile long maxAgeNanos = Lease.NANOS;
   private volatile Policy policy = Policy.INITIAL;
   private volatile @Nullable Pool pool;
+  private volatile Scheduler sendTimers;
   private volatile boolean closed;
 
   /**
@@ -59,6 +60,7 @@ public final class Engine implements AutoCloseable {
   public Engine(Store store, Scheduler scheduler, long seed) {
     this.store = store;
     this.scheduler = scheduler;
+    this.sendTimers = scheduler;
     this.seed = seed;
     this.random = new SplittableRandom(seed);
     this.recorder = new Recorder(random.nextLong());
@@ -157,6 +159,10 @@ public final class Engine implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       partitions[i] = from[i].partition;
     }
+    Pool current = pool;
+    if (current != null) {
+      current.warm(keys, count);
+    }
     store.warm(partitions, keys, count);
   }
 
@@ -199,6 +205,7 @@ public final class Engine implements AutoCloseable {
     }
     Pool joined = new Pool(self, random.nextLong(), store, timers, network);
     pool = joined;
+    sendTimers = timers;
     publish(backends);
     joined.start();
     return joined;
@@ -209,6 +216,7 @@ public final class Engine implements AutoCloseable {
     Pool left = pool;
     if (left != null) {
       pool = null;
+      sendTimers = scheduler;
       publish(backends);
       left.close();
     }
@@ -225,6 +233,11 @@ public final class Engine implements AutoCloseable {
 
   public Scheduler scheduler() {
     return scheduler;
+  }
+
+  /** Returns the timers that run where misses are sent from, and so may wake no other thread. */
+  public Scheduler sendTimers() {
+    return sendTimers;
   }
 
   /** Returns how old evidence may be now, and still outlast the longest deadline. */

@@ -34,6 +34,13 @@ final class Placement {
     return ranking.depth < servers.length ? bestOfTheRest(key) : null;
   }
 
+  /** Loads the keys' rankings in one short loop, so that their waits for memory overlap. */
+  void warm(Key[] keys, int count) {
+    for (int i = 0; i < count; i++) {
+      ranking.of(keys[i]);
+    }
+  }
+
   /** For when all of a key's best servers are left out, as while a cell grows many times over. */
   private @Nullable Peer bestOfTheRest(Key key) {
     Peer best = null;

@@ -93,6 +93,11 @@ public final class Pool {
     return members.homeOf(key) == null;
   }
 
+  /** Hints that the homes of the first {@code count} keys are about to be needed. */
+  public void warm(Key[] keys, int count) {
+    members.holders().warm(keys, count);
+  }
+
   /** Sends searches to their keys' homes, as one frame for each. */
   public void ask(List<Search> searches, Dispatch dispatch) {
     synchronized (lock) {

@@ -63,21 +63,15 @@ final class EmbeddedTailblame implements AppCache {
   public void lookUp(PageRequest request, Reply reply) {
     Page page = server.cache().openPage();
     List<CompletableFuture<Optional<Values.Version>>> lookups = new ArrayList<>(request.lookups());
-    List<CompletableFuture<?>> misses = new ArrayList<>();
     for (int i = 0; i < request.lookups(); i++) {
-      var lookup = page.get(backends.get(request.backends()[i]), Long.toString(request.ids()[i]));
-      lookups.add(lookup);
-      if (!lookup.isDone()) {
-        misses.add(lookup);
-      }
+      lookups.add(page.get(backends.get(request.backends()[i]), Long.toString(request.ids()[i])));
     }
-    CompletableFuture.allOf(misses.toArray(CompletableFuture[]::new))
-        .whenComplete(
-            (done, failure) -> {
+    page.ready()
+        .thenRun(
+            () -> {
               page.close();
               answer(lookups, reply);
             });
-    page.send();
   }
 
   private static void answer(
