@@ -36,6 +36,9 @@ final class OpenMiss extends Search implements Miss {
   /** Whether the key has an entry that newer evidence from the feed would make a hit. */
   boolean revivable;
 
+  /** Whether the key has no entry, and is at home elsewhere. */
+  boolean newCopy;
+
   /** Whether it must sit out a fetch that began too early for it. */
   boolean stuck;
 
@@ -101,6 +104,15 @@ final class OpenMiss extends Search implements Miss {
   @Override
   public boolean waiting(long nowNanos) {
     return state == OPEN && super.waiting(nowNanos);
+  }
+
+  @Override
+  protected Evidenced keep(Evidenced arrival) {
+    boolean passedOver =
+        newCopy
+            && arrival.evidenceNanos() >= oldestNanos
+            && backend.freshness.passesOverCopy(key, arrival.value());
+    return passedOver ? arrival : super.keep(arrival);
   }
 
   @Override

@@ -104,6 +104,7 @@ public final class Round {
     }
     OpenMiss miss = miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
     miss.revivable = entry.renewed();
+    miss.newCopy = tier == Tier.COPY && !entry.present();
     return miss;
   }
 

@@ -2,6 +2,7 @@ package io.tailblame.internal.freshness;
 
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Partition;
@@ -36,7 +37,7 @@ public final class Freshness {
   private static final int KEYS_A_STEP = 32;
 
   /** A full store is offered one new copy in this many. */
-  private static final int COPIES_AN_OFFER = 4;
+  private static final int COPIES_AN_OFFER = 8;
 
   private final Source source;
   private final Partition partition;
@@ -52,7 +53,9 @@ public final class Freshness {
   /** Guards the writing of {@link #feed}. It is taken before this object's lock. */
   private final Object applying = new Object();
 
+  /** Races on it are harmless. */
   private int copies;
+
   private volatile FeedState feed = FeedState.NONE;
   private volatile boolean lostEntries;
 
@@ -120,17 +123,22 @@ public final class Freshness {
     }
     spotCheck(key, arrival, held);
     refill.arrived(held.present() && before.lost(held.stamp()));
-    if (tier == Tier.HOME || held.present() || isCopyOffered()) {
-      partition.write(key, arrival.value(), stamp, tier);
-    }
+    partition.write(key, arrival.value(), stamp, tier);
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     return best;
   }
 
-  /** A hot key is soon offered all the same, and most others would only be evicted unread. */
-  private boolean isCopyOffered() {
-    return !partition.isFull() || ++copies % COPIES_AN_OFFER == 0;
+  /**
+   * Returns whether a peer's value, for a key that has no entry, should be used and forgotten. A
+   * hot key is soon offered all the same, and most others would only be evicted unread.
+   */
+  public boolean passesOverCopy(Key key, Value value) {
+    if (!partition.isFull() || ++copies % COPIES_AN_OFFER == 0) {
+      return false;
+    }
+    recorder.filled(key.hash(), Tier.COPY, value.sizeBytes());
+    return true;
   }
 
   private boolean missedNoChange(Key key, Evidenced arrival, FeedState state) {

@@ -71,7 +71,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
     }
 
     @Override
-    Evidenced keep(Evidenced arrival) {
+    protected Evidenced keep(Evidenced arrival) {
       pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
       return pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
     }

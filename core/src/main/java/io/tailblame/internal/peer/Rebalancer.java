@@ -122,7 +122,23 @@ final class Rebalancer {
 
   private void beginPass(boolean fillOnly) {
     Placement donors = members.holders().only(this::isFilled);
-    pass = new Pass(layout(), fillOnly, donors, store.scan(Tier.HOME), new LinkedHashMap<>());
+    pass =
+        new Pass(
+            layout(),
+            fillOnly,
+            donors,
+            fillOnly ? store.scan(Tier.HOME) : scanFor(layout()),
+            new LinkedHashMap<>());
+  }
+
+  /** Among the same servers, only a backend that now has more homes has anything to move. */
+  private Scan scanFor(Layout goal) {
+    Layout before = reached;
+    return before == null
+            || !before.runs().equals(goal.runs())
+            || members.self.phase != Phase.SERVING
+        ? store.scan(Tier.HOME)
+        : store.scan(Tier.HOME, backend -> goal.count(backend) > before.count(backend));
   }
 
   private Layout layout() {

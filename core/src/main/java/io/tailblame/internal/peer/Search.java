@@ -38,7 +38,7 @@ public abstract class Search extends Waiter {
   }
 
   /** Stores a peer's value, and returns it with the best evidence there now is. */
-  Evidenced keep(Evidenced arrival) {
+  protected Evidenced keep(Evidenced arrival) {
     return pooled.freshness.admit(key, arrival, Lease.FOREVER, pooled.tierOf(key));
   }
 }

@@ -190,8 +190,10 @@ public final class ArenaStore implements Store {
   }
 
   @Override
-  public Scan scan(Tier tier) {
-    return new ArenaScan(openPartitions(), ArenaPartition.number(tier));
+  public Scan scan(Tier tier, Predicate<String> backends) {
+    return new ArenaScan(
+        openPartitions().stream().filter(each -> backends.test(each.backend)).toList(),
+        ArenaPartition.number(tier));
   }
 
   @Override

@@ -34,6 +34,11 @@ public interface Store {
 
   /** Starts a walk over one tier's entries, of all backends. A store may decline, and give none. */
   default Scan scan(Tier tier) {
+    return scan(tier, backend -> true);
+  }
+
+  /** Starts such a walk over the entries of the backends whose names are accepted. */
+  default Scan scan(Tier tier, Predicate<String> backends) {
     return Scan.EMPTY;
   }
 
