@@ -159,6 +159,7 @@
         <version>3.16.0</version>
         <configuration>
           <parameters>true</parameters>
+          <useModulePath>false</useModulePath>
         </configuration>
       </plugin>
       <plugin>
@@ -221,6 +222,7 @@
         <version>3.6.1</version>
         <configuration>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <useModulePath>false</useModulePath>
           <!-- A server that a test starts must leave nothing behind, unless the test gives it a place. -->
           <environmentVariables>
             <TAILBLAME_SHARED_MEMORY>off</TAILBLAME_SHARED_MEMORY>
@@ -285,7 +287,7 @@
             <configuration>
               <failOnWarning>true</failOnWarning>
               <compilerArgs>
-                <arg>-Xlint:all,-processing,-serial,-classfile,-try,-path</arg>
+                <arg>-Xlint:all,-processing,-serial,-classfile,-try,-path,-exports,-missing-explicit-ctor</arg>
                 <arg>-XDcompilePolicy=simple</arg>
                 <arg>--should-stop=ifError=FLOW</arg>
               </compilerArgs>

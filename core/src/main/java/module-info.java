@@ -1,0 +1,35 @@
+/**
+ * The cache that an app embeds. The packages under {@code internal} are for tailblame's own jars,
+ * which as automatic modules are named after their files.
+ */
+@SuppressWarnings({"module", "requires-automatic"})
+module tailblame.core {
+  requires com.dynatrace.hash4j;
+  requires jdk.management;
+  requires org.slf4j;
+  requires static micrometer.core;
+  requires static org.jspecify;
+
+  exports io.tailblame;
+  exports io.tailblame.data;
+  exports io.tailblame.engine;
+  exports io.tailblame.metrics;
+  exports io.tailblame.policy;
+  exports io.tailblame.source;
+  exports io.tailblame.time;
+  exports io.tailblame.internal.jvm to
+      tailblame.server;
+  exports io.tailblame.internal.peer to
+      tailblame.allocator,
+      tailblame.cluster;
+  exports io.tailblame.internal.stats to
+      tailblame.allocator,
+      tailblame.cluster,
+      tailblame.server;
+  exports io.tailblame.internal.store to
+      tailblame.cluster,
+      tailblame.server,
+      tailblame.spring.boot.starter;
+
+  uses io.tailblame.source.Transactions;
+}
