@@ -1,5 +1,5 @@
 # larkspur.yaml's peak at true value sizes, for forty machines of 32 GB. It fills the caches at the peak
-# rate, to be short, and deploys 36 servers. Cut another's power by hand. See docs/bench.md.
+# rate, to be short, loses one server and deploys the rest. Cut the first machine's power at 614 s. See docs/bench.md.
 # `ads` and `profile` are sharded, since each sends more than one machine's link may carry.
 name: larkspur-machines
 seed: 1
@@ -72,4 +72,5 @@ backends:
 events:
   - {at: 460s, for: 45s, every: 70s, slowdown: 5, ramp: 20s,
      backends: [reviews, recommendations, pricing, also-bought, facets, reviews, catalog]}
-  - {at: 12m, for: 5s, deploy_servers: 36, at_a_time: 4}
+  - {at: 615s, for: 10m, restart_servers: 1}
+  - {at: 625s, for: 5s, deploy_servers: 40, at_a_time: 5}

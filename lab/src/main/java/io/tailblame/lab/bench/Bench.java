@@ -179,7 +179,11 @@ final class Bench {
       return new PageLoad(stage.run(), sidecars, plan.threads());
     }
     List<Address> posts = plan.hosts().stream().map(plan::address).toList();
-    return new RemoteLoad(stage.run(), plan.digest(), posts, secret, stage.watch()::judge);
+    var load = new RemoteLoad(stage.run(), plan.digest(), posts, secret, stage.watch()::judge);
+    for (String host : plan.hosts()) {
+      load.idleFrom(plan.address(host), plan.idleFromNanos(host, stage.run().timeline()));
+    }
+    return load;
   }
 
   /** Returns what the load returned, or throws what made it fail. */

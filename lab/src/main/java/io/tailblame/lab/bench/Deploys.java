@@ -1,5 +1,7 @@
 package io.tailblame.lab.bench;
 
+import io.tailblame.lab.scenario.Spell;
+import io.tailblame.lab.scenario.Event.Effect;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -57,11 +59,33 @@ final class Deploys implements AutoCloseable {
     }
   }
 
+  /** Plays {@code restart_servers} too, for this machine's part of a fleet that is on several. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A server that stays down shows in the scores.
+  void playRestarts(Timeline timeline, Callable<Schedule> start) {
+    for (Spell spell : timeline.spells(Effect.RESTART_SERVERS)) {
+      if (fleet.holds(Node.server(spell.target()))) {
+        threads.submit(() -> restart(spell, start.call()));
+      }
+    }
+  }
+
+  private Void restart(Spell spell, Schedule schedule) throws InterruptedException {
+    Node server = Node.server(spell.target());
+    schedule.await(spell.startNanos());
+    fleet.kill(server);
+    fleet.loseMemory(server);
+    schedule.await(spell.endNanos() - ProcessEvents.START_UP_NANOS);
+    if (!schedule.timeline().serverDown(server.index(), spell.endNanos())) {
+      fleet.start(server);
+    }
+    return null;
+  }
+
   private Void play(Deploy deploy, Schedule schedule) throws InterruptedException {
     schedule.await(deploy.startNanos());
     for (List<Integer> group : deploy.groups()) {
       List<Callable<Void>> cycles = new ArrayList<>();
-      group.forEach(server -> cycles.add(() -> cycle(Node.server(server), deploy)));
+      group.stream().filter(server -> !schedule.timeline().serverDown(server, schedule.elapsedNanos())).forEach(server -> cycles.add(() -> cycle(Node.server(server), deploy)));
       for (Future<Void> cycle : threads.invokeAll(cycles)) {
         try {
           cycle.get();

@@ -1,5 +1,7 @@
 package io.tailblame.lab.bench;
 
+import io.tailblame.lab.scenario.Spell;
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.link.Security;
@@ -289,17 +291,21 @@ final class FleetFlags {
     return new Layout(scenario, counts, hosts, first, first + clients);
   }
 
-  /** Only a machine that sends pages is told the time, so only its servers can be deployed. */
+  /** Only a machine that sends pages is told the time, so only its servers can be stopped. */
   private void checkSpreadEvents(Scenario scenario) {
     if (scenario.events().stream()
         .map(Event::effect)
-        .anyMatch(effect -> !effect.hitsBackends() && effect != Event.Effect.DEPLOY_SERVERS)) {
+        .filter(effect -> effect != Event.Effect.DEPLOY_SERVERS)
+        .anyMatch(effect -> !effect.hitsBackends() && effect != Event.Effect.RESTART_SERVERS)) {
       throw new ConfigException(
-          "events: on several machines only deploy_servers and those with 'backends' can be played");
+          "events: on several machines only deploy_servers, restart_servers and those with"
+              + " 'backends' can be played");
     }
-    new Timeline(scenario)
-        .deploys().stream()
-            .flatMap(deploy -> deploy.groups().stream().flatMap(List::stream))
+    Timeline timeline = new Timeline(scenario);
+    Stream.concat(
+            timeline.spells(Event.Effect.RESTART_SERVERS).stream().map(Spell::target),
+            timeline.deploys().stream()
+            .flatMap(deploy -> deploy.groups().stream().flatMap(List::stream)))
             .map(server -> serverHosts.get(server % serverHosts.size()))
             .filter(host -> !loadHosts.contains(host))
             .findFirst()

@@ -1,5 +1,7 @@
 package io.tailblame.lab.bench;
 
+import io.tailblame.lab.scenario.Spell;
+import io.tailblame.lab.scenario.Event.Effect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.cluster.link.Address;
@@ -49,6 +51,21 @@ record LoadPlan(Layout layout) {
             .map(Node::index)
             .collect(Collectors.toUnmodifiableSet());
     return new LoadPost.Part(layout.scenario(), digest(), own::contains, threads());
+  }
+
+  /** Returns when the last of a sender's servers goes down for the rest of the run, if all do. */
+  long idleFromNanos(String host, Timeline timeline) {
+    return layout.nodes(Role.SERVER).stream()
+        .filter(server -> sender(server).equals(host))
+        .mapToLong(
+            server ->
+                timeline.spells(Effect.RESTART_SERVERS, server.index()).stream()
+                    .filter(spell -> spell.endNanos() >= layout.scenario().endNanos())
+                    .mapToLong(Spell::startNanos)
+                    .min()
+                    .orElse(Long.MAX_VALUE))
+        .max()
+        .orElse(Long.MAX_VALUE);
   }
 
   /** On several machines a server may die at any time, so its health is checked. */

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.lab.check.FaultLog;
 import io.tailblame.lab.check.PolicyWatch;
-import io.tailblame.lab.fleet.Fleet;
+import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.load.Run;
@@ -22,17 +22,17 @@ import org.jspecify.annotations.Nullable;
 /** Plays the scenario's events that kill, pause and restart processes, on a thread of its own. */
 final class ProcessEvents implements AutoCloseable {
   /** A server is started this long before its pages come back to it, if it is away for so long. */
-  private static final long START_UP_NANOS = SECONDS.toNanos(3);
+  static final long START_UP_NANOS = SECONDS.toNanos(3);
 
   private static final long POLL_NANOS = MILLISECONDS.toNanos(50);
 
   private final Run run;
-  private final Fleet fleet;
+  private final ProcessFleet fleet;
   private final PolicyWatch watch;
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private volatile @Nullable RuntimeException failure;
 
-  ProcessEvents(Run run, Fleet fleet, PolicyWatch watch) {
+  ProcessEvents(Run run, ProcessFleet fleet, PolicyWatch watch) {
     this.run = run;
     this.fleet = fleet;
     this.watch = watch;
@@ -50,6 +50,10 @@ final class ProcessEvents implements AutoCloseable {
   private void restart(Spell spell) {
     Node server = Node.server(spell.target());
     FaultLog.Entry fault = hit(server, "restart");
+    at(spell.endNanos(), () -> endOnceAnswered(fault, server, Clock.SYSTEM.nanos()));
+    if (!fleet.holds(server)) {
+      return; // Its own machine plays the rest.
+    }
     fleet.kill(server);
     fleet.loseMemory(server);
     at(
@@ -59,7 +63,6 @@ final class ProcessEvents implements AutoCloseable {
             fleet.start(server);
           }
         });
-    at(spell.endNanos(), () -> endOnceAnswered(fault, server, Clock.SYSTEM.nanos()));
   }
 
   private void pause(Spell spell) {

@@ -33,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 public final class RemoteLoad implements Load {
   private static final long ASK_MILLIS = 100;
   private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
+
+  /** Power is cut by hand, so it may be this much early. */
+  private static final long ROUGHLY_NANOS = SECONDS.toNanos(3);
+
   private static final int ASK_BYTES = 32;
   private static final int POSTS_A_THREAD = 16;
 
@@ -60,6 +64,14 @@ public final class RemoteLoad implements Load {
     this.network =
         new Network(Security.withSecretIfAny(secret), 1 + addresses.size() / POSTS_A_THREAD);
     this.posts = addresses.stream().map(Post::new).toList();
+  }
+
+  /**
+   * Says that a post has no pages to send from this time on. Its machine may then lose power, which
+   * leaves its last moment's outcomes unjudged.
+   */
+  public void idleFrom(Address address, long elapsedNanos) {
+    posts.stream().filter(post -> post.address.equals(address)).forEach(post -> post.idleFromNanos = elapsedNanos);
   }
 
   /** Throws a {@link FleetException} as soon as any outcome may have gone unjudged. */
@@ -96,6 +108,7 @@ public final class RemoteLoad implements Load {
     private volatile long heardNanos = Clock.SYSTEM.nanos();
     private volatile String refusal = "";
     private volatile boolean ended;
+    private long idleFromNanos = Long.MAX_VALUE;
 
     Post(Address address) {
       this.address = address;
@@ -104,7 +117,9 @@ public final class RemoteLoad implements Load {
 
     void requireSound() {
       boolean silent = !ended && Clock.SYSTEM.nanos() - heardNanos > PATIENCE_NANOS;
-      if (silent || !refusal.isEmpty()) {
+      if (silent && run.elapsedNanos() - PATIENCE_NANOS + ROUGHLY_NANOS > idleFromNanos) {
+        ended = true;
+      } else if (silent || !refusal.isEmpty()) {
         throw new FleetException(
             "the load on %s failed, so the scores are void: %s"
                 .formatted(address, silent ? "it does not answer" : refusal));

@@ -11,7 +11,7 @@ import java.util.concurrent.locks.LockSupport;
  * @param originNanos when it began, on this process's {@link Clock#SYSTEM}
  */
 public record Schedule(Scenario scenario, Timeline timeline, long originNanos) {
-  long elapsedNanos() {
+  public long elapsedNanos() {
     return Clock.SYSTEM.nanos() - originNanos;
   }
 
