@@ -7,9 +7,9 @@ cache: 128MB
 goal: 150ms
 deadline: 500ms
 window: 5s
-warmup: 3m
-duration: 4m
-pages_per_second: [[0s, 1000], [40s, 20000], [140s, 150000], [330s, 150000], [360s, 300000]]
+warmup: 2m
+duration: 6m
+pages_per_second: [[0s, 1000], [40s, 20000], [120s, 150000], [240s, 150000], [300s, 300000]]
 products: {count: 100000, zipf: 1.1}
 backends:
   - {name: b00, on_pages: 0.25, lookups: 2, keys: 100000, zipf: 1.0, value: 64B, writes_per_second: 200, workers: 250, service: 2ms}

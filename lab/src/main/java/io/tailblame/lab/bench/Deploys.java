@@ -1,7 +1,5 @@
 package io.tailblame.lab.bench;
 
-import io.tailblame.lab.scenario.Spell;
-import io.tailblame.lab.scenario.Event.Effect;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -15,6 +13,8 @@ import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.load.Balancer;
 import io.tailblame.lab.load.Schedule;
 import io.tailblame.lab.scenario.Deploy;
+import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -85,7 +85,9 @@ final class Deploys implements AutoCloseable {
     schedule.await(deploy.startNanos());
     for (List<Integer> group : deploy.groups()) {
       List<Callable<Void>> cycles = new ArrayList<>();
-      group.stream().filter(server -> !schedule.timeline().serverDown(server, schedule.elapsedNanos())).forEach(server -> cycles.add(() -> cycle(Node.server(server), deploy)));
+      group.stream()
+          .filter(server -> !schedule.timeline().serverDown(server, schedule.elapsedNanos()))
+          .forEach(server -> cycles.add(() -> cycle(Node.server(server), deploy)));
       for (Future<Void> cycle : threads.invokeAll(cycles)) {
         try {
           cycle.get();

@@ -1,10 +1,9 @@
 package io.tailblame.lab.bench;
 
-import io.tailblame.lab.scenario.Spell;
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.cluster.link.Security;
+import io.tailblame.internal.peer.Pool;
 import io.tailblame.lab.app.App;
 import io.tailblame.lab.fleet.Launch;
 import io.tailblame.lab.fleet.Layout;
@@ -16,6 +15,7 @@ import io.tailblame.lab.rival.Rival;
 import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.ScenarioReader;
+import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -64,6 +65,12 @@ final class FleetFlags {
       paramLabel = "N",
       description = "Divides the sizes of caches and values by this.")
   private int shrink = 1;
+
+  @Option(
+      names = "--cell-size",
+      paramLabel = "N",
+      description = "The most servers in a cell. Default: 64.")
+  private @Nullable Integer cellSize;
 
   @Option(names = "--controllers", paramLabel = "N", description = "Default: 2.")
   private @Nullable Integer controllers;
@@ -254,7 +261,7 @@ final class FleetFlags {
   }
 
   private Layout onLoopback(Scenario scenario, Map<Role, Integer> counts) {
-    Layout unplaced = new Layout(scenario, counts, Map.of(), 0, 0);
+    Layout unplaced = new Layout(scenario, counts, Map.of(), cellSize(), 0, 0);
     checkMemory(scenario, unplaced.nodes());
     int clients = scenario.servers();
     int first = port == null ? Ports.findFree(clients) : firstPort(clients);
@@ -264,7 +271,7 @@ final class FleetFlags {
               .formatted(Ports.firstTaken(first, clients).orElse(first), clients));
     }
     int other = Ports.findFree(unplaced.otherPorts());
-    return new Layout(scenario, counts, Map.of(), first, other);
+    return new Layout(scenario, counts, Map.of(), cellSize(), first, other);
   }
 
   private Layout spread(Scenario scenario, Map<Role, Integer> counts) {
@@ -287,8 +294,9 @@ final class FleetFlags {
     }
     hosts.put(Role.DRIVER, loadHosts.stream().distinct().toList());
     int clients = scenario.servers();
-    int first = firstPort(clients + new Layout(scenario, counts, hosts, 0, 0).otherPorts());
-    return new Layout(scenario, counts, hosts, first, first + clients);
+    int first =
+        firstPort(clients + new Layout(scenario, counts, hosts, cellSize(), 0, 0).otherPorts());
+    return new Layout(scenario, counts, hosts, cellSize(), first, first + clients);
   }
 
   /** Only a machine that sends pages is told the time, so only its servers can be stopped. */
@@ -305,15 +313,18 @@ final class FleetFlags {
     Stream.concat(
             timeline.spells(Event.Effect.RESTART_SERVERS).stream().map(Spell::target),
             timeline.deploys().stream()
-            .flatMap(deploy -> deploy.groups().stream().flatMap(List::stream)))
-            .map(server -> serverHosts.get(server % serverHosts.size()))
-            .filter(host -> !loadHosts.contains(host))
-            .findFirst()
-            .ifPresent(
-                host -> {
-                  throw new ConfigException(
-                      "--load-on: list " + host + ", whose server is deployed");
-                });
+                .flatMap(deploy -> deploy.groups().stream().flatMap(List::stream)))
+        .map(server -> serverHosts.get(server % serverHosts.size()))
+        .filter(host -> !loadHosts.contains(host))
+        .findFirst()
+        .ifPresent(
+            host -> {
+              throw new ConfigException("--load-on: list " + host + ", whose server is stopped");
+            });
+  }
+
+  private int cellSize() {
+    return count("--cell-size", cellSize, 64, 1, Pool.MAX_MEMBERS);
   }
 
   private int firstPort(int needed) {

@@ -1,7 +1,5 @@
 package io.tailblame.lab.bench;
 
-import io.tailblame.lab.scenario.Spell;
-import io.tailblame.lab.scenario.Event.Effect;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.cluster.link.Address;
@@ -11,6 +9,8 @@ import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.load.Balancer;
 import io.tailblame.lab.load.LoadPost;
+import io.tailblame.lab.scenario.Event.Effect;
+import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.scenario.Timeline;
 import java.util.List;
 import java.util.Set;

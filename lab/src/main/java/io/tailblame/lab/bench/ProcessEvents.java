@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.lab.check.FaultLog;
 import io.tailblame.lab.check.PolicyWatch;
-import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Node;
+import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.load.Run;
 import io.tailblame.lab.scenario.Event.Effect;

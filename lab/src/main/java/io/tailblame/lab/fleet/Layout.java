@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param counts how many processes each role has
  * @param hosts the machines that each role's processes are dealt out to; loopback if it has none
+ * @param cellSize the most servers in one cell
  * @param clientPort server 0's port for the Redis protocol. The other servers' follow it.
  * @param otherPort the first of {@link #otherPorts} ports for everything else
  */
@@ -23,12 +24,12 @@ public record Layout(
     Scenario scenario,
     Map<Role, Integer> counts,
     Map<Role, List<String>> hosts,
+    int cellSize,
     int clientPort,
     int otherPort) {
   public static final String LOOPBACK = "127.0.0.1";
 
   private static final List<Role> ADMINISTERED = List.of(Role.SERVER, Role.CONTROLLER, Role.RELAY);
-  private static final int MAX_CELL_SERVERS = 64;
   private static final int PORTS_A_NODE = 2;
   private static final int PORTS_A_BACKEND = 3;
 
@@ -71,7 +72,7 @@ public record Layout(
 
   /** Returns a server's cell. Cells are as few and as equal as they can be. */
   public String cell(Node server) {
-    return "cell-" + server.index() % ((count(Role.SERVER) - 1) / MAX_CELL_SERVERS + 1);
+    return "cell-" + server.index() % ((count(Role.SERVER) - 1) / cellSize + 1);
   }
 
   /** Returns the process that holds a backend. */

@@ -71,7 +71,9 @@ public final class RemoteLoad implements Load {
    * leaves its last moment's outcomes unjudged.
    */
   public void idleFrom(Address address, long elapsedNanos) {
-    posts.stream().filter(post -> post.address.equals(address)).forEach(post -> post.idleFromNanos = elapsedNanos);
+    posts.stream()
+        .filter(post -> post.address.equals(address))
+        .forEach(post -> post.idleFromNanos = elapsedNanos);
   }
 
   /** Throws a {@link FleetException} as soon as any outcome may have gone unjudged. */
