@@ -15,6 +15,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
 | | [hubs](hubs.md) | How can hops share messages, and how far is that from the floor? |
+| | [ticks](ticks.md) | What does a server gain by waking less, and why is a third of the time out of reach? |
 | | [spares](spares.md) | How does the pool survive servers that come and go? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
@@ -27,6 +28,7 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
 | | [PostgreSQL proof](postgres-proof.md) | How is it shown what a query depends on? |
+| | [wrong answers](wrong-answers.md) | Does each test of a wrong answer fail on the code that gave it, and what can still be wrong? |
 | | [spot checks](spot-checks.md) | How is a feed that omits changes caught? |
 | | [bulk loss](bulk-loss.md) | How are entries kept through storms, and refilled after a reset? |
 | | [backend clients](backend-clients.md) | Which library does each source use, and what bounds its memory? |

@@ -6,6 +6,8 @@ On `peak.yaml` a lookup cost about 37 µs of processor time, and a local hit abo
 with a different home, so it made some 29 messages. [The busy cell](busy-cell.md) concluded that a hop cannot be made cheap, and gave hops up instead.
 That is true of one hop: a request and reply between sleeping processes costs 47 µs even in C. But nothing says that a hop needs a message of its own.
 
+[Ticks](ticks.md) takes this further, and corrects the roofline below.
+
 ## The roofline
 
 A page must be read (one wake-up, one read), have 50 keys found and 75 KB copied, and be written. Its 2.2 fetches each cost a write and a wake-up. With

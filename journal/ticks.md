@@ -1,0 +1,117 @@
+# When a server should work in ticks
+
+## The problem
+
+[The hub](hubs.md) took a lookup from 28 to 17 µs, but raised p50 by 5 ms where 3 were allowed. Ten servers on 4 cores held no higher a rate than 0.4.0's, and embedded
+servers held half that of Caffeine with memcached. A server still woke about four times a page.
+
+All runs here are `peak.yaml` with 20 servers and half its keys, on 16 virtual cores of a Xeon whose other cores were busy. The same build took from 13 to 19 µs from one quarter of an
+hour to the next, so runs one after another say little. Where it could be done, variants ran **in one fleet**, five servers each, and the figure is the median share of a core that a
+server took, without its compiler. Twins then agree to within 3%.
+
+## What a waking costs
+
+A pointer chase over 2,000 cache lines takes 8 ns a line when it is repeated at once, 17 after a sleep of 0.1 ms, and 58 after 1 ms. Over 256 MB it takes 270. So a server pays
+about 60 ns for every line of code and data that it touches after each sleep, and a profile of it is flat: no method has 3%, copying aside.
+
+That suggested sleeping where no socket can wake the loop, and taking all that has come in one turn. `Ticker` does that.
+
+## What ticks gain, and what they cost
+
+| a server's tick, in one fleet | none | 1 ms | 1.5 ms | 3 ms |
+| --- | --- | --- | --- | --- |
+| wakings a second | 1,615 | 923 | 635 | 328 |
+| % of a core | 21.1 | 18.3 | 17.1 | 15.1 |
+
+I had expected half. But at one waking a page, seven tenths of the cost is still there: it goes with keys and bytes, not with wakings.
+
+| whole fleets | hub's tick | servers' tick | p50, ms | the hub's extra, % of a core |
+| --- | --- | --- | --- | --- |
+| 0.4.0 | | | 4.6, 4.9 | |
+| | 0.7 ms | none | 6.6 | 45 |
+| **Chosen while cores are ample** | 1 ms | none | 7.7 | 42 |
+| | 0.5 ms | 1 ms | 8.8 | 57 |
+| In step (below) | 1.25 ms | 1.25 ms | 10.6 | 42 |
+| As it was | 2.5 ms | none | 12.0 | 29 |
+| | 1 ms | 2 ms | 11.8, 12.3, 13.3 | 35 |
+| | 1.5 ms | 3 ms | 15.7 | 21 |
+| | 2 ms | 4 ms | 19.7 | 26 |
+
+A miss that is fetched meets four servers' ticks and two of the hub's, and a page waits for its slowest. So p50 rises by about 2.3 times the one and 2.6 times the other, and **each millisecond of p50 buys about 5%
+of processor time**, whichever tick it is spent on. No setting meets both a third of the time and 3 ms.
+
+**Ticking in step lost.** With servers waking on multiples of the wall clock and the hub half way between, a hop should take one tick exactly, and p50 rise by 3 ms. It rose by 6: twenty servers that wake
+at once on sixteen cores queue, and miss the hub's turn. It would also have flattered any run on one machine.
+
+## The choice: only as long as cores are scarce
+
+A tick saves time that someone else can use. A loop with a core of its own gains no capacity from it, since its turns lengthen by themselves as load rises. So the signal is how long the loop waits for a core, which Linux
+counts. Under a fifth of its running time it does not tick, and at seven tenths it ticks every 4 ms. A hub starts at 1 ms and goes to 2.5.
+
+Ten servers on 4 cores, with the rate rising from 3,000 to 14,600 pages a second in 80 s, two fleets at a time:
+
+| | windows over the goal, of 16 | first at, pages a second |
+| --- | --- | --- |
+| No ticks, hub 1 ms | 8 | 7,100 |
+| 2 ms, hub 1 ms | 9 | 7,800 |
+| 4 ms, hub 2 ms | 2 | 12,300 |
+| 0.4.0, beside that one | 6 | 4,900, once; then 8,600 |
+| By scarcity, four runs | 11, 12, 2, 2 | 6,400, 4,100, 4,900 and 7,100. The last two had 20% idle at 13,800. |
+
+The first two of the four ran together and the last two together, a quarter of an hour apart, and I found no cause in the servers for the difference. In the runs with short ticks p99 was 500 ms while p50 was
+15. I take that for the hub: it gets a fair share of the cores, needs two, and sheds its own pages while it echoes probes promptly. It now says in its echo that it is full.
+
+Ticks would crush a client that sends plain hits one after another, so a server ticks only if it sends four requests to peers for each reply that needed none.
+
+At twelve servers with cores to spare, side by side, the hub at 1 ms took 17.9 µs and the mesh 21.6, with p50 of 7.7 and 6.0 ms. So the hub still pays in a small cell.
+
+## Embedded: one thread a miss
+
+`allOf` gives each future a dependent, so each miss was handed to a thread of its backend's, in case the callback blocked. That was eight wakings a page.
+
+| in one fleet | callback wakings a second | % of a core, with making and checking pages |
+| --- | --- | --- |
+| `allOf`, a thread for each | 2,433 | 20.2 |
+| `allOf`, with `CallbackQueue` | 1,296 | 20.1 (its callback threads 3.1, against 4.2) |
+| **`page.ready()`** | 295 | **17.4, 17.8** |
+
+`CallbackQueue` keeps one spare thread on its way while tasks are queued, so it needs no watchdog to be safe from a callback that blocks. The 1 ms sweep of unsent pages now runs on the cell's loop.
+I thought of making that sweep lazy for apps that always send, but could not tell such an app from one whose thread had been descheduled.
+
+On 4 cores, side by side, ten embedded servers then held the goal to 9,300 pages a second, and `caffeine+memcached` to 6,100 (and once more at 6,900).
+
+**Past that, embedded servers collapse**, and stay so while the load tries to catch up. Nothing slows the app's threads, the loop falls behind, peers look silent, and misses go to the backends. Letting the patience with peers rise with the
+median round trip took misses in a collapse from 9.6% to 8.8%, and changed nothing else, so it was dropped. The cure is probably to shed misses, as the sidecar does.
+
+## Smaller things
+
+| in one fleet | % of a core | |
+| --- | --- | --- |
+| Before | 20.4 | |
+| A copy that is passed over takes no lock and no second probe, and homes are loaded with the buckets | 19.3 | Kept |
+| And one new copy in eight is offered, not one in four | 19.0 | Kept |
+| Netty's pooled allocator with no access checks, against 15.3 | 15.5 | Dropped. The profile gave the allocator 7%, but those were stalls from earlier stores. |
+| The serial collector with 24 MB young, against 15.3 | 16.5 | Dropped |
+| No uncommon traps, two fleets side by side | 6.6 against 6.5 µs | Dropped. I had blamed spikes on deoptimising. |
+
+From profiles alone: each time a backend gained a home, the rebalancer walked every backend's entries, which was 7 to 9% of a warming server's time. It now walks that backend's.
+Replies of 16 KB and up stay in their chunk while they wait, which removes a copy that had 3%.
+
+## The roofline, again
+
+Profiles of sixteen servers of each release, at the same time, in µs a page of 50 lookups. Ours ticked every 2 ms, and had not yet lost that walk.
+
+| | 0.4.0 | now |
+| --- | --- | --- |
+| The page itself: parse, probe, copy 57 KB, write | 215 | 175 |
+| Serving and storing peers' values, and fetching | 225 | 155 |
+| Spares, and the walk | | 75 |
+| Messages and wakings, and a share of the hub | 390 | 205 |
+| Compiler, feeds and reports | 50 | 55 |
+| all | 880 | 665 |
+
+A third of 0.4.0 is 290 µs. The first two rows and the last are 385 with **no cost at all for a message**, and they are mostly waits for memory and the kernel's copying. So a third is out of reach on
+this hardware for any design that keeps a quarter of lookups remote. The prototype's 8.5 µs was a third of 0.4.0 without the optimising compiler, and did none of the checking.
+
+At true size, over half of the time is copies that must be made: out of the arena 16%, the kernel's write of the reply 19%, and the kernel's part in peers' values and fetches 17%. Those that need not be
+(frame to link, Netty's cumulation, and the heap) are 8%. So half of 0.4.0's time is out of reach there too.
