@@ -65,3 +65,8 @@ takes the controller's view of the whole fleet to tell a queue from a slowdown.
 Lincheck runs a reader against arrivals, drops, changes and resets, in 100 schedules for each of five cases. It caught all four faults that we
 planted: reading the entry before the feed's state, publishing the state before restamping, noting changes after restamping, and `admit`
 without its lock. Making the recorder inside each schedule had made the test too slow to finish.
+
+## The only relay of a Redis
+
+Redis keeps no history, so when its only relay restarts nothing can be proved unchanged. Servers see a reset, and the limit above applies. With real processes, one server and 8,000 lookups a second of 20,000
+cached keys, fetches went from none to 2,900 in the first second, 1,100 in the fifth and 220 after 25. No lookup failed, and `status` named the cause. Redis answered as fast as before, so nothing was held back.

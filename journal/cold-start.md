@@ -99,3 +99,53 @@ in full before and 1,032 after; offered 2,800, 857 and 886. Single runs ranged o
 
 A cold server's first pages still take four times as long as a warm one's when the cores are full. Over a quarter of its loops' time is now
 in the calls that wake another thread or process, probably because the kernel gives the core away there.
+
+## The minute after that: the compiler after all
+
+The first quarter second was not the compiler's. The rest of the minute was. Restarts put 8% of windows over the goal on real processes, a machine that came back
+had no idle time for 45 s, and a hundred servers on one machine never caught up.
+
+So one server was started on one Xeon core beside a warm cell, and given 300 pages a second from its `ready` line. Each thread's time came from the kernel. Single runs, in core-seconds:
+
+| | to be ready | optimising compiler, in 90 s | quick compiler | its loop's cores after 60 s |
+| --- | --- | --- | --- | --- |
+| As it was | 8.0 | **22.5** | 2.2 | 0.29 |
+| No optimising compiler | 4.2 | 0 | 1.7 | 0.43 |
+| **`FreqInlineSize=100`, `InlineSmallCode=1000`** | 7.3 | **7.3** | 1.8 | 0.28 |
+| 50 and 500 | 6.8 | 5.2 | 1.8 | 0.29 |
+
+Compiling cost as much as 75 s of serving. The compiler's log showed why: each of some thirty entry points had most of the store or the network inlined into it, took up to a second, and was often compiled twice.
+That buys almost nothing, since a server's time goes to the kernel and to cold processor caches. In `versus` with 200 B values the milder setting served 22,200 pages a second against 23,700, and on another
+occasion 19,600 against 18,100. The stronger one had a loop 8% busier in a second pair of runs, so the milder ships.
+
+Each of these was then tried alone, with the stronger setting:
+
+| | result | |
+| --- | --- | --- |
+| A class-data archive | 0.5 to 0.8 core-seconds less of 7 to be ready, and no change after | Dropped: it needs a writable place, and a run to make it. |
+| Compilers at nice 19 | Ready after 10.4 core-seconds, not 6.7, since the quick compiler starves too | Dropped. |
+| The quick compiler's thresholds at a quarter; no pause in profiling | No change | Dropped. |
+| Rehearsed pages of 50 keys, not 8 | The first second's p99 was 39 and 59 ms, against 50 to 151, for 1 core-second | Kept. |
+| That, and four times as many | 28 and 41 ms, for 3 core-seconds more | 1.6 times ships, since every start and test pays. |
+| No speculation (`PerMethodTrapLimit=0`) | 0.8 core-seconds more compiling; hits perhaps 4% slower | Not kept, but see below. |
+| Taking little work as a home until warm | Not built | The compiler now ends within about 10 s, and keys would move twice. |
+
+On forty 2-core machines, the rehearsal of [the faults](real-size.md#what-the-rehearsals-changed) went from 7 windows over the goal, of 15, to 1. No window of the return was over.
+
+### A whole fleet, cold and empty
+
+Those forty were also given 250,000 lookups a second at once. One run each, on the same machines:
+
+| servers | the load's own JVM | late pages | pages failed in 15 s | compiling, in the first 5 s |
+| --- | --- | --- | --- | --- |
+| Rehearsal of 500 connections | as usual | 37 | | 0.37 cores |
+| of 3,000 | as usual | 12 | 24% | 0.31 |
+| of 500 | quick compiler only | 5 | 25% | 0.33 |
+| of 500, and the optimiser's thresholds eight times as high | the same | 1 | 23% | 0.25 |
+| of 1,500, and no speculation | the same | 0 | 18% | 0.23 |
+| No optimising compiler | the same | 0 | 23% | 0.01 |
+
+Most of the first window fails whatever the compiler does: a third of all lookups go to backends whose own machines are cold and full. Late pages do follow the compiler.
+Turning speculation off looks best, probably because rehearsed code is then not thrown away when real types arrive. One run does not justify its price in hits, so that is open.
+
+An embedded server gets none of this by itself, since the JVM is the app's.

@@ -68,6 +68,46 @@ With full caches, deploying all twenty in place took the miss ratio to 7.0%, aga
 Crediting those with half their uses, so that the long tail displaces nothing, and making no repairs while servers keep changing, gave only 6.8%. The clue was that peer traffic *fell*: copies had gained space.
 A restarted server's miss curve knew nothing of the entries that it held, so every backend seemed to fit in little. Putting them on the curve at the start gave 6.1%. The rest is not explained. With that change *replace* has one window over again, so its split is at the edge.
 
+## The rest of it
+
+`larkspur.yaml` with a fortieth of its keys, an eighth of its rate and twenty servers of 1.6 GB simulates in under three minutes, and showed the same fault. All twenty were deployed, two at a time, in about 100 s.
+Each row adds to the one above. Figures are all fetches against a run with no deploy, for one seed.
+
+| | minute 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| As it was | +8.7% | +18.5% | +25.1% |
+| The miss curves' samples are kept with the cache | +5.2% | +5.6% | +4.8% |
+| A pass for a newcomer repairs nothing else, and a warm one is sent no spares | +5.2% | +4.9% | +3.9% |
+| **A leaver supplies only first homes** | +1.2% | -0.4% | -0.5% |
+| In place of that: no handover | +2.3% | -0.1% | -0.3% |
+| In place of that: stand-ins drop their cold entries once the server is back | +3.6% | +3.7% | +2.5% |
+| In place of that: only entries used three times are handed over | +5.1% | +3.4% | +2.6% |
+
+**The curve.** Seeding it from the entries held was half a cure. What more space would gain is known only from keys that are *not* held, so `ads` seemed to need nothing, and its share fell from 22% to 6%.
+The sample is at most 160 KB a backend, so it is now saved whole. That needs no scan, and works without a pool. A server that starts empty still learns its curve from the hints that fill it.
+
+**Spares were made three times over:** by the leaver, by every pass that ran while another group was away, and by the returning server as it learned its count of homes again. They stayed, and pushed out entries with no other home.
+The two mends hid each other: with the old passes, dropping the handover changed nothing (+5.1, +5.1, +4.2%).
+
+At true size, all forty were deployed four at a time from 12 minutes on, with memory full since 8. In the next seven minutes all fetches rose by 0.8 to 1.3%, and **no backend's by 10% in any minute**.
+The most was 9%, of two fetches a second. The hour's warm-up would have taken too long. That run had the second rule in the table below.
+
+Replacing every server still costs: +9, +20 and +25%, measured before the last mend. A new machine has no sample to inherit.
+
+### Hot copies
+
+The audit lost a quarter of peers' hot hits in a deploy. The handover was only the trigger. The part for copies follows the recent hops, so it shrinks when there is no load, and copies past it gave way to any home entry, however cold.
+The audit's strict check allows 5 of 50 hits to be lost, in each of 16 cases. One run each:
+
+| excess copies | cases broken | |
+| --- | --- | --- |
+| Go first, the coldest of any backend | 8 | |
+| Are spared if 8 times as hot as the next victim | 5 | Rates of copies that are never read again are guessed too high, so in a test none went. |
+| Count for a sixteenth | 2 | Those of a costly backend then outbid a cheap one's homes. |
+| **Are spared if hotter than the next victim, while all copies take under 1/32** | 1, by one key | |
+
+In one scarce scenario that took misses from 16.5% to 16.6%, and peer bytes down 9%. Slow pages were 0.08% without, 0.14% with, and 0.11% at 1/16: a few dozen pages each.
+
 ## What went wrong
 
 - **A leaver assumed that the second home had its spare.** In full caches it often had not, and replacing every server put 11% of `deploys.yaml`'s windows over. A key's new first home is now always told.
@@ -82,4 +122,6 @@ A restarted server's miss curve knew nothing of the entries that it held, so eve
 On real processes, with 20 servers on 12 cores, `zone-loss.yaml` scored 8.3% / 2.0% (0.4.0: 39% / 12%) and `rolling.yaml` 8.3% / 0.85% (92% / 7.8%), once each. In the first, the three windows over
 were those in which six JVMs started. Earlier runs on an overloaded machine, whose load fell behind, had 33% and 15% of windows over.
 
-A new JVM is no home until it has been filled, which takes seconds, while it compiles for most of a minute. Weighting it down for that long would move keys twice.
+That was [the compiler](cold-start.md#the-minute-after-that-the-compiler-after-all). [Later runs](real-size.md#restarts-on-separate-machines) had a machine for each server.
+
+A new JVM is no home until it has been filled. Weighting it down while it compiles would move keys twice.
