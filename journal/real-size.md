@@ -131,3 +131,65 @@ A first run of 200 had 39 of 48 windows over. That was the layout: ten backend p
 | Relays | At most 0.36 cores each | No. |
 | Each cell fetches for itself | Fetches grow with cells, not with distinct keys | **Yes**, through the network. Not mended. |
 | Cells assigned by hand | `bench` deals them out evenly. The loss took 2 to 5 of each cell's 63 | No. Losing a whole cell's rack was not tried. |
+
+## A second round
+
+These came after [the compiler's work was cut](cold-start.md#the-minute-after-that-the-compiler-after-all). They are at `9482d70`, or a few commits before it. None served a stale or wrong value.
+
+### Restarts on separate machines
+
+`rolling.yaml` and `zone-loss.yaml`, with a 2-core machine for each server and its pages, and two for backends: `--servers-on s1,...,s20 --load-on s1,...,s20 --backends-on b1,b2`.
+
+| seed | 1 | 2 | 3 |
+| --- | --- | --- | --- |
+| `rolling`: windows over of 48 / slow pages | 2 / 0.21% | 0 / 0.12% | 2 / 0.25% |
+| `zone-loss`: of 36 | 4 / 0.74% | 2 / 0.17% | 1 / 0.08% |
+
+No page was late. The target of 2% is still missed, at 2.8% and 6.5% over the seeds. In `zone-loss` the loss cost a window twice. All three had one at 345 s, 18 s after the six
+were started, with about 3% of pages slow and no rise in misses. That was not traced.
+
+### Forty 2-core machines again
+
+The same command as above, but the senders' JVMs had only the quick compiler. A mistake in timing put the faults 8 s early: the loss at 348 s, as the rate reached its peak, and the split from 378 to 395 s.
+
+| | run 1 | run 2 | run 3 |
+| --- | --- | --- | --- |
+| windows over, of 54; for healthy servers' pages | 7; 6 | 4; 4 | 5; 5 |
+| slow pages | 0.98% | 0.34% | 0.45% |
+| p50, p99 | 34, 149 ms | 30, 114 ms | 30, 116 ms |
+| worst p99 of the loss, the return, the split, the heal | 223, 155, 365, 199 | 338, 123, 220, 193 | 301, 160, 283, 183 |
+| late pages; those listed were in the first second | 15 | 3 | 1 |
+
+**Still missed.** Late pages fell from about 400 and the return is now near the goal, but as many windows are over. In the split each half fetches for itself, misses rise from about 5% to 9 to 12%, and p50 passes 50 ms.
+
+### True values again: void
+
+`larkspur-machines.yaml` now gives the lost machine pages, and deploys all the rest. Its one run is void: a mistake cut the power two minutes early, so the scenario had not yet excused that machine's sender.
+What it showed was all in the warm-up. The loss, of a machine with pages, cost one window at 174 ms. A machine took in 123 MB/s and sent 100, and a server took 0.79 cores.
+Filling at the peak rate, 38 windows were over the goal, the last but one at 455 s. `simulate` gives the whole scenario no window over, and a p99 of 17 ms.
+
+### Growth, in cells of 40
+
+The first thousand had 16 cells of 63, each spread over 25 machines. A hub writes to every member each tick, so its machine's packets grow with the cell. `--cell-size 40` gives each cell eight machines of its own,
+which makes the large fleet 25 copies of the small one. `growth.yaml` now holds half rate from 120 to 240 s and full rate from 300 to 480 s.
+
+```sh
+FLEET="scenarios/growth.yaml --servers 1000 --cell-size 40 --relays 16 --port 7000 --servers-on s1,...,s200
+       --load-on s11,...,s200 --backends-on b1,...,b50 --controllers-on c1,c2"
+```
+
+@TABLE@
+
+### Ten times the writes
+
+Forty servers on eight machines, with three for backends, at 300,000 lookups a second. One run each.
+
+| writes a second | refetches allowed for each hit | fetches, of lookups | a server's cores | tunnels busy: servers', backends' | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 20,000 | 0.5 | 11% | 0.32 | 64%, 62% | 40 to 60 ms |
+| 20,000 | 0.03 | 10% | 0.34 | 64%, 60% | 50 ms |
+| 200,000 | 0.5 | 51% | 0.83 | 85%, 95% | 500 ms |
+| 200,000 | 0.03 | 27% | 0.81 | 81%, 78% | 360 to 500 ms |
+
+**That binds, and is not mended.** Reading every change is the smaller part: the thread that does it took 0.15 cores, and a relay under 0.2. Each key now changes every 50 s, so a quarter of lookups are true misses,
+and each fetch is three packets on a link that is too quiet to share them. Refetching doubles the fetches. A smaller ration undid that but not the missed goal, so it was not kept.
