@@ -178,7 +178,27 @@ FLEET="scenarios/growth.yaml --servers 1000 --cell-size 40 --relays 16 --port 70
        --load-on s11,...,s200 --backends-on b1,...,b50 --controllers-on c1,c2"
 ```
 
-@TABLE@
+One run each. The thousand's machines had 7 cores, and their backends' 5; the others had 8. A twentieth of the machines lost power at 409 s for 200, and at 420 s for 1,000.
+
+| servers | 40 | 200 | 1,000 |
+| --- | --- | --- | --- |
+| machines for backends, and relays on them | 2, 2 | 10, 4 | 50, 16 |
+| lookups a second driven, at the top | 600,000 | 3 million | 15 million |
+| windows over at half rate, of 24 | 0 | 0 | 20 |
+| at full rate until 420 s, of 24 | 0 | 2 | **17**, with 1.8% of pages slow |
+| in the last minute, of 12 | 0 | 0 | 1, as the power went |
+| whole run: p50, p99; slow pages | 18, 44 ms; 0.001% | 21, 66 ms; 0.11% | 36, 225 ms; 2.4% |
+| µs a lookup at full rate | 25 | 27 | 27 |
+| tunnels busy at full rate: mean; most | 71%; 79% | 76%; 88% | 70%; 91% |
+| the backends' tunnels, and retransmits a second | 76%, 0.1 | 77%, 2 | 79%, 30 |
+| a policy reaches 99%, at worst | 0.11 s | 0.21 s | 0.52 s |
+| a controller's cores | 0.14 | 0.40 | 0.61 |
+| checked reads, and late pages | 185 million, 0 | 927 million, 0 | 4.6 billion, 1,981 |
+
+**A thousand still miss the goal, but no longer collapse.** They carried 15 million lookups a second for three minutes, and held the goal for the last 55 s, on 950 servers. No rate held for two minutes.
+The tail followed the misses and not the rate: half rate with 12% misses was worse than full rate with 5%. Every cell fills for itself, so the backends' machines got 31,000 packets a second throughout.
+That is what they got in the smaller fleets, but here they retransmitted 30 to 54 times a second, some 390, and a retransmit can cost 200 ms. A longer warm-up might hold; it was not tried.
+The network alone was not measured again.
 
 ### Ten times the writes
 
