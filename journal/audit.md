@@ -383,6 +383,28 @@ reads under 513 faults. `FEEDS_RETURN`, `ENTRIES_KEPT` and `MEMORY` were kept in
   check as first written would still fail. `HANDED_OVER` broke when such a loss of 26 came with 8 fetches, where 5 are allowed. Why those homes lacked them is not known.
 - `ONE_QUERY` counted a third query that PostgreSQL's log puts 367 ms after the other two, so they were not outstanding together. It was probably a spot check.
 
+### A short second repeat for 0.5.0
+
+This was at cdb02de, by someone who wrote none of the code, with time for one shortened run. **`hubs`, `omissions`, `episodes`, the upgrade
+from 0.4.0 and `bench --chaos` were not repeated**, so it says nothing of ticks in a hub or of spot checks by message.
+
+`scripts/audit --seed 71 --parts faults,deploys --seconds 30` ran on 12 shared Xeon cores of 32, at a load of 17 to 30. It judged 1,657,642 reads under
+59 faults. No value was wrong or stale, and `DEADLINE` and `CONTAINED` were kept. **Two lines were broken, and the causes were not established:**
+
+- `ENTRIES_KEPT`, 7 cases of 16. After a rolling deploy in place, 24 to 44 of 50 hot keys hit. Four cases cost no fetch, and the others 1, 2 and 16.
+- `HANDED_OVER`, 1 case of 12. After every server was replaced, one fetched 13 of 50 hot keys, of which it had held 35.
+
+The rest came from reading the new code and the changed tests:
+
+- **`Page.ready` leaked pages at that commit.** If its future went unused, the page was closed, and a lookup was then joined, the sweeper kept the page
+  for good: 499 of 500, against none without `ready`. That future had no time by which to hand it over. Given its last lookup's time, none was kept.
+- By reading only: if a deferred task throws, `Ticker` never ends another turn, and the router's writes wait for good. No such throw is known.
+- The audit's deploy check is again the strict one: a whole rolling deploy, with every server judged by its hits.
+- `FleetStatusTest`'s outage case is looser: a healthy share is now held to the larger of its twin's and its own earlier one. It has one more case.
+- `SpotCheckTest` is as strict as in 0.4.0, but looser than its new cases were at first. A quiet cell may make 30 checks in 600 s, not 20, and 20 servers
+  may make 9 in a second, not 5. The verdict on peers' copies is no longer tried with no misses; a new case covers a cell that always hits.
+- Also looser: `AppCodeCasesTest` has 60 s, not 30, and the replay's first page is no longer counted, but only shown not to fail.
+
 ## The runs of 0.4.0
 
 `scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and
