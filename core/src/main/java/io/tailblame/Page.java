@@ -237,8 +237,8 @@ public final class Page implements AutoCloseable {
     if (waiters == null) {
       waiters = new PageWaiters(this, cache);
     }
-    waiters.lookupMissed(from.callbacks);
     long halfwayNanos = current.beganNanos() + from.backend().settings().deadlineNanos() / 2;
+    waiters.lookupMissed(from.callbacks, halfwayNanos);
     MissFuture<T> future =
         new MissFuture<>(this, waiters, from.callbacks, halfwayNanos, misses.size(), checked);
     misses.forEach(future::follow);

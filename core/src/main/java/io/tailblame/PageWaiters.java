@@ -25,6 +25,7 @@ final class PageWaiters {
   private final List<MissFuture<?>> left = new ArrayList<>();
   private int blockedCallers;
   private int unendedLookups;
+  private long handOverNanos;
   private @Nullable Lane callbacks;
   private @Nullable MissFuture<Page> whole;
 
@@ -33,9 +34,10 @@ final class PageWaiters {
     this.cache = cache;
   }
 
-  synchronized void lookupMissed(Lane itsCallbacks) {
+  synchronized void lookupMissed(Lane itsCallbacks, long itsHandOverNanos) {
     unendedLookups++;
     callbacks = itsCallbacks;
+    handOverNanos = itsHandOverNanos;
   }
 
   /** Takes a future whose misses have all ended. */
@@ -59,7 +61,7 @@ final class PageWaiters {
       return CompletableFuture.completedFuture(page);
     }
     if (whole == null) {
-      whole = new MissFuture<>(page, this, callbacks, Long.MAX_VALUE, 1, this::finishLeft);
+      whole = new MissFuture<>(page, this, callbacks, handOverNanos, 1, this::finishLeft);
     }
     return whole;
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,5 +146,32 @@ class MissFutureTest {
       assertThat(bothDone.join()).isTrue();
       assertThat(page.ready()).isCompleted();
     }
+  }
+
+  @Test
+  void aClosedPageIsNotKeptForAReadyFutureThatNobodyTakes() throws InterruptedException {
+    var page = new WeakReference<>(closedThenJoined());
+    for (int i = 0; i < 100 && page.get() != null; i++) {
+      Thread.sleep(100);
+      System.gc();
+    }
+    assertThat(page.get()).isNull();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private Page closedThenJoined() {
+    BackendCache<String> slow =
+        backend("slow")
+            .build(
+                key -> {
+                  Thread.sleep(200);
+                  return key;
+                });
+    Page page = cache.openPage();
+    var found = page.get(slow, "a");
+    page.ready();
+    page.close();
+    assertThat(found.join()).contains("a");
+    return page;
   }
 }
