@@ -46,6 +46,7 @@ public final class EmbeddedServer implements AutoCloseable {
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
             store -> {
+              Rehearsal.runOnce(watcher.first().security(), scheduler, RehearsedApp::new);
               Tailblame built =
                   Tailblame.builder()
                       .capacityBytes(store.capacityBytes())
@@ -146,7 +147,8 @@ public final class EmbeddedServer implements AutoCloseable {
     }
 
     /**
-     * Opens the server. It waits up to 5 s for feeds to catch up with a cache that it has
+     * Opens the server. The first in a JVM rehearses made-up pages for a few seconds, so that real
+     * ones meet compiled code. It waits up to 5 s for feeds to catch up with a cache that it has
      * reattached. In a cell it also waits up to 5 s for a peer, and up to 60 s to take over its
      * keys.
      *
