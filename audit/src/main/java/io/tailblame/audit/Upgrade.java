@@ -6,6 +6,7 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.Threads.Task;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -54,6 +55,7 @@ final class Upgrade {
     }
     Child regretted = striker.pick(fleet.servers).child();
     regretted.use(old);
+    nameFleet(regretted, "");
     double wentBack = History.now();
     // The old release may be unable to read the saved policy, and start as a new server.
     striker.end(regretted, "TERM", Effect.DISK_LOST, 0);
@@ -83,6 +85,15 @@ final class Upgrade {
   private static void replace(Child child, Effect effect, double millis, Striker striker)
       throws Exception {
     child.use(Release.current());
+    nameFleet(child, Fleet.NAME);
     striker.end(child, "TERM", effect, millis);
+  }
+
+  /**
+   * Each process here lists the controllers by its own links to them, so the changelog says to name
+   * the fleet. The old release has no such setting.
+   */
+  private static void nameFleet(Child child, String line) throws IOException {
+    Fleet.edit(child, file -> line + file.replace(Fleet.NAME, ""));
   }
 }
