@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.stats.Counter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -54,6 +55,24 @@ class PeerCasesTest {
         return "key" + i;
       }
     }
+  }
+
+  @Test
+  void aFetchedValueThatOvertakesItsReplyIsBlamedOnTheBackend() {
+    Server asker = start("a");
+    start("b");
+    cell.join();
+    answerFetchesAfter(4 * MS);
+    List<Runnable> frames = cell.peerWire("b", "a").hold();
+    Read read = asker.send(origin, KEY).get(0);
+    time.pass(6 * MS);
+
+    frames.get(frames.size() - 1).run();
+
+    assertThat(read.content).isEqualTo("v0");
+    var counts = asker.engine.measure().backends().get("stock");
+    assertThat(counts.count(Counter.PEER_HITS)).isZero();
+    assertThat(counts.count(Counter.HOPS)).isZero();
   }
 
   @Test

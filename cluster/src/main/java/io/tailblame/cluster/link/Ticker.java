@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.locks.LockSupport;
@@ -81,7 +82,7 @@ public final class Ticker {
   private void endTurn() {
     Runnable task;
     while (!hasTasks() && (task = nextDeferred()) != null) {
-      task.run();
+      Tasks.runLogged(task);
     }
     if (hasTasks()) {
       loop.execute(endTurn);

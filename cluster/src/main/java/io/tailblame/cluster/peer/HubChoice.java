@@ -1,5 +1,6 @@
 package io.tailblame.cluster.peer;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HubChoice {
   static final long REVIEW_NANOS = MILLISECONDS.toNanos(250);
+  static final long HUB_TICK_NANOS = MICROSECONDS.toNanos(Long.getLong("ht", 2500));
 
   /** In a smaller cell, a page's few messages cost less than a hub's ticks. */
   private static final int MIN_MEMBERS = 8;
@@ -36,8 +38,11 @@ final class HubChoice {
   /** A candidate is judged by the mean of this many probes, less the worst. */
   private static final int SAMPLES = 8;
 
-  /** How much slower than the best a hub may be. */
-  private static final long SLACK_NANOS = MILLISECONDS.toNanos(2);
+  /**
+   * How much slower than the best a hub may be. A probe waits for a sound hub's tick and then for
+   * its turn, and for neither at a candidate that nobody uses.
+   */
+  private static final long SLACK_NANOS = 2 * HUB_TICK_NANOS;
 
   /** A hub with no time to spare still echoes promptly, while its own pages queue. */
   private static final long FULL_PENALTY_NANOS = MILLISECONDS.toNanos(10);

@@ -16,26 +16,18 @@ record LoopLoad(double running, double waiting) {
   private static final long SHORTEST_TICK_NANOS = MICROSECONDS.toNanos(1000);
 
   private static final long LONGEST_TICK_NANOS = MICROSECONDS.toNanos(4000);
-  private static final long LONGEST_HUB_TICK_NANOS = MICROSECONDS.toNanos(2500);
 
   // Between these ratios of waiting to running, cores go from ample to scarce.
   private static final double AMPLE = 0.2;
   private static final double SCARCE = 0.7;
 
-  // Between these parts of its time, a loop goes from having room to having none.
-  private static final double ROOMY = 0.75;
+  /** A loop that wants a core for this part of its time has none to spare. */
   private static final double FULL = 0.92;
 
   /** Returns a server's tick, or 0 if it should answer each event as it comes. */
   long tickNanos() {
     long nanos = (long) (LONGEST_TICK_NANOS * scarcity());
     return nanos < SHORTEST_TICK_NANOS ? 0 : nanos;
-  }
-
-  /** Returns a hub's tick, which also grows to leave it time for its own pages. */
-  long hubTickNanos() {
-    double need = Math.max(scarcity(), partOfTheWay(running + waiting, ROOMY, FULL));
-    return SHORTEST_TICK_NANOS + (long) (need * (LONGEST_HUB_TICK_NANOS - SHORTEST_TICK_NANOS));
   }
 
   boolean isFull() {
@@ -48,10 +40,7 @@ record LoopLoad(double running, double waiting) {
   }
 
   private double scarcity() {
-    return running == 0 ? 0 : partOfTheWay(waiting / running, AMPLE, SCARCE);
-  }
-
-  private static double partOfTheWay(double value, double from, double to) {
-    return Math.max(0, Math.min(1, (value - from) / (to - from)));
+    double ratio = running == 0 ? 0 : waiting / running;
+    return Math.max(0, Math.min(1, (ratio - AMPLE) / (SCARCE - AMPLE)));
   }
 }

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * wait for the end of the event loop's turn. Under load they go through a <em>hub</em>: a member
  * that collects them from the whole cell, and writes to each server at once all that it has for it.
  * A reply goes back the way its request came. Large messages, which would only use up the hub's
- * bandwidth, always go direct.
+ * bandwidth, always go direct. So do fetched values: they are few, and their page is waiting
+ * longest.
  *
  * <p>A busy hub works in {@linkplain Ticker ticks}. So does any busy server that is short of cores.
  */
@@ -118,7 +119,8 @@ final class Router implements PeerNetwork {
     boolean answer = frame.kind().isAnswer();
     int length = frame.length();
     // A large answer may have been lost on the direct link, which only a repeat on it can show.
-    boolean relayed = length <= MAX_RELAYED_BYTES && !frame.isRepeat();
+    boolean relayed =
+        length <= MAX_RELAYED_BYTES && !frame.isRepeat() && frame.kind() != MessageKind.FETCHED;
     PeerLink via = peer.replyVia;
     if (!answer) {
       keepReviewing();
@@ -238,7 +240,7 @@ final class Router implements PeerNetwork {
     long tickNanos = mayTick ? load.tickNanos() : 0;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
     if (forwards >= BUSY_HUB_FORWARDS) {
-      ticker.tickEvery(load.hubTickNanos());
+      ticker.tickEvery(HubChoice.HUB_TICK_NANOS);
     } else if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }

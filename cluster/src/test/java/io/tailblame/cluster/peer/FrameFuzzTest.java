@@ -64,7 +64,7 @@ class FrameFuzzTest {
     sendPage(a);
     time.runMillis(10);
     holding = true;
-    Fuzzer.of(List.of(longestToA.get(MessageKind.REPLY)))
+    Fuzzer.of(List.of(longestToA.get(MessageKind.REPLY), longestToA.get(MessageKind.FETCHED)))
         .refusingWith(IllegalArgumentException.class)
         .allowingBytes(1 << 20)
         .thinnedBy(5)

@@ -98,6 +98,13 @@ class HubChoiceTest {
   }
 
   @Test
+  void usersStayWithAHubWhoseProbesWaitAWholeTickAndATurn() {
+    assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
+    lagNanos.merge(ranked.get(0), HubChoice.HUB_TICK_NANOS * 3 / 2, Long::sum);
+    assertThat(after(100, BUSY)).isEqualTo(ranked.get(0));
+  }
+
+  @Test
   void usersLeaveAHubThatHasNoTimeToSpare() {
     assertThat(after(20, BUSY)).isEqualTo(ranked.get(0));
     full.add(ranked.get(0));

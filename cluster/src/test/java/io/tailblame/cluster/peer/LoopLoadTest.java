@@ -18,12 +18,8 @@ class LoopLoadTest {
   }
 
   @Test
-  void aHubTicksMoreSlowlyBeforeItCallsItselfFull() {
-    LoopLoad roomy = new LoopLoad(0.5, 0);
-    LoopLoad busy = new LoopLoad(0.85, 0);
-    assertThat(roomy.hubTickNanos()).isEqualTo(MILLISECONDS.toNanos(1));
-    assertThat(busy.hubTickNanos()).isGreaterThan(roomy.hubTickNanos());
-    assertThat(busy.isFull()).isFalse();
+  void timeSpentWaitingForACoreCountsTowardBeingFull() {
+    assertThat(new LoopLoad(0.85, 0).isFull()).isFalse();
     assertThat(new LoopLoad(0.5, 0.5).isFull()).isTrue();
   }
 

@@ -24,10 +24,16 @@ public enum MessageKind {
   PULL,
 
   /**
-   * Has an ask's id (8), and then {@link Outcome}s. The first reply is sent at once, even if it is
-   * empty, and says that the keys which it leaves out are being fetched.
+   * Has an ask's id (8), and then {@link Outcome}s. It is sent at once, even if it is empty, and
+   * says that the keys which it leaves out are being fetched.
    */
   REPLY,
+
+  /**
+   * Has an ask's id (8), how long the sender has waited for the backend (8), and the outcome of one
+   * key that was fetched. It may overtake the reply.
+   */
+  FETCHED,
 
   /**
    * Names entries that the receiver should hold: for each a backend, a key, a size (4) and uses
@@ -55,8 +61,8 @@ public enum MessageKind {
     return (byte) ordinal();
   }
 
-  /** Returns whether it answers a frame, and should go back the way that frame came. */
+  /** Returns whether it answers a frame. */
   public boolean isAnswer() {
-    return this == PONG || this == REPLY;
+    return this == PONG || this == REPLY || this == FETCHED;
   }
 }

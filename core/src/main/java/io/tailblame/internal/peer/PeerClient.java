@@ -116,7 +116,7 @@ final class PeerClient {
     }
   }
 
-  void onReply(String from, ByteBuffer in, long nowNanos, Dispatch dispatch) {
+  void onReply(String from, MessageKind kind, ByteBuffer in, long nowNanos, Dispatch dispatch) {
     Ask ask = asks.get(in.getLong());
     if (ask == null || !ask.peer.name.equals(from)) {
       return;
@@ -125,7 +125,9 @@ final class PeerClient {
       ask.peer.heardNanos = nowNanos;
       ask.peer.pingedNanos = Peer.NO_PING;
     }
-    boolean first = !ask.acknowledged();
+    boolean fetched = kind == MessageKind.FETCHED;
+    long backendNanos = fetched ? Math.max(0, Math.min(in.getLong(), nowNanos - ask.sentNanos)) : 0;
+    boolean first = !fetched && !ask.acknowledged();
     if (first) {
       ask.acknowledge(nowNanos);
       if (ask.kind == MessageKind.ASK) {
@@ -136,9 +138,9 @@ final class PeerClient {
     while (in.hasRemaining()) {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());
-      if (search != null && !takeValue(ask, search, outcome, nowNanos, dispatch)) {
+      if (search != null && !takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
         goWithout(ask, search, outcome, nowNanos, dispatch);
-      } else if (search != null && first && ask.kind == MessageKind.ASK) {
+      } else if (search != null && !fetched && ask.kind == MessageKind.ASK) {
         search.pooled.recorder.count(Counter.PEER_HITS);
       }
     }
@@ -150,7 +152,12 @@ final class PeerClient {
 
   /** Stores a peer's value, and returns whether it answers the search. */
   private static boolean takeValue(
-      Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
+      Ask ask,
+      Search search,
+      Outcome outcome,
+      long backendNanos,
+      long nowNanos,
+      Dispatch dispatch) {
     Value value = outcome.value();
     if (value == null) {
       return false;
@@ -159,7 +166,6 @@ final class PeerClient {
     if (answer.evidenceNanos() < search.oldestNanos) {
       return false;
     }
-    long backendNanos = ask.backendNanos(nowNanos);
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
     dispatch.answer(search, answer, backendNanos);
     return true;

@@ -8,6 +8,7 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,13 +30,15 @@ final class PeerServer {
   private record Request(String from, long id, MessageKind kind, long arrivedNanos) {}
 
   private final Object lock;
+  private final Clock clock;
   private final PeerNetwork network;
   private final Frame frame;
   private final Outcome.Writer out;
   private final Spares spares;
 
-  PeerServer(Object lock, PeerNetwork network, Frame frame, Spares spares) {
+  PeerServer(Object lock, Clock clock, PeerNetwork network, Frame frame, Spares spares) {
     this.lock = lock;
+    this.clock = clock;
     this.network = network;
     this.frame = frame;
     this.out = new Outcome.Writer(frame);
@@ -148,8 +151,7 @@ final class PeerServer {
     @Override
     public void answer(Evidenced answer, long backendNanos) {
       synchronized (lock) {
-        beginReply(request);
-        out.start(index);
+        begin();
         out.put(answer.value());
         found(request, answer.evidenceNanos(), answer.goodAt());
         network.send(request.from(), frame);
@@ -159,8 +161,7 @@ final class PeerServer {
     @Override
     public void fail(Failure failure) {
       synchronized (lock) {
-        beginReply(request);
-        out.start(index);
+        begin();
         if (failure.kind() == Failure.Kind.BACKEND) {
           out.failed(failure.reason());
         } else {
@@ -168,6 +169,12 @@ final class PeerServer {
         }
         network.send(request.from(), frame);
       }
+    }
+
+    private void begin() {
+      long waitedNanos = clock.nanos() - request.arrivedNanos();
+      frame.begin(MessageKind.FETCHED).putLong(request.id()).putLong(waitedNanos);
+      out.start(index);
     }
   }
 }

@@ -54,7 +54,7 @@ public final class Pool {
         new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, network, frame);
-    server = new PeerServer(lock, network, frame, spares);
+    server = new PeerServer(lock, scheduler, network, frame, spares);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
   }
@@ -147,7 +147,7 @@ public final class Pool {
     MessageKind kind = MessageKind.of(in.get());
     switch (kind) {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
-      case REPLY -> client.onReply(from, in, nowNanos, dispatch);
+      case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
