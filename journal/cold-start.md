@@ -148,4 +148,4 @@ Those forty were also given 250,000 lookups a second at once. One run each, on t
 Most of the first window fails whatever the compiler does: a third of all lookups go to backends whose own machines are cold and full. Late pages do follow the compiler.
 Turning speculation off looks best, probably because rehearsed code is then not thrown away when real types arrive. One run does not justify its price in hits, so that is open.
 
-An embedded server gets none of this by itself, since the JVM is the app's.
+An embedded server gets none of the JVM options by itself, since the JVM is the app's. It does rehearse, through the Java API.

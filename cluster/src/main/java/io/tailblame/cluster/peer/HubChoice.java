@@ -1,6 +1,5 @@
 package io.tailblame.cluster.peer;
 
-import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import java.util.ArrayList;
@@ -22,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class HubChoice {
   static final long REVIEW_NANOS = MILLISECONDS.toNanos(250);
-  static final long HUB_TICK_NANOS = MICROSECONDS.toNanos(Long.getLong("ht", 2500));
+  static final long HUB_TICK_NANOS = MILLISECONDS.toNanos(3);
 
   /** In a smaller cell, a page's few messages cost less than a hub's ticks. */
   private static final int MIN_MEMBERS = 8;
