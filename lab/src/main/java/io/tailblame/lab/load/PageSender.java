@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PageSender implements AutoCloseable {
   /** Each holds a connection. A page beyond this is not sent, and counts as failed and late. */
-  private static final int MAX_IN_FLIGHT = 20_000;
+  private static final int MAX_IN_FLIGHT = SocketBudget.BUSY;
 
   /** Far longer than a page can take to connect and be given up on. */
   private static final long DRAIN_SECONDS = 60;

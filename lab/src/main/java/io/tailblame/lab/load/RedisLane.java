@@ -16,6 +16,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,6 @@ final class RedisLane implements Lane {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
   private static final int MAX_TRIES = 4;
   private static final int MAX_OPENING_A_SERVER = 8;
-  private static final int MAX_IDLE_A_SERVER = 256;
   private static final int READ_BYTES = 256 << 10;
 
   private record Attempt(PageRequest page, int tries) {}
@@ -55,6 +55,7 @@ final class RedisLane implements Lane {
   private final Runnable pageEnded;
   private final ObjIntConsumer<Channel> connected;
   private final List<Route> routes;
+  private final int mostIdle;
   private byte[] scratch = new byte[READ_BYTES];
 
   RedisLane(Network network, EventLoop loop, Judge judge, Runnable pageEnded, Sidecars sidecars) {
@@ -72,6 +73,8 @@ final class RedisLane implements Lane {
     this.judge = judge;
     this.pageEnded = pageEnded;
     this.routes = servers.stream().map(server -> new Route()).toList();
+    long loops = StreamSupport.stream(network.loops().spliterator(), false).count();
+    this.mostIdle = SocketBudget.idleForEach(loops * routes.size());
   }
 
   @Override
@@ -177,7 +180,7 @@ final class RedisLane implements Lane {
       connection.send(next.page());
       return true;
     }
-    return route.idle.size() < MAX_IDLE_A_SERVER && route.idle.offerFirst(connection);
+    return route.idle.size() < mostIdle && route.idle.offerFirst(connection);
   }
 
   /** Hears that a connection broke while it carried a page. */
