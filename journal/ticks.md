@@ -29,7 +29,7 @@ I had expected half. But at one waking a page, seven tenths of the cost is still
 | --- | --- | --- | --- | --- |
 | 0.4.0 | | | 4.6, 4.9 | |
 | | 0.7 ms | none | 6.6 | 45 |
-| **Chosen while cores are ample** | 1 ms | none | 7.7 | 42 |
+| Chosen at first, [wrongly](#forty-servers-showed-the-choice-to-be-wrong) | 1 ms | none | 7.7 | 42 |
 | | 0.5 ms | 1 ms | 8.8 | 57 |
 | In step (below) | 1.25 ms | 1.25 ms | 10.6 | 42 |
 | As it was | 2.5 ms | none | 12.0 | 29 |
@@ -46,7 +46,7 @@ at once on sixteen cores queue, and miss the hub's turn. It would also have flat
 ## The choice: only as long as cores are scarce
 
 A tick saves time that someone else can use. A loop with a core of its own gains no capacity from it, since its turns lengthen by themselves as load rises. So the signal is how long the loop waits for a core, which Linux
-counts. Under a fifth of its running time it does not tick, and at seven tenths it ticks every 4 ms. A hub starts at 1 ms and goes to 2.5.
+counts. Under a fifth of its running time it does not tick, and at seven tenths it ticks every 4 ms. A hub started at 1 ms and went to 2.5.
 
 Ten servers on 4 cores, with the rate rising from 3,000 to 14,600 pages a second in 80 s, two fleets at a time:
 
@@ -115,3 +115,33 @@ this hardware for any design that keeps a quarter of lookups remote. The prototy
 
 At true size, over half of the time is copies that must be made: out of the arena 16%, the kernel's write of the reply 19%, and the kernel's part in peers' values and fetches 17%. Those that need not be
 (frame to link, Netty's cumulation, and the heap) are 8%. So half of 0.4.0's time is out of reach there too.
+
+## Forty servers showed the choice to be wrong
+
+All of the above had twenty servers or fewer. On a quiet 32-core EPYC, with forty, the hub that began at 1 ms took 19.1, 20.0 and 19.7 µs against 0.4.0's 29.0, 28.0 and 28.3. That is 0.70, where the fixed
+2.5 ms had given 0.62, and p50 was still 4.2 ms up. So it had lost on both counts.
+
+Each server's processor time showed why: **there were two hubs**, and with a fixed 2.5 ms, four. A probe waits for a hub's tick and then for its turn, which with forty sockets is over 1 ms. It waits for neither at a candidate that nobody uses.
+The slack of 2 ms was less than that, so a sound hub looked slow, and its users spread out. Each further hub wakes every home once more. The slack is now two ticks, since a hub that is really full says so.
+
+That left p50. The median page has one fetch, and that key passes the hub twice. But only about 2 of a page's 13 remote keys are fetched. So **a fetched value now goes direct**, and the rest still share the hub's writes.
+It can overtake the home's first reply, so it carries the time that the home waited for the backend, which the asker used to infer.
+
+| `peak.yaml`, one run each, in turn | hubs, and their % of a core | µs a lookup | p50, p99 ms |
+| --- | --- | --- | --- |
+| 0.4.0 | | 29.9 | 5.7, 15.9 |
+| Fetched values direct, 2.5 ms, the old slack | 4: 71, 68, 61, 53 | 25.1 | 9.0, 19.1 |
+| And a slack of two ticks | 1: 91 | 21.7 | 9.5, 22.8 |
+| And a tick of 3.5 ms | 1: 64 | 18.2 | 8.7, 18.7 |
+
+The last two rows overstate the tick's part: the backends' own time, which should not move, fell by 13% between them. On a machine with nothing else, alternately:
+
+| a tick of 2.5 ms | µs a lookup | of which compiling | p50 ms |
+| --- | --- | --- | --- |
+| Everything through the hub (`70fe979`) | 18.6, 16.9, 17.2 | 1.5 | 11.2, 10.5, 10.7 |
+| Fetched values direct (`189efae`) | 18.5, 18.8, 16.6 | 0.5 | 9.2, 9.3, 8.3 |
+
+So about 1.9 ms for 2%, or 9% without the compiler's part, where a shorter tick costs 5% a millisecond. Other changes lie between those commits, the milder inlining among them. The tick is now fixed at 3 ms, which leaves a hub of forty
+some room, and the rule that varied it is deleted. A page with no fetch pays for that: it waits about a tick and a half.
+
+Sending the *asks* of backends that seldom hit direct too would take the hub off the median page's path altogether. On paper that is seven more messages a page, or 12%, so it was not built.
