@@ -405,6 +405,48 @@ The rest came from reading the new code and the changed tests:
   may make 9 in a second, not 5. The verdict on peers' copies is no longer tried with no misses; a new case covers a cell that always hits.
 - Also looser: `AppCodeCasesTest` has 60 s, not 30, and the replay's first page is no longer counted, but only shown not to fail.
 
+### The final repeat for 0.5.0
+
+Someone who wrote none of the code repeated the checks at 4544c9b, with new seeds. Runs went three at a time, each held to its own 10 of 32 virtual
+AMD EPYC cores. These are all of them. **No value was wrong or stale**, in 56 million reads under 661 faults, and no page was late.
+Three audits of six broke another line. TLS was not repeated.
+
+| seed | parts | faults | reads judged | lines broken |
+| --- | --- | --- | --- | --- |
+| 9101 | faults, deploys | 152 | 2,682,380 | `ENTRIES_KEPT` 3 of 16 |
+| 9102 | hubs | 10 | 3,722,448 | `CONTAINED` 22 |
+| 9103 | upgrade from 0.4.0 | 14 | 15,235,253 | none |
+| 9104 | episodes | 81 | 13,457,678 | `ONE_QUERY` 1 of 8 |
+| 9105 | omissions | 1 | 166,522 | none |
+| 9106 | faults for 60 s, no pool | 72 | 2,515,227 | none |
+| 9107 | `scripts/chaos`, pool off; on | 86; 94 | 4,666,028; 4,753,494 | none |
+| 9108 | `scripts/chaos`, pool off; on | 81; 70 | 4,274,623; 4,637,551 | none |
+| | `demo` | | 476,610 | none |
+| 9109 | a changed audit that only pauses Redis, to explain 9104 | 16 | 114,209 | `ONE_QUERY` 5 of 64 |
+
+- **`ENTRIES_KEPT`.** After the deploy in place, three servers hit 34, 37 and 42 of one backend's 50 hot keys, where 45 are needed. That cost 3, 1 and 2 fetches,
+  and nothing had expired, so peers answered the rest. It fits the eviction of [hot copies](spares.md#hot-copies), which is then only partly mended.
+- **`CONTAINED`.** Seven pages on one server timed out at about 19 s, 2 s after five JVMs started on its cores, with over 100 threads ready to run on the machine. The hub's five faults broke nothing.
+- **`ONE_QUERY` counts spot checks.** It allows two queries of a key, but counts until 3.5 s after the database wakes. Seed 9109 also counted 60 ms after, and no key then had more than two.
+  Each of its five third queries came later, as a server's count of spot checks rose. Seed 9104 kept no such record, but is probably the same.
+
+**Since fetched values go direct, a cut link costs more.** If a home's direct link is silently cut while the hub still reaches it, its replies and pongs arrive but its fetched
+values do not. The asker waits two fifths of the deadline before it tries again. Only values over 16 KB had that risk before. No audit showed it, so it was tried on eleven engines
+with a hub, 100-byte values, a 500 ms deadline and a cut of 6 s, once each:
+
+| of 1,300 pages that all miss | before 189efae | 4544c9b |
+| --- | --- | --- |
+| A backend of 5 ms: pages over 155 ms | none; the longest took 25 ms | 149; the longest took 238 ms |
+| A backend of 280 ms: failed pages | none | 114 |
+
+With the slow backend, both builds also failed about 60 pages while they warmed up, which was not looked into. The rest came from reading:
+
+- A fetched value that overtakes its reply cannot be wrong, stale or awaited for ever. It is matched by its ask and its place, and its evidence counts from when the ask was sent.
+- Nothing was found in the hub's fixed tick, or in the mend of `Page.ready`.
+- A rehearsal logs only a failure of I/O. Any other exception stops the server from opening, though none is known.
+- The audit's upgrade now sets `fleet` as it upgrades each process. No check or limit changed, and the step is the changelog's, since each process there lists the controllers by
+  its own links. But no run now upgrades a fleet that stays unnamed, as one with a single file would.
+
 ## The runs of 0.4.0
 
 `scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and
