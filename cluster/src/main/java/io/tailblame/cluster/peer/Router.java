@@ -118,9 +118,7 @@ final class Router implements PeerNetwork {
   private @Nullable ByteBuf route(Neighbour peer, Frame frame) {
     boolean answer = frame.kind().isAnswer();
     int length = frame.length();
-    // A large answer may have been lost on the direct link, which only a repeat on it can show.
-    boolean relayed =
-        length <= MAX_RELAYED_BYTES && !frame.isRepeat() && frame.kind() != MessageKind.FETCHED;
+    boolean relayed = mayBeRelayed(frame);
     PeerLink via = peer.replyVia;
     if (!answer) {
       keepReviewing();
@@ -139,6 +137,17 @@ final class Router implements PeerNetwork {
     }
     PeerLink direct = answer ? peer.forAnswers() : peer.forRequests();
     return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
+  }
+
+  /**
+   * Answers can be lost on a direct link while the hub still reaches the peer. So a repeat goes
+   * direct, to show that, and so does a ping, or the peer would at once seem well again.
+   */
+  private static boolean mayBeRelayed(Frame frame) {
+    return frame.length() <= MAX_RELAYED_BYTES
+        && frame.kind() != MessageKind.FETCHED
+        && frame.kind() != MessageKind.PING
+        && !frame.isRepeat();
   }
 
   /**

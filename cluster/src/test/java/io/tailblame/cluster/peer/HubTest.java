@@ -152,6 +152,9 @@ class HubTest {
         Thread.sleep(5); // Keeps the hub in use for a whole deadline.
       }
       assertThat(pages).allSatisfy(CompletableFuture::join);
+      int fetched = fetches.get();
+      sendPages().forEach(CompletableFuture::join);
+      assertThat(fetches).as("it is no longer asked, though the hub reaches it").hasValue(fetched);
     }
   }
 
