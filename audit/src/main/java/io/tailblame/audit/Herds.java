@@ -25,6 +25,8 @@ final class Herds {
   private static final int CLIENTS = 4;
 
   /** Each times out, and all are over within the lifetime of the first fetch. */
+  private static final int DRAIN_MS = 60;
+
   private static final int TRIES = 3;
 
   private static final int WAKING_READS = 20;
@@ -104,10 +106,12 @@ final class Herds {
         };
     striker.hold(
         database.name, "STOP", Effect.BACKEND_DOWN, 0, pause, () -> database.signal("CONT"));
-    Threads.sleep(PageJudge.RECOVERY_MS);
+    // Long enough to read what was waiting. A later query, such as a spot check, is a new fetch.
+    Threads.sleep(DRAIN_MS);
     for (Key key : keys) {
       history.pileups.add(new Pileup(key, fleet.pool, fleet.queries(key)));
     }
+    Threads.sleep(PageJudge.RECOVERY_MS);
   }
 
   /** No query reaches a paused database over a connection that has lain idle. */
