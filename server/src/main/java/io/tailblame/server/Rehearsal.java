@@ -74,7 +74,7 @@ final class Rehearsal {
     this.scheduler = scheduler;
   }
 
-  /** Does nothing if this JVM has rehearsed. A failure is logged, since it costs only speed. */
+  /** Does nothing if this JVM has rehearsed. A failure of its sockets costs only speed. */
   static void runOnce(Security security, Scheduler scheduler, Function<Rehearsal, Front> front) {
     if (DONE.getAndSet(true)) {
       return;
