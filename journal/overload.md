@@ -89,3 +89,15 @@ scripts/overload 2800 0 1-7
 | 4,200 | 1,150, 1,300, 1,320 | 437, 460, 546 ms |
 
 In the run with 546 ms, and in one at 2,800, the load itself fell behind.
+
+## On a quiet machine, at 0.5.0
+
+`scripts/chaos 1 4`, each seed on its own cores, at about `189efae`. No other promise was broken.
+
+| cores | late pages, pool off | pool on |
+| --- | --- | --- |
+| 4 | 4, 7, 11, 0 | 80, 286, 47, 60 |
+| 2 | 661, 1,392, 1,138, 434 | 688, 1,551, 1,001, 1,497 |
+
+That is 495 and 8,362, so it is still missed. With 10 cores there were none. On 4 cores those listed were late by 0.1 to 0.45 s, in bursts on one server. The collector is not the cause: of 1,329 pauses in four more runs, none took 100 ms.
+The serial collector, beside those, had 107 to 1,443 late pages against 95 to 174. A quarter of the servers' time went to compiling, since chaos restarts them all the time.

@@ -213,3 +213,17 @@ Forty servers on eight machines, with three for backends, at 300,000 lookups a s
 
 **That binds, and is not mended.** Reading every change is the smaller part: the thread that does it took 0.15 cores, and a relay under 0.2. Each key now changes every 50 s, so a quarter of lookups are true misses,
 and each fetch is three packets on a link that is too quiet to share them. Refetching doubles the fetches. A smaller ration undid that but not the missed goal, so it was not kept.
+
+## A hundred servers on one machine
+
+`bench scenarios/peak.yaml --servers 100`: 1.5 million lookups a second on 32 virtual EPYC cores, at about `4544c9b`. These are all three runs. None served a wrong or stale value that was reported.
+
+| | cores: servers, load, backends | what happened |
+| --- | --- | --- |
+| 30 s scored | | It held 1.1 million a second at 75 s, fell behind, and was back within the goal at full rate from 140 s. Then the load ran out of open files, and there was no verdict. It now budgets them. |
+| With 12 threads for the load, not 8 | 26.3, 2.8, 1.7 | The load fell 8 s behind and never caught up. Every window was over, and 4,653 pages were late. The threads were taken back. |
+| `--cpus 0-26 --warmup 200s` | 24.8, 3.3, 2.0 | 10 windows of 12 were over, with a p99 of 366 ms and 7,872 late pages in the whole run. The two others had 81 and 90 ms. |
+
+**Missed: the machine is full.** At 17 µs a lookup the run needs 30 of 32 cores, and the target assumed a third of 0.4.0's time. For the first two minutes the compilers of a hundred JVMs want more than is left.
+
+So near the limit it has two states. In the bad one misses go from 3.5% to 11%, probably because peers that wait for a core look silent and are bypassed, which costs yet more. Embedded servers and the thousand collapse in the same way.

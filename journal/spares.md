@@ -108,6 +108,17 @@ The audit's strict check allows 5 of 50 hits to be lost, in each of 16 cases. On
 
 In one scarce scenario that took misses from 16.5% to 16.6%, and peer bytes down 9%. Slow pages were 0.08% without, 0.14% with, and 0.11% at 1/16: a few dozen pages each.
 
+That was not the whole cause. On a quieter machine the check still often broke, by up to 16 hits and 3 fetches, nearly always for the backend with the largest values. Two more mends were tried, with faults before the deploy:
+
+| | runs that broke | cases, of 16 each |
+| --- | --- | --- |
+| As above | 1 of 2 | 0, 3 |
+| Spared while copies take under 1/16 | 1 of 2 | 0, 2 |
+| The part for copies hardly moves in a lull | 3 of 3 | 2, 3, 3; and once, replacing every server cost 21 fetches |
+
+So the lull was a wrong guess, and neither was kept. What fits the rest is that the audit's hot keys are not hot to a server that has lost its history: it has seen each five times, while handovers bring smaller entries
+that were used hundreds of times under the earlier load. The caches are 8 to 14 MB and full, so the store prefers those. That was not proved, and the check was left as it is.
+
 ## What went wrong
 
 - **A leaver assumed that the second home had its spare.** In full caches it often had not, and replacing every server put 11% of `deploys.yaml`'s windows over. A key's new first home is now always told.

@@ -145,3 +145,7 @@ So about 1.9 ms for 2%, or 9% without the compiler's part, where a shorter tick 
 some room, and the rule that varied it is deleted. A page with no fetch pays for that: it waits about a tick and a half.
 
 Sending the *asks* of backends that seldom hit direct too would take the hub off the median page's path altogether. On paper that is seven more messages a page, or 12%, so it was not built.
+
+Going direct had a price that a second reader found. If a home's direct link is silently cut while the hub still reaches it, its replies and pongs arrive and its fetched values do not. The repeat of an ask went direct and showed that, but a ping
+through the hub then brought the home straight back. Pings now go direct too. In a cut of 6 s that took slow pages from 149 of 1,300 to 11, and with a backend of 280 ms, failed pages from 114 to 15. Before fetched values went direct there were none.
+Sending each both ways would close the gap, for a seventh more bytes at the hub. It was not built, as the gap is a quarter of a second of one home's fetches.
