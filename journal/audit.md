@@ -405,7 +405,7 @@ The rest came from reading the new code and the changed tests:
   may make 9 in a second, not 5. The verdict on peers' copies is no longer tried with no misses; a new case covers a cell that always hits.
 - Also looser: `AppCodeCasesTest` has 60 s, not 30, and the replay's first page is no longer counted, but only shown not to fail.
 
-### The final repeat for 0.5.0
+### The third repeat for 0.5.0
 
 Someone who wrote none of the code repeated the checks at 4544c9b, with new seeds. Runs went three at a time, each held to its own 10 of 32 virtual
 AMD EPYC cores. These are all of them. **No value was wrong or stale**, in 56 million reads under 661 faults, and no page was late.
@@ -446,6 +446,33 @@ With the slow backend, both builds also failed about 60 pages while they warmed 
 - A rehearsal logs only a failure of I/O. Any other exception stops the server from opening, though none is known.
 - The audit's upgrade now sets `fleet` as it upgrades each process. No check or limit changed, and the step is the changelog's, since each process there lists the controllers by
   its own links. But no run now upgrades a fleet that stays unnamed, as one with a single file would.
+
+### The last repeat for 0.5.0
+
+Two changes followed, so someone who wrote neither read them, and judged new runs at e09d6dd, made in the same way. These are all of them.
+**The five promises held**, in 45 million reads under 415 faults. One audit of four broke another line.
+
+| seed | parts | faults | reads judged | lines broken |
+| --- | --- | --- | --- | --- |
+| 9201 | episodes, with TLS | 81 | 14,272,073 | none |
+| 9202 | hubs | 10 | 3,954,120 | none |
+| 9203 | faults, deploys | 151 | 2,168,057 | `ENTRIES_KEPT` 4 of 16 |
+| 9204 | `scripts/chaos`, pool off; on | 76; 83 | 4,674,356; 4,779,237 | none |
+| 9205 | upgrade from 0.4.0 | 14 | 15,406,798 | none |
+
+After the deploy in place, three servers hit 34, 40 and 39 of one backend's 50 hot keys, and one hit 42 of another's, where 45 are needed. Nothing was fetched or had
+expired, so peers answered the rest. It looks like the loss of [hot copies](spares.md#hot-copies) again, which is not mended. Every line had cases in this repeat or the third, `FEED_CAUGHT` only in the third.
+
+**Pings now go direct (92acedd), which harms no promise.** Its author repeated the trial of a cut link, once each: slow pages fell from 149 to 11, and failed pages from 114 to 15, of 1,300. The rest came from reading:
+
+- A silent hub is still found by the asks that it leaves unacknowledged. A direct pong can delay that from one patience (8 to 60 ms) to three.
+- The opposite cut now costs more. If only the link between the hub and a home is cut, asks are lost but pings are answered, so the home is dropped and taken back again and again.
+  Each lost ask waits up to three times its patience, and the key's next home may fetch it too. Before, the home stayed out. This was not tried.
+- `HubTest`'s new assertion is unlikely to be flaky. No pong can cross the cut, and the home is dropped about 0.7 s before the count is taken. A stall that long could fail it, as would any background fetch by that home.
+
+**`ONE_QUERY` now counts 60 ms after the database wakes (ea4015f). That is as strict for Redis, and a little looser for PostgreSQL.** Promise 5 forbids only fetches that overlap, so a later spot check is rightly left out.
+Redis reads all that is waiting at once. A second query to PostgreSQL that waits for one of a server's four connections, or for a new one, may be logged after 60 ms and missed. Nothing checks that the database
+has caught up, and a key with no query is skipped. In seed 9201 all eight keys were counted. No run has shown that the new count catches a server that does not coalesce.
 
 ## The runs of 0.4.0
 
