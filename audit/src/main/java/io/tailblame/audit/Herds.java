@@ -6,6 +6,7 @@ import io.tailblame.audit.History.Herd;
 import io.tailblame.audit.History.Pileup;
 import io.tailblame.audit.History.Read;
 import io.tailblame.audit.Threads.Task;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -25,9 +26,10 @@ final class Herds {
   private static final int CLIENTS = 4;
 
   /** Each times out, and all are over within the lifetime of the first fetch. */
-  private static final int DRAIN_MS = 60;
-
   private static final int TRIES = 3;
+
+  /** Enough for a woken database to read what was waiting, and too little for a spot check. */
+  private static final int DRAIN_MS = 60;
 
   private static final int WAKING_READS = 20;
 
@@ -99,6 +101,7 @@ final class Herds {
       Key.range(backend, 1, CLIENTS).forEach(other -> wakers.add(() -> wake(server, other)));
     }
     Threads.runAll(wakers);
+    long checksBefore = spotChecks(backend);
     Task pause =
         () -> {
           database.signal("STOP");
@@ -106,12 +109,31 @@ final class Herds {
         };
     striker.hold(
         database.name, "STOP", Effect.BACKEND_DOWN, 0, pause, () -> database.signal("CONT"));
-    // Long enough to read what was waiting. A later query, such as a spot check, is a new fetch.
     Threads.sleep(DRAIN_MS);
-    for (Key key : keys) {
-      history.pileups.add(new Pileup(key, fleet.pool, fleet.queries(key)));
-    }
+    List<Long> atOnce = queries(keys);
     Threads.sleep(PageJudge.RECOVERY_MS);
+    // A query that came later may have waited for a connection, unless a spot check explains it.
+    List<Long> inAll = queries(keys);
+    long checks = spotChecks(backend) - checksBefore;
+    for (int i = 0; i < keys.size(); i++) {
+      long excused = Math.min(checks, inAll.get(i) - atOnce.get(i));
+      checks -= excused;
+      history.pileups.add(new Pileup(keys.get(i), fleet.pool, inAll.get(i) - excused));
+    }
+  }
+
+  private List<Long> queries(List<Key> keys) throws IOException {
+    List<Long> counts = new ArrayList<>();
+    for (Key key : keys) {
+      counts.add(fleet.queries(key));
+    }
+    return counts;
+  }
+
+  private long spotChecks(Backend backend) {
+    return fleet.servers.stream()
+        .mapToLong(server -> (long) server.http().meter("tailblame_spot_checks_total", backend))
+        .sum();
   }
 
   /** No query reaches a paused database over a connection that has lain idle. */
