@@ -135,4 +135,9 @@ were those in which six JVMs started. Earlier runs on an overloaded machine, who
 
 That was [the compiler](cold-start.md#the-minute-after-that-the-compiler-after-all). [Later runs](real-size.md#restarts-on-separate-machines) had a machine for each server.
 
+On a quiet EPYC, with 16 virtual cores a run, seeds 1 to 3 of `rolling.yaml` then had no window over, and 0.002% of pages slow at most. `zone-loss.yaml` had 1, 0 and 2 of 36, with 0.07, 0.02 and 0.39%. A simulation ran
+beside those at low priority. Two of the three windows came just after the six JVMs returned, and one at 315 s, when nothing was happening, which was not traced. One earlier run of each, at `189efae`, had none.
+
+In virtual time `deploys.yaml` now has 2 and 1 windows over with seeds 1 and 2, all in the split, where three seeds once had one between them. That probably came with [the allocator's second pass](scarce-memory.md#a-second-pass).
+
 A new JVM is no home until it has been filled. Weighting it down while it compiles would move keys twice.
