@@ -474,6 +474,9 @@ expired, so peers answered the rest. It looks like the loss of [hot copies](spar
 Redis reads all that is waiting at once. A second query to PostgreSQL that waits for one of a server's four connections, or for a new one, may be logged after 60 ms and missed. Nothing checks that the database
 has caught up, and a key with no query is skipped. In seed 9201 all eight keys were counted. No run has shown that the new count catches a server that does not coalesce.
 
+Since that count was looser for PostgreSQL, the audit now counts at both times, and excuses a later query only as far as the servers' spot checks rose. A third reader found that correct, and as strict as
+the original for Redis. For PostgreSQL it can still miss one late duplicate, if another key was spot-checked meanwhile.
+
 ## The runs of 0.4.0
 
 `scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and
