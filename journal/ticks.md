@@ -149,3 +149,12 @@ Sending the *asks* of backends that seldom hit direct too would take the hub off
 Going direct had a price that a second reader found. If a home's direct link is silently cut while the hub still reaches it, its replies and pongs arrive and its fetched values do not. The repeat of an ask went direct and showed that, but a ping
 through the hub then brought the home straight back. Pings now go direct too. In a cut of 6 s that took slow pages from 149 of 1,300 to 11, and with a backend of 280 ms, failed pages from 114 to 15. Before fetched values went direct there were none.
 Sending each both ways would close the gap, for a seventh more bytes at the hub. It was not built, as the gap is a quarter of a second of one home's fetches.
+
+## The highest rate, at the end
+
+`highest-rate.yaml` with the fleet on 4 EPYC cores, at `e09d6dd`, alternately with 0.4.0. [The results](../docs/results.md#processor-time) have the rates: a median of 12,600 pages a second against 9,600. Of 24 windows, 12, 13 and 15 were within the goal, against 7, 8 and 9.
+
+**The sidecars have more capacity than that shows.** In every run they came back within the goal at 17,000 to 18,600 pages a second, once with a p99 of 47 ms, between windows in which pages were shed. What tips them was not traced, and is the first thing to look at.
+In overload they miss less than half as often as 0.4.0, which gave up its hops, but have late pages where it has next to none.
+
+Caffeine with memcached was seconds behind before scoring began in all three runs, and two were void. It had held over 6,000 on a slower machine, so these runs are no comparison. Why was not traced.
