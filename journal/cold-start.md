@@ -148,4 +148,11 @@ Those forty were also given 250,000 lookups a second at once. One run each, on t
 Most of the first window fails whatever the compiler does: a third of all lookups go to backends whose own machines are cold and full. Late pages do follow the compiler.
 Turning speculation off looks best, probably because rehearsed code is then not thrown away when real types arrive. One run does not justify its price in hits, so that is open.
 
-An embedded server gets none of the JVM options by itself, since the JVM is the app's. It does rehearse, through the Java API.
+An embedded server gets none of the JVM options by itself, since the JVM is the app's.
+
+## Rehearsing an embedded server
+
+In the audit's `hubs`, most of the failed lookups that were listed came from an embedded server in its first second, and only sidecars rehearsed. So it now rehearses too, through the Java API. Reusing the sidecar's rehearsal
+as it was would have been less code, but compiles the Redis protocol and not `Page`. The price is a few seconds of the app's start, once in each JVM.
+
+**Its gain was not measured alone.** The three runs of `hubs` after it had 145, 22 and no failed lookups, against 136 before, but the last two had 10 cores and not 8.

@@ -83,3 +83,8 @@ The aim was no lock, timer or object for each key. A page takes the pool's lock 
 its value takes the backend's lock. A peer's value is copied twice on its home, and on the asker once to the heap and from there to the store and the reply. All copying together was 5% of the profile, so a zero-copy
 path, which needs counted references to network buffers inside the engine, was not built. An executor that runs the miss path on one thread was weighed too: an app's
 threads would each pay a wake-up to reach it, which costs more than all the locks.
+
+## Other page shapes
+
+Sixteen servers, one pair of runs each, while everything still went through the hub. `wide-pages.yaml` took 10.6 µs a lookup against 0.4.0's 12.3, with p50 up 4.1 ms. `narrow-pages.yaml` took 32 against 66, with p50 up 3.3 ms,
+but 0.4.0's run was disturbed. Neither has been run since.

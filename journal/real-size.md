@@ -226,4 +226,4 @@ and each fetch is three packets on a link that is too quiet to share them. Refet
 
 **Missed: the machine is full.** At 17 µs a lookup the run needs 30 of 32 cores, and the target assumed a third of 0.4.0's time. For the first two minutes the compilers of a hundred JVMs want more than is left.
 
-So near the limit it has two states. In the bad one misses go from 3.5% to 11%, probably because peers that wait for a core look silent and are bypassed, which costs yet more. Embedded servers and the thousand collapse in the same way.
+So near the limit it has two states. In the bad one misses go from 3.5% to 11%, probably because peers that wait for a core look silent and are bypassed, which costs yet more. Embedded servers and the thousand may collapse in the same way; bypasses were not counted.
