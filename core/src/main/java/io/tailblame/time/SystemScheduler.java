@@ -25,7 +25,7 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    Future<?> future = executor.schedule(() -> Tasks.runLogged(task), delayNanos, NANOSECONDS);
+    Future<?> future = Tasks.schedule(executor, delayNanos, NANOSECONDS, task);
     return () -> future.cancel(false);
   }
 

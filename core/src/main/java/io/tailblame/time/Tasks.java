@@ -2,7 +2,10 @@ package io.tailblame.time;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -13,13 +16,43 @@ public final class Tasks {
 
   private Tasks() {}
 
-  /** Runs a timer's task or a callback, so that its failure is seen and strands no other. */
+  /**
+   * Runs a timer's task, a callback or one turn of a loop, and never throws. Its failure, even an
+   * {@link Error}, is logged and strands no other.
+   */
   public static void runLogged(Runnable task) {
     try {
       task.run();
     } catch (Throwable e) {
-      LOG.error("A task failed", e);
+      log(e);
     }
+  }
+
+  private static void log(Throwable failure) {
+    try {
+      LOG.error("A task failed", failure);
+    } catch (Throwable ignored) {
+      // Logging needs memory, and calls the failure's own methods. There is nobody left to tell.
+    }
+  }
+
+  /**
+   * Runs a task again and again, with a pause after each run, until the result is cancelled or the
+   * executor stops. The executor's own methods would end silently at the task's first failure.
+   */
+  public static Future<?> repeat(
+      ScheduledExecutorService executor,
+      long firstDelay,
+      long pause,
+      TimeUnit unit,
+      Runnable task) {
+    return executor.scheduleWithFixedDelay(() -> runLogged(task), firstDelay, pause, unit);
+  }
+
+  /** Runs a task once, after a delay. The executor's own method would hide its failure. */
+  public static Future<?> schedule(
+      ScheduledExecutorService executor, long delay, TimeUnit unit, Runnable task) {
+    return executor.schedule(() -> runLogged(task), delay, unit);
   }
 
   /**
