@@ -19,6 +19,13 @@ module tailblame.core {
   exports io.tailblame.time;
   exports io.tailblame.internal.jvm to
       tailblame.server;
+  exports io.tailblame.internal.memory to
+      tailblame.cluster,
+      tailblame.server,
+      tailblame.source.http,
+      tailblame.source.postgres,
+      tailblame.source.redis,
+      tailblame.source.support;
   exports io.tailblame.internal.peer to
       tailblame.allocator,
       tailblame.cluster;

@@ -1,7 +1,7 @@
 package io.tailblame.sources.http;
 
 import io.tailblame.data.Value;
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package io.tailblame.sources.http;
 
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

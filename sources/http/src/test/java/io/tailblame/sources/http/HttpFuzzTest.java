@@ -7,9 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.fuzz.Fuzzer;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Outcomes;
@@ -89,7 +90,7 @@ class HttpFuzzTest {
     Outcomes batch = Outcomes.of(keys.toArray(new String[0]));
     Map<String, Job.Item> items = new HashMap<>();
     Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-    Allowance.Budget budget = new Allowance.Budget(BUDGET_BYTES);
+    MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
     Body body = new Body(new Allowance(budget), Body.Limit.VALUE);
     BatchReader reader = new BatchReader(items, body);
     try {

@@ -9,7 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
@@ -166,7 +167,7 @@ class HttpSourceTest {
                 x.getResponseBody().flush();
               }
             });
-    Allowance.Budget budget = new Allowance.Budget(256 << 20);
+    MemoryBudget budget = new MemoryBudget(256 << 20, 0);
     try (OpenSource source =
         HttpBackend.at(url + "{key}").openSource(Dialer.onItsOwnLoop(), new Allowance(budget))) {
       Outcomes stalled = Outcomes.of("0123456789".split("", 10)).lasting(Duration.ofSeconds(5));
@@ -211,7 +212,7 @@ class HttpSourceTest {
     String body = "tailblame-batch/1\n200 100000 a\n" + "x".repeat(100_000) + "\n200 1 b\ny\n";
     HttpBackend backend = HttpBackend.at(echo).batchUrl(service.on("/b", x -> reply(x, 200, body)));
     try (OpenSource source =
-        backend.openSource(Dialer.onItsOwnLoop(), new Allowance(new Allowance.Budget(0)))) {
+        backend.openSource(Dialer.onItsOwnLoop(), new Allowance(new MemoryBudget(0, 0)))) {
       assertThat(Outcomes.of("a", "b").from(source))
           .containsExactly("failed: " + Allowance.NO_ROOM, "y");
     }

@@ -5,7 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Value;
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import java.util.List;

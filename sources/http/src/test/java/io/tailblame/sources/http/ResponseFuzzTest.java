@@ -10,7 +10,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.fuzz.Fuzzer;
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.testkit.Outcomes;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,7 +93,7 @@ class ResponseFuzzTest {
 
   /** Returns the first fetch's outcome, and checks the second's if the connection is reused. */
   private String twoFetches(byte[] response, int pieceBytes) {
-    Allowance.Budget budget = new Allowance.Budget(BUDGET_BYTES);
+    MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
     Client client = new Client(closed, Map.of(), 1, Pool.Lifetime.FULL, new Allowance(budget));
     HttpSource source =
         new HttpSource(

@@ -3,7 +3,7 @@ package io.tailblame.sources.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;

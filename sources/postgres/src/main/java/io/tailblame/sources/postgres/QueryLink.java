@@ -1,9 +1,9 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Value;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchStatement.Row;
-import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;

@@ -6,7 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
@@ -88,7 +89,7 @@ class QueryTest {
   @Test
   void aValueWithNoRoomFailsAloneAndTheRoomIsGivenBack() {
     String query = "SELECT k, repeat('x', k) FROM unnest(?::int[]) k";
-    Allowance.Budget budget = new Allowance.Budget(1 << 20);
+    MemoryBudget budget = new MemoryBudget(1 << 20, 0);
     Database database = new Database(DB.url(), ScratchPostgres.USER, null);
     try (OpenSource source =
         new FetchThreads(

@@ -3,8 +3,8 @@ package io.tailblame.sources.postgres;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.ChangeLog;
-import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;

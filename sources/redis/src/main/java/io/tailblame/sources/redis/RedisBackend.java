@@ -2,7 +2,7 @@ package io.tailblame.sources.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.NameWatch;

@@ -10,10 +10,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.sources.support.Allowance;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
@@ -72,7 +73,7 @@ class RedisBackendTest {
   void aValueWithNoRoomFailsAloneAndTheRoomIsGivenBack() {
     redis.set("s:large", "x".repeat(900_000));
     redis.set("s:fits", "y".repeat(400_000));
-    Allowance.Budget budget = new Allowance.Budget(1 << 20);
+    MemoryBudget budget = new MemoryBudget(1 << 20, 0);
     try (OpenSource limited = backend.openSource(new Allowance(budget))) {
       assertThat(Outcomes.of("fits", "large", "fits", "absent").from(limited))
           .containsExactly(

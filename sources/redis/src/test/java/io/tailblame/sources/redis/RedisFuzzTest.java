@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Value;
 import io.tailblame.fuzz.Fuzzer;
-import io.tailblame.sources.support.Allowance;
+import io.tailblame.internal.memory.Allowance;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.List;

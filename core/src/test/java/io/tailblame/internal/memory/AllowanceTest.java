@@ -1,15 +1,14 @@
-package io.tailblame.sources.support;
+package io.tailblame.internal.memory;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.sources.support.Allowance.Budget;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class AllowanceTest {
   private static final int MB = 1 << 20;
 
-  private final Budget budget = new Budget(256 * MB);
+  private final MemoryBudget budget = new MemoryBudget(256 * MB, 0);
 
   @Test
   void eachBackendThatStallsLeavesHalfOfWhatWasFree() {
@@ -35,7 +34,7 @@ class AllowanceTest {
 
   @Test
   void aSmallAnswerIsNeverRefused() {
-    Budget spent = new Budget(0);
+    MemoryBudget spent = new MemoryBudget(0, 0);
     Allowance allowance = new Allowance(spent);
     assertThat(allowance.tryTake(Allowance.SMALL_BYTES)).isTrue();
     allowance.giveBack(Allowance.SMALL_BYTES);
