@@ -132,7 +132,7 @@ final class OpenMiss extends Search implements Miss {
   public void fail(Failure why) {
     Kind kind =
         switch (why.kind()) {
-          case BACKEND -> Kind.BACKEND;
+          case BACKEND, UNREACHED -> Kind.BACKEND;
           case OVERLOADED -> Kind.OVERLOADED;
           case REFUSED -> Kind.REFUSED;
         };

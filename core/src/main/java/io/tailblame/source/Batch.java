@@ -33,18 +33,33 @@ public interface Batch {
    */
   void answerExpiring(int index, Value value, long validForNanos);
 
-  /** Fails one key that the backend refused or was never sent. It may be fetched again at once. */
+  /** Fails one key with an error of its own: a {@link Fault#KEY}. */
   void fail(int index, String reason);
 
-  /** Fails one key, with a cause that an embedding app sees but no client or log does. */
+  /** Fails one key with an error of its own, and a cause. */
   default void fail(int index, String reason, Throwable cause) {
+    fail(index, Fault.KEY, reason, cause);
+  }
+
+  /**
+   * Fails one key that the backend is not at work on. It may be fetched again at once. A batch that
+   * wraps another must pass this call on.
+   *
+   * @param cause what an embedding app sees, but no client or log does
+   */
+  default void fail(int index, Fault fault, String reason, @Nullable Throwable cause) {
     fail(index, reason);
   }
 
-  /** Calls {@link #fail} for every key that has no answer yet. */
+  /** Fails every key that has no answer yet, each with a {@link Fault#KEY}. */
   default void failAll(String reason) {
+    failAll(Fault.KEY, reason);
+  }
+
+  /** Fails every key that has no answer yet. */
+  default void failAll(Fault fault, String reason) {
     for (int index = 0; index < keys().size(); index++) {
-      fail(index, reason);
+      fail(index, fault, reason, null);
     }
   }
 
@@ -54,6 +69,9 @@ public interface Batch {
    */
   void lose(String reason);
 
-  /** Sets what to run if the lifetime ends with keys unanswered, to free what the fetch holds. */
+  /**
+   * Sets what to run if the lifetime ends with keys unanswered, to free what the fetch holds. From
+   * just before it runs, answers are ignored.
+   */
   void onExpiry(Runnable cancel);
 }

@@ -12,6 +12,14 @@ public interface Source {
   void fetch(Batch batch);
 
   /**
+   * Returns how much it can fetch at once. The engine calls this once. A source that wraps another
+   * must pass the call on.
+   */
+  default Concurrency concurrency() {
+    return Concurrency.UNLIMITED;
+  }
+
+  /**
    * Describes what decides its values, such as a URL or a query. Servers read from each other only
    * where this is the same, so none takes old values from a peer while an edit is rolled out. Only
    * a hash of it is ever sent.
@@ -44,6 +52,11 @@ public interface Source {
       @Override
       public void fetch(Batch batch) {
         inner.fetch(batch);
+      }
+
+      @Override
+      public Concurrency concurrency() {
+        return inner.concurrency();
       }
 
       @Override

@@ -21,8 +21,12 @@ final class BackendReachability {
     silentSinceNanos = Math.min(silentSinceNanos, nowNanos);
   }
 
-  void answered(long nowNanos, long tookNanos, boolean othersOutstanding) {
+  /** Notes a value or an error from the backend. */
+  void replied(long nowNanos, boolean othersOutstanding) {
     silentSinceNanos = othersOutstanding ? nowNanos : NOT_WAITING;
+  }
+
+  void took(long tookNanos) {
     lastTookNanos = tookNanos;
   }
 

@@ -12,6 +12,8 @@ public record Failure(Kind kind, String reason, @Nullable Throwable cause) {
   /** Whose failure it is. */
   public enum Kind {
     BACKEND,
+    /** This server could not get to the backend. */
+    UNREACHED,
     OVERLOADED,
     REFUSED
   }

@@ -10,9 +10,12 @@ import io.tailblame.internal.refresh.RefillLimiter;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.source.Concurrency;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -23,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  * One backend's keys in flight, and so the keeper of promise 5. Lookups, refreshes and peers'
  * requests all pass through it, and a key has at most one {@link Flight}.
  *
- * <p>Fetches beyond the cap, or the {@link FetchLimiter}'s budget, wait in a queue that is served
- * newest first: when a backend cannot keep up, some lookups are then quick and the rest fail, where
- * oldest first would make all of them late.
+ * <p>Fetches beyond the cap, the source's {@link Concurrency} or the {@link FetchLimiter}'s budget
+ * wait in a queue that is served newest first: when a backend cannot keep up, some lookups are then
+ * quick and the rest fail, where oldest first would make all of them late.
  *
  * <p>Any thread may call any method. Each only decides, under this object's lock, and leaves the
  * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.
@@ -40,6 +43,7 @@ public final class Fetcher {
   final KeyHomes homes;
   final Clock clock;
 
+  private final Concurrency concurrency;
   private final Refetcher refetcher;
   private final Map<Key, Flight> flights = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
@@ -49,6 +53,7 @@ public final class Fetcher {
   private volatile FetchLimits limits;
   private BackendReachability reachability;
   private int fetchesInFlight;
+  private int openBatches;
   private boolean closed;
 
   public Fetcher(
@@ -60,6 +65,7 @@ public final class Fetcher {
       BackendRecorder recorder,
       Clock clock) {
     this.source = source;
+    this.concurrency = source.concurrency();
     this.limits = limits;
     this.freshness = freshness;
     this.refetcher = refetcher;
@@ -178,23 +184,38 @@ public final class Fetcher {
     sent.clear();
   }
 
-  /** Sends flights to the backend together, or else to wait in the queue. */
+  /** Sends flights to the backend together, as far as there is room. The rest wait in the queue. */
   void send(List<Flight> group, Dispatch running) {
-    SourceBatch batch;
-    synchronized (this) {
-      if (closed) {
-        return; // Its waiters have been failed, and nothing would expire the batch.
-      }
-      if (limiter.isOn() && !limiter.admits(group, fetchesInFlight - group.size())) {
-        countInFlight(-group.size());
-        group.forEach(flight -> enqueue(flight, running));
-        return;
-      }
-      batch = new SourceBatch(this, group);
-      reachability.sent(batch.beganNanos);
-      sent.add(batch);
+    for (SourceBatch batch : formBatches(group, running)) {
+      batch.send(running);
     }
-    batch.send(running);
+  }
+
+  private synchronized List<SourceBatch> formBatches(List<Flight> group, Dispatch running) {
+    if (closed) {
+      return List.of(); // Its waiters have been failed, and nothing would expire a batch.
+    }
+    boolean admitted = !limiter.isOn() || limiter.admits(group, fetchesInFlight - group.size());
+    int going = admitted ? (int) Math.min(group.size(), roomAtSource()) : 0;
+    for (int i = group.size() - 1; i >= going; i--) {
+      Flight flight = group.get(i);
+      if (admitted && flight.waiters.isEmpty()) {
+        flight.wantedUntilNanos =
+            clock.nanos() + limits.deadlineNanos(); // It joins the next batch.
+      }
+      countInFlight(-1);
+      enqueue(flight, running);
+    }
+    List<SourceBatch> batches = new ArrayList<>(1);
+    for (int from = 0, size; from < going; from += size) {
+      size = Math.min(going - from, concurrency.keysPerBatch());
+      SourceBatch batch = new SourceBatch(this, group.subList(from, from + size));
+      reachability.sent(batch.beganNanos);
+      openBatches++;
+      sent.add(batch);
+      batches.add(batch);
+    }
+    return batches;
   }
 
   /** Gives the answer to each waiter for which it is fresh enough, and fetches for the rest. */
@@ -210,9 +231,16 @@ public final class Fetcher {
     refetchIfIdle(dispatch);
   }
 
-  /** Takes the backend's refusal. */
-  synchronized void fetchFailed(Flight flight, Failure failure, long tookNanos, Dispatch dispatch) {
-    noteAnswer(tookNanos);
+  /** Takes a fetch's failure. How long that took says nothing of how long a value would. */
+  synchronized void fetchFailed(
+      Flight flight, Fault fault, Failure failure, long tookNanos, Dispatch dispatch) {
+    long nowNanos = clock.nanos();
+    if (fault != Fault.UNREACHED) {
+      reachability.replied(nowNanos, fetchesInFlight > 1);
+    }
+    if (fault == Fault.OVERLOAD) {
+      noteLoad(tookNanos, nowNanos);
+    }
     failWaiters(flight, failure, dispatch);
     endFetch(flight, dispatch);
   }
@@ -237,8 +265,12 @@ public final class Fetcher {
     }
   }
 
-  /** Notes that some batch has had its last answer. */
-  synchronized void batchEnded(Dispatch dispatch) {
+  /** Notes that a batch will have no more answers. */
+  synchronized void batchEnded(SourceBatch batch, Dispatch dispatch) {
+    if (batch.open) {
+      batch.open = false;
+      openBatches--;
+    }
     while (!sent.isEmpty() && sent.getFirst().ended()) {
       sent.removeFirst();
     }
@@ -264,7 +296,13 @@ public final class Fetcher {
   }
 
   private int mostInFlight() {
-    return Math.min(limits.maxFetches(), refill.limit());
+    long mostAtSource = (long) concurrency.batches() * concurrency.keysPerBatch();
+    return (int) Math.min(mostAtSource, Math.min(limits.maxFetches(), refill.limit()));
+  }
+
+  /** Returns how many more keys the source could start on now. */
+  private long roomAtSource() {
+    return (long) (concurrency.batches() - openBatches) * concurrency.keysPerBatch();
   }
 
   private void startOrQueue(Flight flight, Dispatch dispatch) {
@@ -294,12 +332,15 @@ public final class Fetcher {
 
   private void drainQueue(Dispatch dispatch) {
     Flight flight;
-    while (fetchesInFlight < mostInFlight()
+    long room = roomAtSource();
+    while (room > 0
+        && fetchesInFlight < mostInFlight()
         && (flight = queued.newest()) != null
         && limiter.hasRoomToSpare(fetchesInFlight)) {
       if (flight.stillWanted(clock.nanos())) {
         queued.remove(flight);
         start(flight, dispatch);
+        room--;
       } else {
         abandon(flight);
       }
@@ -313,9 +354,14 @@ public final class Fetcher {
 
   private void noteAnswer(long tookNanos) {
     long nowNanos = clock.nanos();
-    reachability.answered(nowNanos, tookNanos, fetchesInFlight > 1);
-    limiter.answered(tookNanos, limits.deadlineNanos(), nowNanos);
+    reachability.replied(nowNanos, fetchesInFlight > 1);
+    reachability.took(tookNanos);
     refetcher.answered(tookNanos, nowNanos);
+    noteLoad(tookNanos, nowNanos);
+  }
+
+  private void noteLoad(long tookNanos, long nowNanos) {
+    limiter.answered(tookNanos, limits.deadlineNanos(), nowNanos);
     refill.answered(
         tookNanos, fetchesInFlight, freshness.hasLostEntries(), limits.deadlineNanos(), nowNanos);
   }

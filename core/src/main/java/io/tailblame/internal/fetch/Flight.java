@@ -25,6 +25,9 @@ final class Flight {
   /** When it was last sent, or just before. */
   long sentNanos;
 
+  /** Until then it keeps its place in the queue, though nobody waits for it. */
+  long wantedUntilNanos = Long.MIN_VALUE;
+
   /** Its neighbours in a {@link FlightQueue}. */
   @Nullable Flight older;
 
@@ -37,7 +40,7 @@ final class Flight {
   /** Lets go of the waiters that have ended, each of which holds on to its whole page. */
   boolean stillWanted(long nowNanos) {
     waiters.removeIf(waiter -> !waiter.waiting(nowNanos));
-    return !waiters.isEmpty();
+    return !waiters.isEmpty() || nowNanos < wantedUntilNanos;
   }
 
   /** Returns whether it renews a key that is being hit, or has been asked for more than once. */

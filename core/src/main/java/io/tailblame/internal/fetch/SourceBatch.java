@@ -8,6 +8,7 @@ import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ final class SourceBatch implements Batch {
 
   /** The dispatch that is inside the source's {@code fetch}. Only the sender may touch it. */
   private @Nullable Dispatch sending;
+
+  /** Whether it takes up some of the source's concurrency. Guarded by the fetcher. */
+  boolean open = true;
 
   private volatile int unanswered;
   private boolean lost;
@@ -98,50 +102,61 @@ final class SourceBatch implements Batch {
       fail(index, "the value is over the limit of " + Value.MAX_BYTES + " bytes");
       return;
     }
-    Flight flight = take(index);
-    if (flight != null) {
-      long tookNanos = recordEnd(false);
+    Flight flight = takeUnlessExpired(index);
+    if (flight == null) {
+      return;
+    }
+    Evidenced answer;
+    try {
       Evidenced arrival = new Evidenced(value, beganNanos, position);
-      Evidenced answer =
+      answer =
           fetcher.freshness.admit(
               flight.key, arrival, validForNanos, fetcher.homes.tierOf(flight.key));
-      Dispatch dispatch = dispatch();
-      fetcher.fetched(flight, answer, tookNanos, dispatch);
+    } catch (Throwable thrown) {
+      end(flight, Fault.KEY, "the cache could not store the value", thrown);
+      throw thrown;
+    }
+    Dispatch dispatch = dispatch();
+    try {
+      fetcher.fetched(flight, answer, recordEnd(false), dispatch);
       fetcher.homes.fetched(flight.key, value.sizeBytes());
+    } finally {
       finish(dispatch);
     }
   }
 
   @Override
   public void fail(int index, String reason) {
-    fail(index, new Failure(Kind.BACKEND, reason));
+    fail(index, Fault.KEY, reason, null);
   }
 
   @Override
-  public void fail(int index, String reason, Throwable cause) {
-    fail(index, new Failure(Kind.BACKEND, reason, cause));
+  public void fail(int index, Fault fault, String reason, @Nullable Throwable cause) {
+    Flight flight = takeUnlessExpired(index);
+    if (flight != null) {
+      end(flight, fault, reason, cause);
+    }
   }
 
-  private void fail(int index, Failure failure) {
-    Flight flight = take(index);
-    if (flight != null) {
-      Dispatch dispatch = dispatch();
-      fetcher.fetchFailed(flight, failure, recordEnd(true), dispatch);
-      finish(dispatch);
-    }
+  private void end(Flight flight, Fault fault, String reason, @Nullable Throwable cause) {
+    Kind kind = fault == Fault.UNREACHED ? Kind.UNREACHED : Kind.BACKEND;
+    Dispatch dispatch = dispatch();
+    fetcher.fetchFailed(flight, fault, new Failure(kind, reason, cause), recordEnd(true), dispatch);
+    finish(dispatch);
   }
 
   @Override
   public void lose(String reason) {
-    Dispatch dispatch = new Dispatch();
+    Dispatch dispatch = dispatch();
     synchronized (this) {
-      if (!lost) {
+      if (!lost && !expired) {
         lost = true;
         for (Flight flight : flights) {
           if (flight != null) {
             fetcher.fetchLost(flight, reason, dispatch);
           }
         }
+        fetcher.batchEnded(this, dispatch);
       }
     }
     dispatch.run();
@@ -193,6 +208,11 @@ final class SourceBatch implements Batch {
     }
   }
 
+  /** What a source gives once it has been cancelled may be whatever it had got so far. */
+  private synchronized @Nullable Flight takeUnlessExpired(int index) {
+    return expired ? null : take(index);
+  }
+
   @SuppressWarnings("NonAtomicVolatileUpdate") // Written only under the lock.
   private synchronized @Nullable Flight take(int index) {
     Flight flight = flights[index];
@@ -219,7 +239,7 @@ final class SourceBatch implements Batch {
 
   private void finish(Dispatch dispatch) {
     if (ended()) {
-      fetcher.batchEnded(dispatch);
+      fetcher.batchEnded(this, dispatch);
     }
     dispatch.run();
   }

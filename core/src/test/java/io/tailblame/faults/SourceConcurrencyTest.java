@@ -1,0 +1,113 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Value;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Batch;
+import io.tailblame.source.Concurrency;
+import io.tailblame.source.Source;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A source with few connections, in front of a backend that takes a flat 200 ms. */
+class SourceConcurrencyTest {
+  private final Cell cell = new Cell(1);
+  private final Origin prices = cell.addOrigin("prices");
+
+  @ParameterizedTest
+  @CsvSource({"64, 1, 0.2", "16, 1, 0.8", "16, 4, 0.2", "4, 128, 0"})
+  void onlyTheExcessFails(int connections, int keysPerBatch, double excess) {
+    Connections source = new Connections(new Concurrency(connections, keysPerBatch));
+    Server server = cell.start("a", settings -> settings.withSource(source));
+    List<Read> reads = new ArrayList<>();
+
+    for (int i = 0; i < 8000; i++) {
+      reads.addAll(server.send(prices, "k" + i));
+      cell.time.pass(SECOND / 400);
+    }
+    cell.time.pass(SECOND);
+
+    long failed = reads.stream().filter(read -> read.content.equals(Read.FAILED)).count();
+    assertThat((double) failed / reads.size()).isBetween(excess - 0.02, excess + 0.04);
+    assertThat(source.mostWaiting).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void aBrokenConnectionMakesRoomForOtherKeysAtOnce() {
+    Connections source = new Connections(Concurrency.ofBatches(1));
+    Server server = cell.start("a", settings -> settings.withSource(source));
+    source.breaksNext = true;
+
+    Read lost = server.send(prices, "lost").get(0);
+
+    assertThat(server.read(prices, "next").content).isEqualTo("v0");
+    assertThat(lost.content).isEqualTo(Read.FAILED);
+  }
+
+  @Test
+  void whatASourceAnswersWhenItIsCancelledIsIgnored() {
+    Source givesUp = batch -> batch.onExpiry(() -> batch.answer(0, Value.NOT_FOUND));
+    Server server = cell.start("a", settings -> settings.withSource(givesUp));
+    cell.time.pass(SECOND);
+
+    server.read(prices, "k");
+    cell.time.pass(3 * SECOND);
+
+    assertThat(server.read(prices, "k").content).isEqualTo(Read.FAILED);
+  }
+
+  /** Makes batches wait for a connection, oldest first, as a pool of threads does. */
+  private final class Connections implements Source {
+    private final Concurrency concurrency;
+    private final Queue<Batch> waiting = new ArrayDeque<>();
+    private int busy;
+    int mostWaiting;
+    boolean breaksNext;
+
+    Connections(Concurrency concurrency) {
+      this.concurrency = concurrency;
+    }
+
+    @Override
+    public Concurrency concurrency() {
+      return concurrency;
+    }
+
+    @Override
+    public void fetch(Batch batch) {
+      cell.require(batch.keys().size() <= concurrency.keysPerBatch(), "a batch fits", batch.keys());
+      waiting.add(batch);
+      serve();
+      mostWaiting = Math.max(mostWaiting, waiting.size());
+    }
+
+    private void serve() {
+      while (busy < concurrency.batches() && !waiting.isEmpty()) {
+        Batch batch = waiting.remove();
+        busy++;
+        cell.time.after(200 * MS, () -> end(batch));
+      }
+    }
+
+    private void end(Batch batch) {
+      if (breaksNext) {
+        breaksNext = false;
+        batch.lose("the connection broke");
+      } else {
+        for (int i = 0; i < batch.keys().size(); i++) {
+          batch.answer(i, prices.value(batch.keys().get(i).toString()));
+        }
+      }
+      busy--;
+      serve();
+    }
+  }
+}
