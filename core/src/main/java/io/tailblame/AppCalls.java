@@ -109,7 +109,10 @@ final class AppCalls {
         if (!future.isDone()) {
           return future;
         }
-        onAnswer.accept(future.join());
+        // Code that is interrupted may well return what it has so far, or null.
+        if (!isCancelled()) {
+          onAnswer.accept(future.join());
+        }
       } catch (Throwable thrown) {
         Throwable refusal = LoaderThread.takeRefusal();
         if (!isCancelled()) {
