@@ -3,14 +3,16 @@ package io.tailblame.source;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,34 +26,35 @@ import org.jspecify.annotations.Nullable;
  * reader most of its work.
  *
  * <p>A process may mirror any number of backends, so its mirrors also have a bound in common: they
- * keep only the latest changes that together fit a quarter of the heap.
+ * keep only the latest changes that fit, with its relayed ones, in a quarter of the heap.
  */
 public final class ChangeLog implements ChangeFeed, NonBlocking {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int RECENT_SLOTS = 1 << 14;
 
-  private static final Window MIRRORS = new Window(Runtime.getRuntime().maxMemory() / 4);
-
   /**
    * A change.
    *
    * @param earlierOffset that of an earlier one to its key, or {@link #NEVER} if none is known
-   * @param stamp how far its {@link Window} had moved when it was added
+   * @param stamp its place in the {@link LogWindow}
    */
   private record Entry(long offset, Key key, long earlierOffset, long stamp) {}
 
-  /** The latest bytes that some logs have taken between them, which are all that they may keep. */
-  record Window(long bytes, AtomicLong moved) {
-    Window(long bytes) {
-      this(bytes, new AtomicLong());
-    }
-  }
+  /** A request from beyond a mirror's head, which waits to learn whether that position exists. */
+  private record EarlyPoll(Position since, long askedNanos, CompletableFuture<Changes> answer) {}
 
   private final @Nullable Clock mirrorClock;
   private final long capacityBytes;
-  private final Window window;
+  private final LogWindow window;
+
+  /**
+   * Guards all that follows. The engine's timer takes it, so it is not one that an app can hold.
+   */
+  private final Object lock = new Object();
+
   private final List<Entry> entries = new ArrayList<>();
+  private final List<EarlyPoll> earlyPolls = new ArrayList<>();
 
   /** The latest entry for each hash. A collision only lets a repeat through. */
   private final @Nullable Entry[] recent = new Entry[RECENT_SLOTS];
@@ -67,7 +70,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   private long confirmedNanos = NEVER;
 
-  ChangeLog(@Nullable Clock mirrorClock, long capacityBytes, Window window) {
+  ChangeLog(@Nullable Clock mirrorClock, long capacityBytes, LogWindow window) {
     this.window = window;
     this.mirrorClock = mirrorClock;
     this.capacityBytes = capacityBytes;
@@ -84,14 +87,14 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   /** Returns a log that sees every write. The epoch must differ each time the backend starts. */
   public static ChangeLog origin(long epoch, long capacityBytes) {
-    ChangeLog log = new ChangeLog(null, capacityBytes, new Window(Long.MAX_VALUE));
+    ChangeLog log = new ChangeLog(null, capacityBytes, new LogWindow(Long.MAX_VALUE));
     log.restartAt(new Position(epoch, 0));
     return log;
   }
 
   /** Returns a log that follows another history. It fails its readers until {@link #restartAt}. */
   public static ChangeLog mirror(Clock clock, long capacityBytes) {
-    return new ChangeLog(clock, capacityBytes, MIRRORS);
+    return new ChangeLog(clock, capacityBytes, MemoryBudget.PROCESS.logs());
   }
 
   /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
@@ -100,19 +103,23 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   }
 
   /** Restarts, and gives readers from before it this {@linkplain Changes#reason reason}. */
-  public synchronized void restartAt(Position position, String reason) {
-    lossReason = reason;
-    entries.clear();
-    Arrays.fill(recent, null);
-    heldBytes = 0;
-    head = position;
-    oldestOffset = position.offset();
-    confirmedNanos = NEVER;
+  public void restartAt(Position position, String reason) {
+    synchronized (lock) {
+      lossReason = reason;
+      entries.clear();
+      Arrays.fill(recent, null);
+      heldBytes = 0;
+      head = position;
+      oldestOffset = position.offset();
+      confirmedNanos = NEVER;
+    }
   }
 
   /** Returns the latest position, or null for a mirror that has not started. */
-  public synchronized @Nullable Position head() {
-    return head;
+  public @Nullable Position head() {
+    synchronized (lock) {
+      return head;
+    }
   }
 
   /**
@@ -145,18 +152,42 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
    * the sake of any other, it is also added again after 1 s and after 10 s.
    */
   public Position append(Key key) {
-    Transactions.afterAny(() -> appendCommitted(key));
-    synchronized (this) {
-      long nowNanos = Clock.SYSTEM.nanos();
-      repeats.forEach(each -> each.add(key, nowNanos));
-      addDueRepeats();
-      return appendCommitted(key);
+    return announce(0, List.of(key));
+  }
+
+  /**
+   * Adds the keys that changed after the head, up to {@code offset}, and returns the new head.
+   *
+   * <p>An origin repeats them as {@link #append(Key)} does. Repeats take offsets too, so it uses
+   * the next one if {@code offset} has been taken.
+   */
+  public Position append(long offset, Collection<Key> keys) {
+    if (mirrorClock == null) {
+      return announce(offset, List.copyOf(keys));
+    }
+    synchronized (lock) {
+      long last = started().offset();
+      if (offset < last || (offset == last && !keys.isEmpty())) {
+        throw new IllegalArgumentException("offset " + offset + " is not after " + last);
+      }
+      return add(offset, keys);
     }
   }
 
-  /** Adds a change that reads already see, once. That saves up to two fetches of its key. */
-  public synchronized Position appendCommitted(Key key) {
-    return append(started().offset() + 1, List.of(key));
+  /** Adds a change that reads already see, once. That saves fetches of its key. */
+  public Position appendCommitted(Key key) {
+    return addAtLeastAt(0, List.of(key));
+  }
+
+  /** Adds changes that may have yet to commit. */
+  private Position announce(long leastOffset, List<Key> keys) {
+    Transactions.afterAny(() -> addAtLeastAt(0, keys));
+    synchronized (lock) {
+      long nowNanos = Clock.SYSTEM.nanos();
+      repeats.forEach(each -> keys.forEach(key -> each.add(key, nowNanos)));
+      addDueRepeats();
+      return addAtLeastAt(leastOffset, keys);
+    }
   }
 
   private void addDueRepeats() {
@@ -164,18 +195,26 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     repeats.forEach(each -> each.release(nowNanos, this::appendCommitted));
   }
 
-  /** Adds the keys that changed after the head, up to {@code offset}, and returns the new head. */
-  public synchronized Position append(long offset, Collection<Key> keys) {
-    Position before = started();
-    if (offset < before.offset() || (offset == before.offset() && !keys.isEmpty())) {
-      throw new IllegalArgumentException("offset " + offset + " is not after " + before.offset());
+  private Position addAtLeastAt(long leastOffset, List<Key> keys) {
+    synchronized (lock) {
+      return add(Math.max(leastOffset, started().offset() + 1), keys);
     }
+  }
+
+  private Position add(long offset, Collection<Key> keys) {
+    Position end = new Position(started().epoch(), offset);
     long addedBytes = 0;
     for (Key key : keys) {
       addedBytes += weight(key);
     }
-    // What this log cannot keep must not push out the others' changes.
-    long stamp = window.moved().addAndGet(Math.min(addedBytes, capacityBytes));
+    if (addedBytes > Math.min(capacityBytes, window.bytes())) {
+      // What this log cannot keep must not take memory, nor push out the others' changes.
+      restartAt(end);
+      return end;
+    }
+    long stamp = window.add(addedBytes);
+    heldBytes += addedBytes;
+    trim();
     for (Key key : keys) {
       Entry earlier = recent[slot(key)];
       Entry entry =
@@ -185,38 +224,78 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       recent[slot(key)] = entry;
       entries.add(entry);
     }
-    heldBytes += addedBytes;
-    trim();
-    head = new Position(before.epoch(), offset);
-    return head;
+    head = end;
+    return end;
   }
 
   /** Says that a mirror holds every write acknowledged before this reading of its clock. */
-  public synchronized void confirm(long asOfNanos) {
-    confirmedNanos = Math.max(confirmedNanos, asOfNanos);
-    trim();
+  public void confirm(long asOfNanos) {
+    List<Runnable> answers = new ArrayList<>();
+    synchronized (lock) {
+      confirmedNanos = Math.max(confirmedNanos, asOfNanos);
+      trim();
+      for (Iterator<EarlyPoll> polls = earlyPolls.iterator(); polls.hasNext(); ) {
+        EarlyPoll poll = polls.next();
+        boolean ahead = isAhead(poll.since());
+        if (!ahead || asOfNanos > poll.askedNanos()) {
+          Changes changes = ahead ? Changes.startAt(started()) : read(poll.since());
+          answers.add(() -> poll.answer().complete(changes));
+          polls.remove();
+        }
+      }
+    }
+    answers.forEach(Runnable::run);
   }
 
+  /**
+   * {@inheritDoc}
+   *
+   * <p>A reader that is ahead of a mirror has either come from another mirror, or read a history
+   * that has since been lost. It is answered once the mirror has reached it, or is reset once the
+   * mirror has caught up with a later instant and still has not.
+   */
   @Override
-  public synchronized CompletableFuture<Changes> changesSince(@Nullable Position since) {
-    return head == null
-        ? CompletableFuture.failedFuture(new IllegalStateException("the feed has not started"))
-        : CompletableFuture.completedFuture(read(since));
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    synchronized (lock) {
+      if (head == null) {
+        return CompletableFuture.failedFuture(
+            new IllegalStateException("the feed has not started"));
+      }
+      if (mirrorClock == null || since == null || !isAhead(since)) {
+        return CompletableFuture.completedFuture(read(since));
+      }
+      EarlyPoll poll = new EarlyPoll(since, mirrorClock.nanos(), new CompletableFuture<>());
+      earlyPolls.removeIf(each -> each.answer().isDone());
+      earlyPolls.add(poll);
+      return poll.answer();
+    }
   }
 
-  /** Answers as {@link #changesSince} does, for a log that has started. */
-  public synchronized Changes read(@Nullable Position since) {
-    addDueRepeats();
-    Position latest = started();
-    if (since == null || since.epoch() != latest.epoch() || since.offset() < oldestOffset) {
-      return Changes.startAt(latest, lossReason);
+  /**
+   * Answers as {@link #changesSince} does, for a log that has started. It cannot wait, so a reader
+   * that is ahead of a mirror gets no evidence.
+   */
+  public Changes read(@Nullable Position since) {
+    synchronized (lock) {
+      addDueRepeats();
+      Position latest = started();
+      if (since == null || since.epoch() != latest.epoch() || since.offset() < oldestOffset) {
+        return Changes.startAt(latest, lossReason);
+      }
+      if (isAhead(since)) {
+        return mirrorClock == null
+            ? Changes.startAt(latest)
+            : new Changes(since, since, List.of(), Changes.NO_EVIDENCE, false);
+      }
+      return between(since, latest);
     }
-    if (since.offset() > latest.offset()) {
-      // A reader that came from another mirror may be ahead of this one, but not of an origin.
-      return mirrorClock == null
-          ? Changes.startAt(latest)
-          : new Changes(since, since, List.of(), ageNanos(), false);
-    }
+  }
+
+  private boolean isAhead(Position since) {
+    return since.isAfter(started());
+  }
+
+  private Changes between(Position since, Position latest) {
     List<Key> keys = new ArrayList<>();
     for (int i = firstAfter(since.offset()); i < entries.size(); i++) {
       Entry entry = entries.get(i);
@@ -255,11 +334,20 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     return low;
   }
 
-  /** Frees a quarter of the log at once, so that the cost of shifting the rest is spread thin. */
-  private void trim() {
-    if (!exceeds(0, capacityBytes, window.bytes())) {
-      return;
+  /**
+   * Lets go of the changes that other logs have pushed out. A mirror does so whenever it is added
+   * to or confirmed, so call this only while its backend is down.
+   */
+  public void trim() {
+    synchronized (lock) {
+      if (exceeds(0, capacityBytes, window.bytes())) {
+        freeAQuarter();
+      }
     }
+  }
+
+  /** Frees much at once, so that the cost of shifting the rest is spread thin. */
+  private void freeAQuarter() {
     int count = 0;
     while (exceeds(count, threeQuarters(capacityBytes), threeQuarters(window.bytes()))) {
       Entry entry = entries.get(count++);
@@ -275,8 +363,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   private boolean exceeds(int oldest, long ownBytes, long sharedBytes) {
     return oldest < entries.size()
-        && (heldBytes > ownBytes
-            || window.moved().get() - entries.get(oldest).stamp() > sharedBytes);
+        && (heldBytes > ownBytes || window.bytesSince(entries.get(oldest).stamp()) > sharedBytes);
   }
 
   private static long threeQuarters(long bytes) {

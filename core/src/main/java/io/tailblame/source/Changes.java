@@ -58,4 +58,9 @@ public record Changes(
   public Changes withAgeNanos(long ageNanos) {
     return new Changes(from, to, keys, ageNanos, more, reason);
   }
+
+  /** Returns the same answer with other keys. */
+  public Changes withKeys(List<Key> keys) {
+    return new Changes(from, to, keys, ageNanos, more, reason);
+  }
 }

@@ -12,4 +12,9 @@ public record Position(long epoch, long offset) {
   public boolean covers(Position other) {
     return epoch == other.epoch && offset >= other.offset;
   }
+
+  /** Returns whether this position is in the same epoch as {@code other}, and beyond it. */
+  public boolean isAfter(Position other) {
+    return epoch == other.epoch && offset > other.offset;
+  }
 }

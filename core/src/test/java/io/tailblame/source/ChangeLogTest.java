@@ -4,14 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.LogWindow;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -109,7 +113,7 @@ class ChangeLogTest {
   @Test
   void manyMirrorsKeepOnlyTheLatestChangesThatFitTheirWindow() {
     int changesThatFit = 1000;
-    ChangeLog.Window window = new ChangeLog.Window(changesThatFit * CHANGE_BYTES);
+    LogWindow window = new LogWindow(changesThatFit * CHANGE_BYTES);
     List<ChangeLog> logs = Stream.generate(() -> mirror(1 << 20, window)).limit(10).toList();
     for (int i = 0; i < 5000; i++) {
       logs.forEach(log -> log.appendCommitted(A));
@@ -124,7 +128,7 @@ class ChangeLogTest {
 
   @Test
   void aQuietMirrorLetsGoOfOldChangesButKeepsAReaderThatHasThem() {
-    ChangeLog.Window window = new ChangeLog.Window(100 * CHANGE_BYTES);
+    LogWindow window = new LogWindow(100 * CHANGE_BYTES);
     ChangeLog quiet = mirror(1 << 20, window);
     ChangeLog busy = mirror(1 << 20, window);
     Position head = quiet.appendCommitted(A);
@@ -139,7 +143,7 @@ class ChangeLogTest {
 
   @Test
   void aTransactionTooLargeForOneMirrorCostsTheOthersNothing() {
-    ChangeLog.Window window = new ChangeLog.Window(100 * CHANGE_BYTES);
+    LogWindow window = new LogWindow(100 * CHANGE_BYTES);
     ChangeLog other = mirror(10 * CHANGE_BYTES, window);
     other.appendCommitted(A);
     mirror(10 * CHANGE_BYTES, window).append(1, Collections.nCopies(1000, B));
@@ -148,7 +152,7 @@ class ChangeLogTest {
     assertThat(other.read(new Position(7, 0)).keys()).containsExactly(A);
   }
 
-  private static ChangeLog mirror(long capacityBytes, ChangeLog.Window window) {
+  private static ChangeLog mirror(long capacityBytes, LogWindow window) {
     ChangeLog log = new ChangeLog(() -> 0, capacityBytes, window);
     log.restartAt(new Position(7, 0));
     return log;
@@ -189,6 +193,62 @@ class ChangeLogTest {
 
     assertThat(log.read(start).ageNanos()).isEqualTo(4100);
     Position ahead = new Position(7, 20);
-    assertThat(log.read(ahead)).isEqualTo(new Changes(ahead, ahead, List.of(), 4100, false));
+    assertThat(log.read(ahead))
+        .isEqualTo(new Changes(ahead, ahead, List.of(), Changes.NO_EVIDENCE, false));
+  }
+
+  @Test
+  void aReaderAheadOfAMirrorWaitsUntilItIsReachedOrShownToBeFromALostHistory() {
+    AtomicLong nowNanos = new AtomicLong(1000);
+    ChangeLog log = ChangeLog.mirror(nowNanos::get, 1 << 20);
+    log.restartAt(new Position(7, 10));
+    log.confirm(900);
+    Position fromAnotherMirror = new Position(7, 12);
+    CompletableFuture<Changes> reached = log.changesSince(fromAnotherMirror);
+    CompletableFuture<Changes> lost = log.changesSince(new Position(7, 500));
+    assertThat(reached).isNotDone();
+
+    nowNanos.set(1100);
+    Position head = log.append(13, List.of(A));
+    log.confirm(950);
+    assertThat(reached)
+        .isCompletedWithValue(new Changes(fromAnotherMirror, head, List.of(A), 150, false));
+    assertThat(lost).as("that round began before it asked").isNotDone();
+
+    log.confirm(1050);
+    assertThat(lost).isCompletedWithValue(Changes.startAt(head));
+  }
+
+  @Test
+  void anOriginRepeatsABulkAppendAndTakesAnOffsetThatARepeatHasUsed() {
+    ChangeLog log = ChangeLog.origin(7, 1 << 20);
+    log.appendCommitted(A);
+    Position announced = log.append(1, List.of(A, B));
+
+    long giveUpNanos = System.nanoTime() + Duration.ofSeconds(9).toNanos();
+    while (log.read(announced).keys().isEmpty() && System.nanoTime() < giveUpNanos) {
+      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
+    }
+    assertThat(log.read(announced).keys()).containsExactly(A, B);
+  }
+
+  @Test
+  void anAppThatLocksTheLogHoldsUpNoReader() {
+    ChangeLog log = ChangeLog.origin(7, 1 << 20);
+    synchronized (log) {
+      assertThat(CompletableFuture.supplyAsync(() -> log.changesSince(null).join()))
+          .succeedsWithin(Duration.ofSeconds(20));
+    }
+  }
+
+  @Test
+  void aMirrorWhoseBackendIsDownCanStillLetGo() {
+    LogWindow window = new LogWindow(100 * CHANGE_BYTES);
+    ChangeLog down = mirror(1 << 20, window);
+    Position head = down.appendCommitted(A);
+    window.add(200 * CHANGE_BYTES);
+    down.trim();
+
+    assertThat(down.read(new Position(7, 0))).isEqualTo(Changes.startAt(head));
   }
 }

@@ -15,11 +15,13 @@ import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -42,12 +44,14 @@ import org.jspecify.annotations.Nullable;
  * restarted or paused gets its share of readers back.
  *
  * <p>A reset empties a cache, so it is passed on only once no server can go on from the position.
+ * The exception is one that goes back: a server that can go on has then missed a restore.
  *
  * <p>A slow poll is repeated on the next server, and the first answer wins. But the slowness may be
  * this process's own, and then repeats would feed it. So "slow" is measured against the last answer
  * that won, repeats back off, and callers share an {@link Inquiry}. Or every server may be busy, so
  * a poll is not repeated while its server is answering earlier ones, and no more than two work on
- * it at once.
+ * it at once. A server that has said nothing since it was asked is not busy but paused or cut off,
+ * so it does not count while there is another to ask.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Only the watch is ever cancelled.
 public final class FeedClient implements AutoCloseable {
@@ -70,7 +74,7 @@ public final class FeedClient implements AutoCloseable {
 
   private record Call(Subject subject, Caller caller) {}
 
-  private record Sent(Inquiry inquiry, long nanos) {}
+  private record Sent(Inquiry inquiry, long nanos, Parts parts) {}
 
   private final EventLoop loop;
   private final Dialer dialer;
@@ -80,6 +84,7 @@ public final class FeedClient implements AutoCloseable {
   private final List<Server> servers = new ArrayList<>();
   private final Map<Topic, Server> routes = new HashMap<>();
   private final Map<Subject, Inquiry> open = new HashMap<>();
+  private final Allowance allowance = new Allowance();
   private long lastId;
   private long roundTripNanos;
   private long returnedNanos = Clock.SYSTEM.nanos();
@@ -113,7 +118,7 @@ public final class FeedClient implements AutoCloseable {
       if (loop.isShuttingDown() || !calls.offer(new Call(new Subject(topic, since), caller))) {
         caller.fail("the feed client is closed or too far behind");
       } else if (gathering.compareAndSet(false, true)) {
-        loop.schedule(FeedClient.this::takeCalls, GATHER_MILLIS, MILLISECONDS);
+        Tasks.schedule(loop, GATHER_MILLIS, MILLISECONDS, FeedClient.this::takeCalls);
       }
       return caller.result();
     }
@@ -150,15 +155,16 @@ public final class FeedClient implements AutoCloseable {
     }
     inquiry.polls++;
     inquiry.lastPollId = ++lastId;
-    inquiry.lastSentNanos = Clock.SYSTEM.nanos();
-    server.waiting.put(lastId, new Sent(inquiry, inquiry.lastSentNanos));
+    inquiry.activeNanos = Clock.SYSTEM.nanos();
+    inquiry.firstSentNanos.putIfAbsent(server.link, inquiry.activeNanos);
+    server.waiting.put(lastId, new Sent(inquiry, inquiry.activeNanos, new Parts(allowance)));
     server.unsent.add(new Poll(lastId, inquiry.subject.topic(), inquiry.subject.since()));
   }
 
   private void flush() {
     servers.forEach(Server::flush);
     if (watch == null && !open.isEmpty()) {
-      watch = loop.schedule(this::repeatSlowPolls, WATCH_MILLIS, MILLISECONDS);
+      watch = Tasks.schedule(loop, WATCH_MILLIS, MILLISECONDS, this::repeatSlowPolls);
     } else if (watch != null && open.isEmpty()) {
       watch.cancel(false);
       watch = null;
@@ -173,17 +179,17 @@ public final class FeedClient implements AutoCloseable {
         giveUp(inquiry, "");
         continue;
       }
-      long backoffNanos = SLOW_NANOS << Math.min(inquiry.polls - 1, MAX_DOUBLINGS);
+      int polls = inquiry.polls - pollsToPassOver(inquiry);
+      long backoffNanos = SLOW_NANOS << Math.min(Math.max(0, polls - 1), MAX_DOUBLINGS);
       long patienceNanos = Math.max(backoffNanos, 2 * roundTripNanos);
-      if (nowNanos - inquiry.lastSentNanos <= patienceNanos) {
+      if (nowNanos - inquiry.activeNanos <= patienceNanos) {
         continue;
       }
       if (!inquiry.isWanted()) {
         open.remove(inquiry.subject);
         continue;
       }
-      boolean enoughAsked =
-          servers.size() > 1 && inquiry.polls - inquiry.refusals >= MAX_ASKED_AT_ONCE;
+      boolean enoughAsked = servers.size() > 1 && polls - inquiry.refusals >= MAX_ASKED_AT_ONCE;
       if (enoughAsked
           || (!servers.isEmpty()
               && route(inquiry).isWorkingTowards(inquiry, nowNanos - patienceNanos))) {
@@ -195,6 +201,23 @@ public final class FeedClient implements AutoCloseable {
       poll(inquiry);
     }
     flush();
+  }
+
+  /**
+   * Returns how many servers have been silent since they were asked, if any has yet to be asked.
+   */
+  private int pollsToPassOver(Inquiry inquiry) {
+    int silent = 0;
+    boolean anyLeft = false;
+    for (Server server : servers) {
+      Long sentNanos = inquiry.firstSentNanos.get(server.link);
+      if (sentNanos == null) {
+        anyLeft = true;
+      } else if (server.heardNanos < sentNanos) {
+        silent++;
+      }
+    }
+    return anyLeft ? silent : 0;
   }
 
   private Server route(Inquiry inquiry) {
@@ -210,7 +233,8 @@ public final class FeedClient implements AutoCloseable {
 
   private void answered(Server by, Sent sent, Changes changes) {
     Inquiry inquiry = sent.inquiry();
-    if (changes.from() == null && inquiry.subject.since() != null) {
+    Position since = inquiry.subject.since();
+    if (changes.from() == null && since != null && !since.isAfter(changes.to())) {
       if (inquiry.reset == null) {
         inquiry.reset = new Reset(by.link, changes, Clock.SYSTEM.nanos());
       }
@@ -274,6 +298,7 @@ public final class FeedClient implements AutoCloseable {
     final Map<Long, Sent> waiting = new HashMap<>();
     final List<Poll> unsent = new ArrayList<>();
     long heardNanos = Clock.SYSTEM.nanos();
+    long answeredNanos = heardNanos;
     long newestAnsweredId;
 
     Server(Link link) {
@@ -282,7 +307,7 @@ public final class FeedClient implements AutoCloseable {
 
     /** A server takes polls in order, so one that it has gone past is stuck and not queued. */
     boolean isWorkingTowards(Inquiry inquiry, long sinceNanos) {
-      return heardNanos - sinceNanos >= 0 && newestAnsweredId < inquiry.lastPollId;
+      return answeredNanos - sinceNanos >= 0 && newestAnsweredId < inquiry.lastPollId;
     }
 
     @Nullable Position asked(long id) {
@@ -310,18 +335,32 @@ public final class FeedClient implements AutoCloseable {
       Server server = server(link);
       server.heardNanos = Clock.SYSTEM.nanos();
       for (Answer answer : FeedCodec.readAnswers(frame, server::asked)) {
-        Sent sent = server.waiting.remove(answer.id());
-        server.newestAnsweredId = Math.max(server.newestAnsweredId, answer.id());
-        Changes changes = answer.changes();
-        if (sent == null) {
-          throw new IllegalArgumentException("an answer came that was not asked for");
-        } else if (changes == null) {
-          refused(server, sent.inquiry(), answer.failure());
-        } else {
-          answered(server, sent, changes);
-        }
+        server.answeredNanos = server.heardNanos;
+        take(server, answer);
       }
       flush();
+    }
+
+    private void take(Server server, Answer answer) {
+      Sent sent = server.waiting.get(answer.id());
+      if (sent == null) {
+        throw new IllegalArgumentException("an answer came that was not asked for");
+      }
+      Changes changes = answer.changes();
+      if (changes != null && answer.isPart()) {
+        sent.inquiry().activeNanos = server.heardNanos;
+        sent.parts().add(changes.keys());
+        return;
+      }
+      server.waiting.remove(answer.id());
+      server.newestAnsweredId = Math.max(server.newestAnsweredId, answer.id());
+      try (Parts parts = sent.parts()) {
+        if (changes == null) {
+          refused(server, sent.inquiry(), answer.failure());
+        } else {
+          answered(server, sent, parts.endWith(changes));
+        }
+      }
     }
 
     @Override
@@ -329,7 +368,10 @@ public final class FeedClient implements AutoCloseable {
       Server server = server(link);
       servers.remove(server);
       routes.values().removeIf(server::equals);
-      server.waiting.values().forEach(sent -> refused(server, sent.inquiry(), "the link closed"));
+      for (Sent sent : server.waiting.values()) {
+        sent.parts().close();
+        refused(server, sent.inquiry(), "the link closed");
+      }
       flush();
     }
 

@@ -1,11 +1,13 @@
 package io.tailblame.cluster.feed;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Wire;
+import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
@@ -21,9 +23,12 @@ import org.jspecify.annotations.Nullable;
  * <p>A poll gives only how it differs from the link's last one for its topic, and an answer how it
  * differs from its poll. A backend with no changes costs about 3 bytes one way and 5 the other. An
  * instance keeps that state for one end of one link, for one thread at a time.
+ *
+ * <p>Since format 2, an answer that is too large for a frame is sent as parts, which hold only
+ * keys, and then an answer that moves the position.
  */
 final class FeedCodec {
-  static final Protocol PROTOCOL = new Protocol("changes", 1, 16 << 20);
+  static final Protocol PROTOCOL = new Protocol("changes", 2, 16 << 20);
 
   /** The most polls or answers in a frame, and the most that may be unanswered on a link. */
   static final int MAX_POLLS = 4096;
@@ -37,9 +42,12 @@ final class FeedCodec {
   /** Answers are added to a frame until it has this many bytes, and so at most as many keys. */
   static final int FULL_FRAME_BYTES = MAX_KEYS;
 
+  /** The most that an answer's keys may take, unless it is sent in parts. */
+  static final int MAX_ANSWER_BYTES = PROTOCOL.maxFrameBytes() / 2;
+
+  private static final int FIRST_FORMAT_WITH_PARTS = 2;
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
   private static final int ANSWER_OVERHEAD_BYTES = 32;
-  private static final int MAX_ANSWER_BYTES = PROTOCOL.maxFrameBytes() / 2;
 
   // How a poll gives its position.
   private static final int NO_POSITION = 0;
@@ -52,32 +60,57 @@ final class FeedCodec {
   private static final int RESET = 1;
   private static final int CURRENT = 2;
   private static final int MORE = 3;
+  private static final int PART = 4;
 
   /** An age is sent in whole milliseconds, rounded up, and one this great as no evidence. */
   private static final int MAX_AGE_MILLIS = Integer.MAX_VALUE;
 
   record Poll(long id, Topic topic, @Nullable Position since) {}
 
-  /** Holds the changes, or else the reason why there are none. */
-  record Answer(long id, @Nullable Changes changes, String failure) {
-    /** Returns an answer that fits its poll and a frame, or else a reset. */
+  /**
+   * Holds the changes, or else the reason why there are none.
+   *
+   * @param isPart whether it holds only some of the keys, and the rest of the answer is to follow
+   */
+  record Answer(long id, @Nullable Changes changes, String failure, boolean isPart) {
+    /** Returns an answer that fits its poll, or else a reset. */
     static Answer of(Poll poll, Changes changes) {
       Position since = poll.since();
       Position to = changes.to();
       if (since == null || !since.equals(changes.from()) || !to.covers(since)) {
-        return new Answer(poll.id(), Changes.startAt(to, shorten(changes.reason())), "");
+        return whole(poll.id(), Changes.startAt(to, shorten(changes.reason())));
       }
-      PackedKeys keys = PackedKeys.of(changes.keys());
-      if (keys.size() > MAX_KEYS || keys.bytes() > MAX_ANSWER_BYTES) {
-        String reason = "one write changed %d keys, too many to send; split it up";
-        return new Answer(poll.id(), Changes.startAt(to, reason.formatted(keys.size())), "");
-      }
-      return new Answer(
-          poll.id(), new Changes(since, to, keys, changes.ageNanos(), changes.more()), "");
+      return whole(poll.id(), changes.withKeys(PackedKeys.of(changes.keys())));
     }
 
     static Answer failed(long id, String reason) {
-      return new Answer(id, null, shorten(reason));
+      return new Answer(id, null, shorten(reason), false);
+    }
+
+    private static Answer whole(long id, Changes changes) {
+      return new Answer(id, changes, "", false);
+    }
+
+    private static Answer part(long id, Position since, List<Key> keys) {
+      return new Answer(id, new Changes(since, since, keys, Changes.NO_EVIDENCE, true), "", true);
+    }
+
+    /** Returns what to send for it, each of which fits a frame of this format. */
+    List<Answer> cutToFit(int format) {
+      PackedKeys keys = changes == null ? PackedKeys.NONE : PackedKeys.of(changes.keys());
+      if (changes == null || (keys.size() <= MAX_KEYS && keys.bytes() <= MAX_ANSWER_BYTES)) {
+        return List.of(this);
+      }
+      if (format < FIRST_FORMAT_WITH_PARTS) {
+        String reason = "%d keys changed at once, too many for this server's release; upgrade it";
+        return List.of(whole(id, Changes.startAt(changes.to(), reason.formatted(keys.size()))));
+      }
+      List<Answer> pieces = new ArrayList<>();
+      for (PackedKeys some : keys.split()) {
+        pieces.add(part(id, requireNonNull(changes.from()), some));
+      }
+      pieces.add(whole(id, changes.withKeys(PackedKeys.NONE)));
+      return pieces;
     }
 
     private static String shorten(String reason) {
@@ -171,7 +204,7 @@ final class FeedCodec {
     };
   }
 
-  /** Writes answers that {@link Answer#of} or {@link Answer#failed} made. */
+  /** Writes answers that {@linkplain Answer#cutToFit fit a frame}. */
   static void writeAnswers(ByteBuf out, List<Answer> answers) {
     Wire.writeCount(out, answers.size());
     long lastId = 0;
@@ -181,6 +214,8 @@ final class FeedCodec {
       Changes changes = answer.changes();
       if (changes == null) {
         Wire.writeText(out.writeByte(FAILED), answer.failure());
+      } else if (answer.isPart()) {
+        PackedKeys.of(changes.keys()).write(out.writeByte(PART));
       } else {
         writeChanges(out, changes);
       }
@@ -212,13 +247,14 @@ final class FeedCodec {
       }
       id += readDifference(in);
       int kind = in.readByte();
-      if (kind == FAILED) {
-        answers.add(new Answer(id, null, Wire.readText(in)));
-      } else {
-        Changes changes = readChanges(in, kind, asked.apply(id));
-        keys += changes.keys().size();
-        answers.add(new Answer(id, changes, ""));
-      }
+      Answer answer =
+          switch (kind) {
+            case FAILED -> new Answer(id, null, Wire.readText(in), false);
+            case PART -> Answer.part(id, moved(asked.apply(id), 0), readKeys(in));
+            default -> Answer.whole(id, readChanges(in, kind, asked.apply(id)));
+          };
+      keys += answer.changes() == null ? 0 : answer.changes().keys().size();
+      answers.add(answer);
     }
     return answers;
   }
@@ -234,8 +270,11 @@ final class FeedCodec {
     int ageMillis = Wire.readCount(in, MAX_AGE_MILLIS);
     long ageNanos =
         ageMillis == MAX_AGE_MILLIS ? Changes.NO_EVIDENCE : MILLISECONDS.toNanos(ageMillis);
-    return new Changes(
-        since, to, Wire.readList(in, MAX_KEYS, Wire::readKey), ageNanos, kind == MORE);
+    return new Changes(since, to, readKeys(in), ageNanos, kind == MORE);
+  }
+
+  private static List<Key> readKeys(ByteBuf in) {
+    return Wire.readList(in, MAX_KEYS, Wire::readKey);
   }
 
   private static Position moved(@Nullable Position from, long by) {

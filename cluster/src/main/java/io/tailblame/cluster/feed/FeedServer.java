@@ -14,7 +14,7 @@ import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
-import java.util.ArrayDeque;
+import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +22,19 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Offers change feeds to {@link FeedClient}s, by backend name. Any thread may call it.
  *
  * <p>Every poll is answered, if only with a failure. The answers that are ready at once go back
- * together, and the rest as they come, so a slow feed holds up no other.
+ * together, and the rest as they come, so a slow feed holds up no other. If none is ready, an empty
+ * frame shows that this server is alive.
  *
  * <p>A reader that is far behind gets a frame at a time, in turn with the others. If a fleet of
  * them were each answered in full, the links would time out first, and all would ask again for
@@ -101,84 +105,114 @@ public final class FeedServer implements AutoCloseable {
     }
   }
 
-  /** One link's polls. */
+  /**
+   * One link's polls. Only the thread that has the turn asks feeds and sends, with no lock held.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // No timer is cancelled, and no answer fails.
   private final class Reader {
     private final Link link;
     private final FeedCodec codec = new FeedCodec();
-
-    /** It has polls only while a turn is to come. */
-    private final Queue<Poll> backlog = new ArrayDeque<>();
+    private final Queue<Poll> backlog = new LinkedBlockingQueue<>();
+    private final Queue<Answer> unsent = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean turnTaken = new AtomicBoolean();
+    private volatile boolean closed;
 
     Reader(Link link) {
       this.link = link;
     }
 
-    synchronized void receive(ByteBuf frame) {
-      boolean hasTurn = !backlog.isEmpty();
+    void receive(ByteBuf frame) {
       backlog.addAll(codec.readPolls(frame));
       if (backlog.size() > FeedCodec.MAX_POLLS) {
         link.close();
-      } else if (!hasTurn) {
+      } else if (claimTurn()) {
         takeTurn();
       }
     }
 
-    synchronized void forget() {
-      backlog.clear();
+    void forget() {
+      closed = true;
+    }
+
+    private boolean claimTurn() {
+      return !closed
+          && !(backlog.isEmpty() && unsent.isEmpty())
+          && turnTaken.compareAndSet(false, true);
+    }
+
+    private void takeTurn() {
+      boolean socketIsFull = link.backlogBytes() > FeedCodec.FULL_FRAME_BYTES;
+      try {
+        if (!socketIsFull) {
+          sendFrame();
+        }
+      } catch (RuntimeException | Error e) {
+        link.close(); // Or the polls that were taken would never be answered.
+        throw e;
+      } finally {
+        turnTaken.set(false);
+        takeTurnAfter(socketIsFull ? DRAIN_MILLIS : 1);
+      }
+    }
+
+    private void takeTurnAfter(long millis) {
+      if (claimTurn()) {
+        Tasks.schedule(loops, millis, MILLISECONDS, this::takeTurn);
+      }
     }
 
     /** Answers polls until a frame is full, and leaves the rest for a later turn. */
-    private synchronized void takeTurn() {
-      if (!backlog.isEmpty() && link.backlogBytes() > FeedCodec.FULL_FRAME_BYTES) {
-        loops.schedule(this::takeTurn, DRAIN_MILLIS, MILLISECONDS);
-        return;
-      }
-      List<Answer> ready = new ArrayList<>(backlog.size());
+    private void sendFrame() {
+      List<Answer> ready = new ArrayList<>();
       int bytes = 0;
-      while (bytes < FeedCodec.FULL_FRAME_BYTES && !backlog.isEmpty()) {
-        Answer answer = ask(backlog.remove());
-        if (answer != null) {
-          ready.add(answer);
-          bytes += answer.bytes();
+      while (bytes < FeedCodec.FULL_FRAME_BYTES && ready.size() < FeedCodec.MAX_POLLS) {
+        Answer next = unsent.poll();
+        if (next != null) {
+          ready.add(next);
+          bytes += next.bytes();
+        } else if (backlog.isEmpty()) {
+          break;
+        } else {
+          ask(backlog.remove());
         }
       }
-      if (!ready.isEmpty() && send(ready, bytes) && !backlog.isEmpty()) {
-        loops.schedule(this::takeTurn, 1, MILLISECONDS);
-      }
+      link.send(bytes, out -> FeedCodec.writeAnswers(out, ready));
     }
 
-    private boolean send(List<Answer> answers, int bytes) {
-      return link.send(bytes, out -> FeedCodec.writeAnswers(out, answers));
+    private void reply(Answer answer) {
+      unsent.addAll(answer.cutToFit(link.format()));
     }
 
-    /** Returns the answer, or null if it will be sent by itself when it comes. */
-    private @Nullable Answer ask(Poll poll) {
+    private void ask(Poll poll) {
       String backend = poll.topic().backend();
       Offer offer = offers.get(backend);
       if (offer == null || offer.topic().conflictsWith(poll.topic())) {
-        return Answer.failed(
-            poll.id(), (offer == null ? NOT_OFFERED : OTHER_DATASET).formatted(backend));
+        String reason = offer == null ? NOT_OFFERED : OTHER_DATASET;
+        reply(Answer.failed(poll.id(), reason.formatted(backend)));
+        return;
       }
       CompletableFuture<Changes> asked = ChangeFeed.ask(offer.feed(), poll.since());
       if (asked.isDone()) {
-        return asked.handle((changes, failure) -> answer(poll, changes, failure)).join();
-      }
-      if (!offer.room().tryAcquire()) {
+        reply(asked.handle((changes, failure) -> answer(poll, changes, failure)).join());
+      } else if (offer.room().tryAcquire()) {
+        replyLater(poll, asked, offer.room());
+      } else {
         asked.cancel(false);
-        return Answer.failed(poll.id(), "too many polls wait for " + backend);
+        reply(Answer.failed(poll.id(), "too many polls wait for " + backend));
       }
+    }
+
+    private void replyLater(Poll poll, CompletableFuture<Changes> asked, Semaphore room) {
       asked
           .copy()
           .orTimeout(MAX_WAIT_SECONDS, SECONDS)
           .whenComplete(
               (changes, failure) -> {
-                offer.room().release();
+                room.release();
                 asked.cancel(false);
-                Answer late = answer(poll, changes, failure);
-                send(List.of(late), late.bytes());
+                reply(answer(poll, changes, failure));
+                takeTurnAfter(0);
               });
-      return null;
     }
   }
 

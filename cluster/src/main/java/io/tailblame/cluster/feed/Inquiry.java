@@ -5,8 +5,10 @@ import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,13 +40,18 @@ final class Inquiry {
   /** The links whose servers have failed it, or could not go on from its position. */
   final Set<Link> refusedBy = new HashSet<>();
 
+  /** When it was first sent on each link. */
+  final Map<Link, Long> firstSentNanos = new HashMap<>();
+
   /** The first reset that it got, which stands only if no other server can do better. */
   @Nullable Reset reset;
 
   int polls;
   int refusals;
   long lastPollId;
-  long lastSentNanos;
+
+  /** When its latest poll was sent, or a part of an answer came. */
+  long activeNanos;
 
   Inquiry(Subject subject) {
     this.subject = subject;

@@ -2,10 +2,12 @@ package io.tailblame.cluster.feed;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Scheduler;
+import io.tailblame.time.Tasks;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A reader from before the log's start is referred upstream rather than told to start afresh.
  * Otherwise restarting a relay would empty every cache behind it.
+ *
+ * <p>So is a reader from beyond the log's head. It may have come from a relay that is a moment
+ * further on, or from a history that a restore has undone, and only the upstream can tell which.
  */
 public final class Mirror implements ChangeFeed, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Mirror.class);
@@ -30,12 +35,22 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   /** A shorter failure costs no hits, and every start has one while the upstream is dialled. */
   private static final long WARN_AFTER_NANOS = MILLISECONDS.toNanos(2000);
 
+  /**
+   * After the upstream goes back, the log stands still for long enough for every reader to ask. If
+   * it overtook one first, nothing would show that the reader's position was from the lost history.
+   */
+  private static final long STAND_STILL_NANOS = MILLISECONDS.toNanos(1000);
+
   private final String backend;
   private final ChangeFeed upstream;
   private final Scheduler scheduler;
-  private final RelayLog log = new RelayLog(RelayLog.Budget.PROCESS);
+  private final RelayLog log = new RelayLog(MemoryBudget.PROCESS.logs());
   private volatile boolean closed;
   private volatile boolean warned;
+
+  /** The reset with which the upstream went back, while the log stands still. */
+  private volatile @Nullable Changes rewind;
+
   private volatile long answeredNanos;
 
   private Mirror(String backend, ChangeFeed upstream, Scheduler scheduler) {
@@ -54,10 +69,31 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    Changes reset = rewind;
+    if (since != null && reset != null && since.isAfter(reset.to())) {
+      return CompletableFuture.completedFuture(reset);
+    }
+    Position head = log.head();
     Changes changes = log.read(since, scheduler.nanos());
-    return changes == null
-        ? ChangeFeed.ask(upstream, since)
+    if (changes == null) {
+      return ChangeFeed.ask(upstream, since);
+    }
+    return since != null && (head == null || since.isAfter(head))
+        ? ifUpstreamKnows(since, changes)
         : CompletableFuture.completedFuture(changes);
+  }
+
+  /**
+   * Gives the log's own answer, unless the upstream resets the reader. The upstream's answer would
+   * keep the reader ahead, and so keep it asking the backend.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private CompletableFuture<Changes> ifUpstreamKnows(Position since, Changes own) {
+    CompletableFuture<Changes> asked = ChangeFeed.ask(upstream, since);
+    CompletableFuture<Changes> answer =
+        asked.thenApply(theirs -> since.equals(theirs.from()) ? own : theirs);
+    answer.whenComplete((changes, failure) -> asked.cancel(false));
+    return answer;
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
@@ -65,6 +101,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     if (closed) {
       return;
     }
+    rewind = null;
     long sentNanos = scheduler.nanos();
     log.trim();
     Position since = log.head();
@@ -74,17 +111,23 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     more.whenComplete(
         (again, failure) -> {
           giveUp.cancel();
-          note(failure);
-          // Polls fall on a grid, so that those of mirrors on one upstream link share a frame.
-          long pauseNanos = POLL_EVERY_NANOS - scheduler.nanos() % POLL_EVERY_NANOS;
-          scheduler.schedule(failure == null && again ? 0 : pauseNanos, this::poll);
+          Tasks.runLogged(() -> note(failure));
+          scheduler.schedule(failure == null && again ? 0 : pauseNanos(), this::poll);
         });
+  }
+
+  private long pauseNanos() {
+    // Polls fall on a grid, so that those of mirrors on one upstream link share a frame.
+    return rewind != null
+        ? STAND_STILL_NANOS
+        : POLL_EVERY_NANOS - scheduler.nanos() % POLL_EVERY_NANOS;
   }
 
   /** Applies an answer, and returns whether to ask again at once. */
   private boolean take(@Nullable Position since, Changes changes, long sentNanos) {
     Position to = changes.to();
     if (changes.from() == null) {
+      rewind = since != null && since.isAfter(to) ? changes : null;
       log.restartAt(to);
       return since == null;
     }

@@ -7,6 +7,7 @@ import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
 import java.util.AbstractList;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,17 +16,21 @@ import org.jspecify.annotations.Nullable;
  * bytes for each of its readers. Immutable; reading it as a list unpacks it.
  */
 final class PackedKeys extends AbstractList<Key> {
-  static final PackedKeys NONE = new PackedKeys(List.of(), 0, 0);
+  static final PackedKeys NONE = new PackedKeys(List.of());
 
-  private final List<byte[]> chunks;
+  /** Whole keys, in at most about {@link FeedCodec#FULL_FRAME_BYTES}. */
+  @SuppressWarnings("ArrayRecordComponent") // Chunks are never compared or changed.
+  private record Chunk(byte[] packed, int count) {}
+
+  private final List<Chunk> chunks;
   private final int count;
   private final long bytes;
   private volatile @Nullable List<Key> unpacked;
 
-  private PackedKeys(List<byte[]> chunks, int count, long bytes) {
+  private PackedKeys(List<Chunk> chunks) {
     this.chunks = chunks;
-    this.count = count;
-    this.bytes = bytes;
+    this.count = chunks.stream().mapToInt(Chunk::count).sum();
+    this.bytes = chunks.stream().mapToLong(chunk -> chunk.packed().length).sum();
   }
 
   /** Packs keys. One too long to look up is left out, since no cache holds it. */
@@ -36,28 +41,30 @@ final class PackedKeys extends AbstractList<Key> {
     if (keys.isEmpty()) {
       return NONE;
     }
+    List<Chunk> chunks = new ArrayList<>();
     ByteBuf out = Unpooled.buffer();
-    int count = 0;
-    for (Key key : keys) {
-      if (key.length() <= Key.MAX_BYTES) {
-        Wire.writeKey(out, key);
-        count++;
+    for (Iterator<Key> rest = keys.iterator(); rest.hasNext(); out.clear()) {
+      int count = 0;
+      while (rest.hasNext() && out.readableBytes() < FeedCodec.FULL_FRAME_BYTES) {
+        Key key = rest.next();
+        if (key.length() <= Key.MAX_BYTES) {
+          Wire.writeKey(out, key);
+          count++;
+        }
       }
+      chunks.add(new Chunk(ByteBufUtil.getBytes(out), count));
     }
-    return new PackedKeys(List.of(ByteBufUtil.getBytes(out)), count, out.readableBytes());
+    return new PackedKeys(chunks);
   }
 
   /** Joins lists without copying their bytes. */
   static PackedKeys join(List<PackedKeys> parts) {
-    List<byte[]> chunks = new ArrayList<>(parts.size());
-    int count = 0;
-    long bytes = 0;
-    for (PackedKeys part : parts) {
-      chunks.addAll(part.chunks);
-      count += part.count;
-      bytes += part.bytes;
-    }
-    return new PackedKeys(chunks, count, bytes);
+    return new PackedKeys(parts.stream().flatMap(part -> part.chunks.stream()).toList());
+  }
+
+  /** Returns lists that each fit a frame, without copying their bytes. */
+  List<PackedKeys> split() {
+    return chunks.stream().map(chunk -> new PackedKeys(List.of(chunk))).toList();
   }
 
   long bytes() {
@@ -67,7 +74,7 @@ final class PackedKeys extends AbstractList<Key> {
   /** Writes what {@link Wire#writeList} would. */
   void write(ByteBuf out) {
     Wire.writeCount(out, count);
-    chunks.forEach(out::writeBytes);
+    chunks.forEach(chunk -> out.writeBytes(chunk.packed()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tailblame.cluster.feed;
 
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
@@ -7,37 +8,27 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The changes that a relay holds for one backend, packed as they came. Any thread may call it.
  *
  * <p>A change takes its key's length and a byte, so the log reaches back far enough for a server
- * that restarts with its memory. All of a process's logs share one budget, and keep the latest
+ * that restarts with its memory. All of a process's logs share one window, and keep the latest
  * changes that fit it.
  */
 final class RelayLog {
   private static final int SEGMENT_OVERHEAD_BYTES = 160;
   private static final long NEVER = Long.MIN_VALUE;
 
-  /** The latest bytes that some logs have taken between them, which are all that they may keep. */
-  record Budget(long bytes, AtomicLong taken) {
-    static final Budget PROCESS = new Budget(Runtime.getRuntime().maxMemory() / 4);
-
-    Budget(long bytes) {
-      this(bytes, new AtomicLong());
-    }
-  }
-
   /**
    * The keys of one answer from upstream.
    *
-   * @param stamp how much of the budget had been taken before them
+   * @param stamp their place in the window
    */
   private record Segment(PackedKeys keys, long stamp) {}
 
-  private final Budget budget;
+  private final LogWindow window;
 
   /** By the offset at which each ends. */
   private final NavigableMap<Long, Segment> segments = new TreeMap<>();
@@ -46,8 +37,8 @@ final class RelayLog {
   private long oldestOffset;
   private long confirmedNanos = NEVER;
 
-  RelayLog(Budget budget) {
-    this.budget = budget;
+  RelayLog(LogWindow window) {
+    this.window = window;
   }
 
   /** Returns the latest position, or null before the first. */
@@ -66,7 +57,7 @@ final class RelayLog {
   /** Adds the keys that changed after the head, up to a later position in its epoch. */
   synchronized void append(Position to, PackedKeys keys) {
     if (!keys.isEmpty()) {
-      long stamp = budget.taken().getAndAdd(keys.bytes() + SEGMENT_OVERHEAD_BYTES);
+      long stamp = window.add(keys.bytes() + SEGMENT_OVERHEAD_BYTES);
       segments.put(to.offset(), new Segment(keys, stamp));
     }
     head = to;
@@ -77,15 +68,17 @@ final class RelayLog {
     confirmedNanos = Math.max(confirmedNanos, asOfNanos);
   }
 
-  /** Drops what later changes, to any backend, have pushed out of the budget. */
+  /** Drops what later changes, to any backend, have pushed out of the window. */
   synchronized void trim() {
-    long oldestStamp = budget.taken().get() - budget.bytes();
-    while (!segments.isEmpty() && segments.firstEntry().getValue().stamp() < oldestStamp) {
+    while (!segments.isEmpty() && window.hasPassed(segments.firstEntry().getValue().stamp())) {
       oldestOffset = segments.pollFirstEntry().getKey();
     }
   }
 
-  /** Returns the changes after a position, or null if it does not reach back to there. */
+  /**
+   * Returns the changes after a position, or null if it does not reach back to there. A reader that
+   * is ahead stays where it is, and the evidence holds only if its position is in this history.
+   */
   synchronized @Nullable Changes read(@Nullable Position since, long nowNanos) {
     if (head == null) {
       return null;
@@ -98,22 +91,26 @@ final class RelayLog {
     }
     long ageNanos =
         confirmedNanos == NEVER ? Changes.NO_EVIDENCE : Math.max(0, nowNanos - confirmedNanos);
-    // A reader that came from another relay may be ahead of this one.
     Position to = since.covers(head) ? since : head;
     if (segments.isEmpty() || segments.lastKey() <= since.offset()) {
       return new Changes(since, to, PackedKeys.NONE, ageNanos, false);
     }
     List<PackedKeys> parts = new ArrayList<>();
     int count = 0;
+    long bytes = 0;
     long reachedOffset = since.offset();
     for (Map.Entry<Long, Segment> next : segments.tailMap(since.offset(), false).entrySet()) {
       PackedKeys keys = next.getValue().keys();
-      if (count > 0 && count + keys.size() > Changes.MAX_KEYS) {
+      boolean fits =
+          count + keys.size() <= Changes.MAX_KEYS
+              && bytes + keys.bytes() <= FeedCodec.MAX_ANSWER_BYTES;
+      if (count > 0 && !fits) {
         Position reached = new Position(head.epoch(), reachedOffset);
         return new Changes(since, reached, PackedKeys.join(parts), Changes.NO_EVIDENCE, true);
       }
       parts.add(keys);
       count += keys.size();
+      bytes += keys.bytes();
       reachedOffset = next.getKey();
     }
     return new Changes(since, to, PackedKeys.join(parts), ageNanos, false);

@@ -19,12 +19,15 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -100,16 +103,90 @@ class FeedTest {
   }
 
   @Test
-  void anAnswerTooLargeForAFrameIsAFreshStart() {
-    server.offer("reviews", log);
-    String longest = "%" + Key.MAX_BYTES + "d";
-    Position end =
-        log.append(
-            1, IntStream.range(0, 20_000).mapToObj(longest::formatted).map(Key::of).toList());
+  void anAnswerTooLargeForAFrameComesWhole() {
+    long freeBytes = MemoryBudget.PROCESS.freeBytes();
+    ChangeFeed remote = read("reviews", server.address());
+    for (Changes large : List.of(changesOf(20_000, Key.MAX_BYTES), changesOf(300_000, 6))) {
+      server.offer("reviews", since -> CompletableFuture.completedFuture(large));
 
-    assertThat(ask(read("reviews", server.address()), START))
-        .isEqualTo(
-            Changes.startAt(end, "one write changed 20000 keys, too many to send; split it up"));
+      assertThat(ask(remote, START).equals(large)).isTrue();
+    }
+    Await.until("its memory is given back", () -> MemoryBudget.PROCESS.freeBytes() >= freeBytes);
+  }
+
+  @Test
+  void anAnswerTooLargeForAFrameIsAFreshStartForAReaderThatKnowsNoParts() {
+    Changes large = changesOf(20_000, Key.MAX_BYTES);
+    Answer answer = Answer.of(new Poll(1, Topic.of("reviews", ""), START), large);
+
+    assertThat(answer.cutToFit(1))
+        .singleElement()
+        .matches(
+            reset -> reset.changes().from() == null && reset.changes().to().equals(large.to()));
+  }
+
+  @Test
+  void anAnswerInPartsThatDoesNotFitInMemoryIsAFreshStart() {
+    MemoryBudget budget = new MemoryBudget(1 << 20, 0);
+    Changes large = changesOf(1000, Key.MAX_BYTES);
+    Parts parts = new Parts(new Allowance(budget));
+    parts.add(large.keys());
+    parts.add(List.of(Key.of("small")));
+
+    assertThat(parts.endWith(large.withKeys(List.of())).from()).isNull();
+    assertThat(budget.freeBytes()).isEqualTo(1 << 20);
+  }
+
+  private static Changes changesOf(int keys, int keyBytes) {
+    String format = "%" + keyBytes + "d";
+    List<Key> named = IntStream.range(0, keys).mapToObj(format::formatted).map(Key::of).toList();
+    return new Changes(START, new Position(7, 1), named, 0, false);
+  }
+
+  @Test
+  void aResetThatGoesBackStandsThoughAnotherRelayMissedIt() {
+    FeedServer other = new FeedServer(network, Address.loopback(0));
+    FeedClient client = linkedToAll(List.of(server, other));
+    Changes reset = Changes.startAt(START);
+    AtomicInteger polls = new AtomicInteger();
+    ChangeFeed onlyTheFirstSawIt =
+        since ->
+            CompletableFuture.completedFuture(
+                polls.getAndIncrement() == 0
+                    ? reset
+                    : new Changes(since, since, List.of(), 0, false));
+    server.offer("reviews", onlyTheFirstSawIt);
+    other.offer("reviews", onlyTheFirstSawIt);
+
+    assertThat(client.feed("reviews").changesSince(new Position(7, 5)).join()).isEqualTo(reset);
+  }
+
+  @Test
+  void aThirdRelayIsAskedWhileTwoAreSilent() throws Exception {
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    AtomicInteger asked = new AtomicInteger();
+    ChangeFeed pausesTheFirstTwo =
+        since -> {
+          if (asked.incrementAndGet() <= 2) {
+            resumed.join();
+          }
+          return log.changesSince(since);
+        };
+    try (Network a = new Network(Security.NONE, 1);
+        Network b = new Network(Security.NONE, 1);
+        Network c = new Network(Security.NONE, 1)) {
+      List<FeedServer> relays =
+          Stream.of(a, b, c).map(each -> new FeedServer(each, Address.loopback(0))).toList();
+      relays.forEach(relay -> relay.offer("reviews", pausesTheFirstTwo));
+      FeedClient client = linkedToAll(relays);
+      try {
+        // A silent link is closed after 3 s, and entries have expired by then.
+        assertThat(client.feed("reviews").changesSince(START))
+            .succeedsWithin(Duration.ofSeconds(2));
+      } finally {
+        resumed.complete(true);
+      }
+    }
   }
 
   @Test
@@ -337,6 +414,11 @@ class FeedTest {
             Answer.of(polls.get(2), Changes.startAt(START, "a gap")),
             Answer.of(
                 polls.get(3), new Changes(ahead, ahead, List.of(), Changes.NO_EVIDENCE, true)),
+            new Answer(
+                301,
+                new Changes(ahead, ahead, List.of(Key.of("a")), Changes.NO_EVIDENCE, true),
+                "",
+                true),
             Answer.failed(302, "no"));
     LongFunction<Position> asked = id -> id == 2 ? START : id == 301 ? ahead : null;
     byte[] pollBytes = Fuzz.bytes(out -> new FeedCodec().writePolls(out, polls));

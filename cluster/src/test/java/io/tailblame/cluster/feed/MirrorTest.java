@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.cluster.VirtualTime;
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -122,7 +124,7 @@ class MirrorTest {
 
   @Test
   void logsThatShareABudgetKeepTheLatestChangesOfAll() {
-    RelayLog.Budget budget = new RelayLog.Budget(10_000);
+    LogWindow budget = new LogWindow(10_000);
     RelayLog quiet = new RelayLog(budget);
     RelayLog busy = new RelayLog(budget);
     PackedKeys keys = PackedKeys.of(List.of(Key.of("k".repeat(800))));
@@ -154,6 +156,75 @@ class MirrorTest {
     assertThat(answer).isCompletedWithValue(Changes.startAt(new Position(2, 0)));
   }
 
+  /** Gives the backend a log with this many changes, in the same epoch as before. */
+  private Position restoreTo(int changes) {
+    backend = ChangeLog.origin(START.epoch(), 1 << 20);
+    write(changes);
+    return backend.head();
+  }
+
+  private void write(int changes) {
+    for (int i = 0; i < changes; i++) {
+      backend.appendCommitted(Key.of("k" + i));
+    }
+  }
+
+  @Test
+  void aRelayThatStartsAfterARestoreResetsTheReadersOfTheLostHistory() {
+    Position lost = restoreTo(550);
+    Position restored = restoreTo(50);
+    Mirror relay = relay();
+    time.runMillis(5000);
+    CompletableFuture<Changes> answer = relay.changesSince(lost);
+    time.runMillis(10);
+
+    assertThat(answer).isCompletedWithValue(Changes.startAt(restored));
+  }
+
+  @Test
+  void aResetThatGoesBackReachesAReaderThoughTheBackendSoonOvertakesIt() {
+    Position lost = restoreTo(55);
+    Mirror relay = relay();
+    time.runMillis(550);
+    Position restored = restoreTo(50);
+    time.runMillis(100);
+    write(20);
+    time.runMillis(600);
+    assertThat(relay.changesSince(lost)).isCompletedWithValue(Changes.startAt(restored));
+
+    time.runMillis(1000);
+    assertThat(relay.changesSince(restored).getNow(null).keys()).hasSize(20);
+    assertThat(relay.changesSince(lost).getNow(null).from())
+        .as("a reader of the new history may be at that offset too")
+        .isEqualTo(lost);
+  }
+
+  @Test
+  void aReaderFromARelayThatIsFurtherOnKeepsItsPlaceAndGetsEvidence() {
+    Mirror relay = relay();
+    time.runMillis(550);
+    Position ahead = backend.appendCommitted(Key.of("a"));
+    backend.appendCommitted(Key.of("b"));
+    CompletableFuture<Changes> answer = relay.changesSince(ahead);
+    time.runMillis(10);
+
+    assertThat(answer)
+        .isCompletedWithValue(
+            new Changes(ahead, ahead, List.of(), MILLISECONDS.toNanos(50), false));
+  }
+
+  @Test
+  void longKeysAreJoinedOnlyWhileTheyFitAnAnswer() {
+    RelayLog log = new RelayLog(new LogWindow(1 << 30));
+    log.restartAt(START);
+    PackedKeys keys = PackedKeys.of(Collections.nCopies(1024, Key.of("k".repeat(Key.MAX_BYTES))));
+    for (int offset = 1; offset <= 8; offset++) {
+      log.append(new Position(1, offset), keys);
+    }
+
+    assertThat(log.read(START, 0).to()).isEqualTo(new Position(1, 7));
+  }
+
   @Test
   void stackedRelaysVouchOnlyForWhatTheyPassOn() {
     SplittableRandom random = new SplittableRandom(1);
@@ -163,6 +234,8 @@ class MirrorTest {
     List<Long> writtenNanos = new ArrayList<>();
     Set<Key> seen = new HashSet<>();
     Position at = START;
+    record Asked(long nanos, CompletableFuture<Changes> answer) {}
+    List<Asked> asked = new ArrayList<>();
     int vouched = 0;
     time.runMillis(10_000);
     for (int step = 0; step < 20_000; step++) {
@@ -171,7 +244,14 @@ class MirrorTest {
       backend.appendCommitted(Key.of("k" + writtenNanos.size()));
       writtenNanos.add(time.nanos());
 
-      Changes changes = relays.get(random.nextInt(2)).changesSince(at).join();
+      // A reader that is ahead of its relay waits for the upstream, so it may ask again meanwhile.
+      asked.add(new Asked(time.nanos(), relays.get(random.nextInt(2)).changesSince(at)));
+      Asked poll = asked.stream().filter(each -> each.answer().isDone()).findFirst().orElse(null);
+      if (poll == null) {
+        continue;
+      }
+      asked.clear();
+      Changes changes = poll.answer().join();
       assertThat(changes.from()).isEqualTo(at);
       seen.addAll(changes.keys());
       at = changes.to();
@@ -179,7 +259,7 @@ class MirrorTest {
       if (changes.ageNanos() != Changes.NO_EVIDENCE && seen.size() < writtenNanos.size()) {
         assertThat(writtenNanos.get(seen.size()))
             .as("the first write not passed on")
-            .isGreaterThanOrEqualTo(time.nanos() - changes.ageNanos());
+            .isGreaterThanOrEqualTo(poll.nanos() - changes.ageNanos());
         vouched++;
       }
     }
