@@ -1,9 +1,10 @@
 """An HTTP backend with a batch endpoint and a feed. Usage: reviews.py PORT DATABASE_FILE
 
-Each write adds a row to `changes` in the same transaction, so the feed survives a restart.
-SQLite commits one writer at a time, so offsets appear in order.
+Each write adds a row to `changes` in the same transaction. SQLite commits one writer at a time, so offsets appear in order.
+A restore from a backup makes the log use its offsets again. So the epoch is not kept with the data, and is new at each start.
 """
 
+import secrets
 import sqlite3
 import sys
 import threading
@@ -20,10 +21,17 @@ db.executescript(
     PRAGMA journal_mode = WAL;
     CREATE TABLE IF NOT EXISTS reviews (key TEXT PRIMARY KEY, value BLOB);
     CREATE TABLE IF NOT EXISTS changes (n INTEGER PRIMARY KEY AUTOINCREMENT, key TEXT);
-    CREATE TABLE IF NOT EXISTS epoch AS SELECT abs(random() % 1000000000000000) AS id;
 """
 )
-(EPOCH,) = db.execute("SELECT id FROM epoch").fetchone()
+epoch = data_version = None
+
+
+def check_epoch():
+    """Takes a new epoch at the start, and whenever another program has written to the database, as a restore does."""
+    global epoch, data_version
+    (version,) = db.execute("PRAGMA data_version").fetchone()
+    if version != data_version:
+        epoch, data_version = secrets.randbelow(10**18), version
 
 
 def head():
@@ -45,16 +53,16 @@ def write(key, value):
 
 
 def changes(since):
-    epoch, _, offset = since.partition(":")
+    their_epoch, _, offset = since.partition(":")
     last = head()
-    if epoch != str(EPOCH) or not offset.isdecimal() or not 0 <= last - int(offset) <= KEPT_CHANGES:
-        return f"tailblame-changes/1 reset {EPOCH}:{last} 0\n"
+    if their_epoch != str(epoch) or not offset.isdecimal() or not 0 <= last - int(offset) <= KEPT_CHANGES:
+        return f"tailblame-changes/1 reset {epoch}:{last} 0\n"
     query = "SELECT n, key FROM changes WHERE n > ? ORDER BY n LIMIT ?"
     rows = db.execute(query, (int(offset), KEYS_PER_REPLY)).fetchall()
     to = rows[-1][0] if rows else last
     state = "current" if to == last else "more"
     keys = "".join(quote(key) + "\n" for _, key in rows)
-    return f"tailblame-changes/1 {state} {EPOCH}:{to} {len(rows)}\n{keys}"
+    return f"tailblame-changes/1 {state} {epoch}:{to} {len(rows)}\n{keys}"
 
 
 def batch(request):
@@ -74,7 +82,8 @@ class Handler(BaseHTTPRequestHandler):
         key = unquote(url.path.removeprefix("/reviews/"))
         request = self.rfile.read(int(self.headers.get("Content-Length", 0)))
         with lock:
-            headers = {"Tailblame-Position": f"{EPOCH}:{head()}"}  # Before any value is read.
+            check_epoch()
+            headers = {"Tailblame-Position": f"{epoch}:{head()}"}  # Before any value is read.
             if url.path == "/changes":
                 status, body = 200, changes(parse_qs(url.query).get("since", [""])[0]).encode()
             elif url.path == "/batch":

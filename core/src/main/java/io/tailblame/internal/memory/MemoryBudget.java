@@ -9,7 +9,7 @@ package io.tailblame.internal.memory;
  * {@link LogWindow}.
  */
 public final class MemoryBudget {
-  /** Lets one allowance hold the largest value or feed reply, and the buffer that it outgrew. */
+  /** Lets one allowance hold the largest value as it arrives, and the buffer that it outgrew. */
   private static final long LEAST_WORK_BYTES = 96 << 20;
 
   private static final long MOST_WORK_BYTES = 256 << 20;

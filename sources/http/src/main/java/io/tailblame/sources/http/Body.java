@@ -8,8 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Gathers one value or feed reply at a time, in one copy if its length is known. For one thread at
- * a time.
+ * Gathers one value at a time, in one copy if its length is known. For one thread at a time.
  *
  * <p>Its memory comes out of the backend's allowance, so that a service that starts many large
  * replies and finishes none cannot exhaust the heap.
@@ -17,38 +16,21 @@ import java.util.Arrays;
 final class Body {
   private static final byte[] EMPTY = {};
 
-  /** What a body holds, and so how large it may be. */
-  enum Limit {
-    VALUE(Value.MAX_BYTES, Job.TOO_LARGE),
-    /** A full reply of the longest keys, with every byte escaped, is just over 24 MB. */
-    FEED_REPLY(32 << 20, "the feed's reply is over 32 MB; send fewer keys at a time");
-
-    private final int maxBytes;
-    private final String reason;
-
-    Limit(int maxBytes, String reason) {
-      this.maxBytes = maxBytes;
-      this.reason = reason;
-    }
-  }
-
   private final Allowance allowance;
-  private final Limit limit;
   private byte[] bytes = EMPTY;
   private int length;
 
-  Body(Allowance allowance, Limit limit) {
+  Body(Allowance allowance) {
     this.allowance = allowance;
-    this.limit = limit;
   }
 
   /** Makes room for this many bytes in all. A negative number, for "unknown", does nothing. */
   void expect(long sizeBytes) throws Refusal {
-    if (sizeBytes > limit.maxBytes) {
-      throw new Refusal(limit.reason);
+    if (sizeBytes > Value.MAX_BYTES) {
+      throw new Refusal(Job.TOO_LARGE);
     }
     if (sizeBytes > bytes.length) {
-      int capacity = (int) Math.min(limit.maxBytes, Math.max(sizeBytes, 2L * length));
+      int capacity = (int) Math.min(Value.MAX_BYTES, Math.max(sizeBytes, 2L * length));
       if (!allowance.tryTake(capacity)) {
         throw new Refusal(Allowance.NO_ROOM);
       }

@@ -33,8 +33,8 @@ final class Client implements AutoCloseable {
         Origin.of(url), origin -> new Pool(dialer, origin, headers, connections, lifetime));
   }
 
-  Body newBody(Body.Limit limit) {
-    return new Body(allowance, limit);
+  Allowance allowance() {
+    return allowance;
   }
 
   @Override

@@ -25,6 +25,7 @@ import java.nio.channels.ClosedChannelException;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in exceptionCaught.
 final class Connection extends ChannelInboundHandlerAdapter {
   /** Less than common servers allow, so that they do not close a connection just as we reuse it. */
-  private static final long IDLE_NANOS = SECONDS.toNanos(4);
+  private static final long IDLE_NANOS = SECONDS.toNanos(1);
+
+  private static final Pattern ONE_SECOND_AT_MOST = Pattern.compile("(?i)\\btimeout=[01]\\b");
 
   /** Reading this much of an error's page costs less than a new connection. */
   private static final long MAX_SKIPPED_BYTES = 64 << 10;
@@ -62,6 +65,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private @Nullable Exchange exchange;
   private Stage stage = Stage.READ;
   private boolean reusable;
+  private long idleNanos = IDLE_NANOS;
   private boolean ended;
   private long deadlineNanos;
   private long timerNanos;
@@ -82,7 +86,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void start(Exchange next) {
     if (!onCallersLoop()) {
       channel.eventLoop().execute(() -> start(next));
-    } else if (ended || !channel.isActive()) {
+    } else if (ended || !channel.isActive() || Clock.SYSTEM.nanos() >= deadlineNanos) {
+      end(new ClosedChannelException()); // After a pause, its timer may have yet to ring.
       pool.send(next);
     } else if (!tryWrite(next)) {
       serve();
@@ -91,7 +96,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Sends the request that has waited longest, or else waits in the pool. */
   void serve() {
-    expireAt(Clock.SYSTEM.nanos() + IDLE_NANOS);
+    expireAt(Clock.SYSTEM.nanos() + idleNanos);
     Exchange next;
     do {
       next = pool.next(this);
@@ -144,6 +149,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean interim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       stage = interim ? Stage.INTERIM : Stage.BODY;
       reusable = HttpUtil.isKeepAlive(head);
+      String offer = head.headers().get("Keep-Alive");
+      if (offer != null && ONE_SECOND_AT_MOST.matcher(offer).find()) {
+        idleNanos = IDLE_NANOS / 2;
+      }
       if (!interim
           && !current.accept(head)
           && HttpUtil.getContentLength(head, Long.MAX_VALUE) > MAX_SKIPPED_BYTES) {

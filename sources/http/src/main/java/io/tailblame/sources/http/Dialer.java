@@ -170,6 +170,7 @@ final class Dialer implements AutoCloseable {
       return;
     }
     SslHandler handler = new SslHandler(tls, helper);
+    handler.setHandshakeTimeoutMillis(CONNECT_MILLIS);
     channel.pipeline().addFirst(handler);
     handler
         .handshakeFuture()

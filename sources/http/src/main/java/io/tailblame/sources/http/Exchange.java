@@ -31,13 +31,9 @@ import org.jspecify.annotations.Nullable;
  * the service has had its say; or it is lost, when the service may still be at work.
  */
 abstract class Exchange {
-  static final String IDENTITY = "identity";
-
   /** The backend's headers were checked when they were set, and ours hold only numbers. */
   private static final HttpHeadersFactory UNCHECKED =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
-  final Body body;
 
   /** When it is abandoned, however far it has got. */
   final long deadlineNanos;
@@ -50,11 +46,10 @@ abstract class Exchange {
   private boolean ended;
 
   /** Takes the text to post, or null for a GET. */
-  Exchange(String target, @Nullable String posted, long deadlineNanos, Body body) {
+  Exchange(String target, @Nullable String posted, long deadlineNanos) {
     this.target = target;
     this.posted = posted;
     this.deadlineNanos = deadlineNanos;
-    this.body = body;
   }
 
   /** Runs when the request has a connection and is about to be written. */
@@ -67,6 +62,9 @@ abstract class Exchange {
   abstract void onEnd() throws Refusal;
 
   abstract void onFailure(String reason, boolean lost);
+
+  /** Gives back the memory that the response took. It may be called more than once. */
+  abstract void release();
 
   /** Returns the request, which the caller must then write. */
   final HttpRequest begin(HttpHeaders common) throws Refusal {
@@ -115,14 +113,14 @@ abstract class Exchange {
     } catch (Refusal e) {
       fail(e);
     } finally {
-      body.clear();
+      release();
     }
   }
 
   final void fail(Throwable failure) {
     if (!ended) {
       ended = true;
-      body.clear();
+      release();
       onFailure(reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
     }
   }
@@ -135,27 +133,6 @@ abstract class Exchange {
   /** Refuses an answer that comes from a cache on the way. */
   final void requireUncached(HttpResponse response) throws Refusal {
     Proxies.requireUncached(response.headers(), Clock.SYSTEM.nanos() - sentNanos);
-  }
-
-  /** Refuses a body that is not the bytes themselves, but for the content coding given. */
-  static void requirePlain(HttpResponse response, String wantedCoding) throws Refusal {
-    if (!hasOnly(response, HttpHeaderNames.CONTENT_ENCODING, wantedCoding)
-        || !hasOnly(response, HttpHeaderNames.TRANSFER_ENCODING, "chunked")) {
-      throw new Refusal(
-          "the service encoded its answer unasked; have it send no Content-Encoding, as"
-              + " Accept-Encoding: identity requests");
-    }
-  }
-
-  private static boolean hasOnly(HttpResponse response, CharSequence header, String coding) {
-    for (String value : response.headers().getAll(header)) {
-      if (!value.isEmpty()
-          && !value.equalsIgnoreCase(coding)
-          && !value.equalsIgnoreCase(IDENTITY)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   static Refusal unexpected(HttpResponse response) {

@@ -9,12 +9,12 @@ import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.net.URI;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -119,49 +119,46 @@ public final class HttpBackend {
             batchUrl,
             feedUrl != null,
             buster,
-            headers.getOrDefault("Accept-Encoding", Exchange.IDENTITY),
+            Codings.listedIn(headers.getOrDefault("Accept-Encoding", Codings.IDENTITY)),
             dataset(),
             feedDataset()));
   }
 
-  /**
-   * Returns every setting that decides the values. A credential may, since it can select a tenant.
-   * So a digest of it counts, unless a {@code Tailblame-Dataset} header names the data instead.
-   */
+  /** Returns every setting that decides the values. */
   public String dataset() {
-    String credential =
-        headers.containsKey(Protocol.DATASET_HEADER) ? "" : headers.getOrDefault(AUTHORIZATION, "");
-    UUID digest = UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
-    return Arrays.asList(feedDataset(), batchUrl, feedUrl, digest).toString();
+    return Arrays.asList(feedDataset(), batchUrl).toString();
   }
 
-  /** Returns the settings on which a server and the relay that it reads must agree. */
+  /**
+   * Returns the settings on which a server and the relay that it reads must agree. A credential can
+   * select a tenant, so its digest counts unless a {@code Tailblame-Dataset} header names the data.
+   */
   public String feedDataset() {
     SortedMap<String, String> sent = new TreeMap<>(headers);
-    sent.remove(AUTHORIZATION);
-    return List.of("http", url, sent).toString();
+    String credential = sent.remove(AUTHORIZATION);
+    UUID digest =
+        credential == null || sent.containsKey(Protocol.DATASET_HEADER)
+            ? null
+            : UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
+    return Arrays.asList("http", url, feedUrl, sent, digest).toString();
   }
 
   /** Returns the feed. It has its own connections, so it never waits behind slow fetches. */
   public OpenFeed openFeed() {
-    return openFeed(requiredFeedUrl(), Dialer.onItsOwnLoop());
+    return openFeed(Dialer::onItsOwnLoop, new Allowance());
   }
 
   /** Returns the feed, running on the caller's event loops. */
   public OpenFeed openFeed(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-    return openFeed(requiredFeedUrl(), Dialer.on(loops, channelType));
+    return openFeed(() -> Dialer.on(loops, channelType), new Allowance());
   }
 
-  private OpenFeed openFeed(URI at, Dialer dialer) {
-    Client client =
-        new Client(dialer, headers, FEED_CONNECTIONS, Pool.Lifetime.EXPLORING, new Allowance());
-    return new HttpFeed(client, at);
-  }
-
-  private URI requiredFeedUrl() {
+  OpenFeed openFeed(Supplier<Dialer> dialer, Allowance allowance) {
     if (feedUrl == null) {
       throw new IllegalStateException("this backend has no feed URL");
     }
-    return feedUrl;
+    Client client =
+        new Client(dialer.get(), headers, FEED_CONNECTIONS, Pool.Lifetime.EXPLORING, allowance);
+    return new HttpFeed(client, feedUrl);
   }
 }

@@ -1,12 +1,10 @@
 package io.tailblame.sources.http;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
-import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -14,8 +12,6 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.URI;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -44,59 +40,24 @@ final class HttpFeed implements OpenFeed {
     return poll.answer;
   }
 
-  static Changes parse(@Nullable Position since, String body) throws Refusal {
-    List<String> lines = body.lines().toList();
-    String[] head = lines.isEmpty() ? new String[0] : lines.get(0).split(" ", -1);
-    Position to = head.length == 4 ? Protocol.position(head[2]) : null;
-    // The count shows a reply that was cut short where the transport would not.
-    if (to == null
-        || !head[0].equals(Protocol.FEED_FORMAT)
-        || !List.of(Protocol.CURRENT, Protocol.MORE, Protocol.RESET).contains(head[1])
-        || !head[3].equals(String.valueOf(lines.size() - 1))
-        || !body.endsWith("\n")) {
-      throw new Refusal("the feed's reply is not in the format " + Protocol.FEED_FORMAT);
-    }
-    if (since == null || head[1].equals(Protocol.RESET) || to.epoch() != since.epoch()) {
-      return Changes.startAt(to);
-    }
-    if (!to.covers(since)) {
-      throw new Refusal("the feed went backwards, so a lagging replica may be serving it");
-    }
-    List<Key> keys = new ArrayList<>();
-    for (String line : lines.subList(1, lines.size())) {
-      Key key = Key.of(Protocol.unescape(line));
-      if (key.length() <= Key.MAX_BYTES) {
-        keys.add(key);
-      }
-    }
-    boolean more = head[1].equals(Protocol.MORE);
-    if (to.equals(since) && (more || !keys.isEmpty())) {
-      throw new Refusal("the feed has changes, but its position did not move");
-    }
-    return new Changes(since, to, keys, more ? Changes.NO_EVIDENCE : 0, more);
-  }
-
   @Override
   public void close() {
     client.close();
   }
 
   private final class Poll extends Exchange {
-    private final @Nullable Position since;
+    private final FeedReply reply;
     private final CompletableFuture<Changes> answer = new CompletableFuture<>();
 
     Poll(String target, @Nullable Position since) {
-      super(
-          target,
-          null,
-          Clock.SYSTEM.nanos() + TIMEOUT_NANOS,
-          client.newBody(Body.Limit.FEED_REPLY));
-      this.since = since;
+      super(target, null, Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
+      reply = new FeedReply(since, client.allowance());
     }
 
     @Override
     void onTurn(HttpHeaders headers) throws Refusal {
       checkWanted();
+      headers.set(HttpHeaderNames.ACCEPT_ENCODING, Codings.IDENTITY);
     }
 
     @Override
@@ -106,14 +67,17 @@ final class HttpFeed implements OpenFeed {
         throw unexpected(response);
       }
       requireUncached(response);
-      requirePlain(response, IDENTITY);
-      body.expect(HttpUtil.getContentLength(response, -1L));
+      Codings.NONE.require(response);
     }
 
     @Override
     void onContent(ByteBuffer content) throws Refusal {
       checkWanted();
-      body.add(content);
+      Changes reset = reply.read(content);
+      if (reset != null) {
+        give(reset);
+        throw new Refusal("the rest of the reply is not wanted");
+      }
     }
 
     private void checkWanted() throws Refusal {
@@ -124,7 +88,17 @@ final class HttpFeed implements OpenFeed {
 
     @Override
     void onEnd() throws Refusal {
-      answer.complete(parse(since, new String(body.bytes(), ISO_8859_1)));
+      give(reply.end());
+    }
+
+    private void give(Changes changes) {
+      release();
+      answer.complete(changes);
+    }
+
+    @Override
+    void release() {
+      reply.release();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.tailblame.sources.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -18,6 +19,7 @@ import io.tailblame.time.Clock;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +44,7 @@ final class HttpSource implements OpenSource {
   /**
    * What an {@link HttpBackend} was told.
    *
-   * @param coding the content coding that values were asked for in
+   * @param codings those that a GET asks for
    * @param feedDataset what a relay must agree on
    */
   record Settings(
@@ -50,7 +52,7 @@ final class HttpSource implements OpenSource {
       @Nullable URI batchUrl,
       boolean hasFeed,
       CacheBuster buster,
-      String coding,
+      Codings codings,
       String dataset,
       String feedDataset) {}
 
@@ -113,6 +115,15 @@ final class HttpSource implements OpenSource {
     StringBuilder lines = new StringBuilder(Protocol.BATCH_FORMAT).append('\n');
     keys.forEach(key -> lines.append(Protocol.escape(key)).append('\n'));
     return lines.toString();
+  }
+
+  /** Returns a header that may be repeated, but must then say the same. */
+  private static @Nullable String only(HttpResponse response, String name) throws Refusal {
+    List<String> lines = response.headers().getAll(name);
+    if (lines.size() > 1 && Set.copyOf(lines).size() > 1) {
+      throw new Refusal("the answer has two " + name + " headers that differ; send one");
+    }
+    return lines.isEmpty() ? null : lines.get(0);
   }
 
   @Override
@@ -185,6 +196,7 @@ final class HttpSource implements OpenSource {
   private abstract class Part extends Exchange {
     final Fetch fetch;
     final Attempt attempt;
+    final Body body = new Body(client.allowance());
     boolean renewable = true;
 
     /** How to ask again, if this answer is to be thrown away. */
@@ -194,8 +206,7 @@ final class HttpSource implements OpenSource {
       super(
           attempt == Attempt.PLAIN ? target : Proxies.withNonce(target, Protocol.NONCE_PARAMETER),
           posted,
-          fetch.deadlineNanos,
-          client.newBody(Body.Limit.VALUE));
+          fetch.deadlineNanos);
       this.fetch = fetch;
       this.attempt = attempt;
     }
@@ -236,12 +247,17 @@ final class HttpSource implements OpenSource {
       fetch.requestEnded();
     }
 
+    @Override
+    void release() {
+      body.clear();
+    }
+
     /** Refuses an answer that is behind. Returns whether there is a feed. */
     boolean checkPosition(HttpResponse response) throws Refusal {
       if (!settings.hasFeed() && fetch.feed == null) {
         return false;
       }
-      Position position = Protocol.position(response.headers().get(Protocol.POSITION_HEADER));
+      Position position = Protocol.position(only(response, Protocol.POSITION_HEADER));
       if (position == null) {
         throw new Refusal("a service with a feed must send " + Protocol.POSITION_HEADER);
       }
@@ -281,7 +297,7 @@ final class HttpSource implements OpenSource {
         expectValue(response);
       }
       if (checkPosition(response)) {
-        String named = response.headers().get(Protocol.KEY_HEADER);
+        String named = only(response, Protocol.KEY_HEADER);
         if (named == null) {
           throw new Refusal("a service with a feed must send " + Protocol.KEY_HEADER);
         }
@@ -292,7 +308,7 @@ final class HttpSource implements OpenSource {
     }
 
     private void expectValue(HttpResponse response) throws Refusal {
-      requirePlain(response, settings.coding());
+      settings.codings().require(response);
       long sizeBytes = HttpUtil.getContentLength(response, -1L);
       boolean chunked = HttpUtil.isTransferEncodingChunked(response);
       if (response.status().code() == 200 && sizeBytes < 0 && !chunked) {
@@ -342,6 +358,12 @@ final class HttpSource implements OpenSource {
     }
 
     @Override
+    void onTurn(HttpHeaders headers) throws Refusal {
+      super.onTurn(headers);
+      headers.set(HttpHeaderNames.ACCEPT_ENCODING, Codings.IDENTITY);
+    }
+
+    @Override
     void onHeaders(HttpResponse response) throws Refusal {
       requireNonceTaken(response.status().code());
       if (response.status().code() != 200) {
@@ -355,7 +377,7 @@ final class HttpSource implements OpenSource {
         firstBatchAttempt = Attempt.WITH_NONCE;
       }
       requireUncached(response);
-      requirePlain(response, IDENTITY);
+      Codings.NONE.require(response);
       checkPosition(response);
       reader.setRenewable(renewable);
     }

@@ -1,5 +1,6 @@
 package io.tailblame.sources.http;
 
+import io.tailblame.sources.support.Authority;
 import java.net.URI;
 
 /**
@@ -8,11 +9,15 @@ import java.net.URI;
  * @param authority the host and any port, as the URL spells them
  */
 record Origin(boolean secure, String host, int port, String authority) {
+  static final String NO_HOST = "start the URL with http://host or https://host";
+
   static Origin of(URI url) {
     boolean secure = url.getScheme().equals("https");
-    int port = url.getPort() >= 0 ? url.getPort() : secure ? 443 : 80;
-    return new Origin(
-        secure, url.getHost().replaceAll("[\\[\\]]", ""), port, url.getRawAuthority());
+    Authority at = Authority.of(url, secure ? 443 : 80);
+    if (at == null) {
+      throw new IllegalArgumentException(NO_HOST);
+    }
+    return new Origin(secure, at.host(), at.port(), url.getRawAuthority());
   }
 
   /** Returns the rest of a URL, as a request line gives it. */

@@ -16,6 +16,10 @@ import org.jspecify.annotations.Nullable;
  * is found out even while the feed is silent, as soon as any fresher copy has answered.
  */
 final class Positions {
+  /** A copy that lags and a log that was restored look the same, so both fixes are named. */
+  static final String FIX =
+      "read from the primary or, if the service's data was restored, give it a new epoch";
+
   private static final int MAX_EPOCHS = 8;
 
   /** The highest offset in each epoch, with the epoch that was longest out of use first. */
@@ -50,7 +54,9 @@ final class Positions {
                         Protocol.print(answer),
                         needed.equals(feed) ? "the feed's" : "an earlier answer's",
                         Protocol.print(needed))
-                + (ended ? "; read from the primary, and keep one log for all instances" : ""));
+                + (ended
+                    ? "; read from the primary, and keep one log for all instances"
+                    : "; " + FIX));
       }
     }
   }

@@ -41,7 +41,8 @@ final class Proxies {
     return headers.contains(HttpHeaderNames.AGE)
         || headers.contains(HttpHeaderNames.VIA)
         || VERDICTS.stream().anyMatch(headers::contains)
-        || SILENT_CACHES.matcher(headers.get(HttpHeaderNames.SERVER, "")).lookingAt()
+        || headers.getAll(HttpHeaderNames.SERVER).stream()
+            .anyMatch(server -> SILENT_CACHES.matcher(server).lookingAt())
         || (headers.contains(HttpHeaderNames.CONNECTION)
             && NGINX_ORDER.matcher(namesInOrder(headers)).lookingAt());
   }
@@ -54,17 +55,21 @@ final class Proxies {
     return names;
   }
 
-  /** Refuses an answer that a cache admits to, or that is older than its request. */
+  /**
+   * Refuses an answer that a cache admits to, or that is older than its request. Each cache adds a
+   * line, and one that answers by itself repeats the lines of those behind it.
+   */
   static void requireUncached(HttpHeaders headers, long waitedNanos) throws Refusal {
-    String age = headers.get(HttpHeaderNames.AGE);
-    boolean cached =
-        age != null
-            && !(age.matches("\\d{1,9}")
-                && Long.parseLong(age) <= NANOSECONDS.toSeconds(waitedNanos));
+    boolean cached = false;
+    for (String age : headers.getAll(HttpHeaderNames.AGE)) {
+      cached |=
+          !age.matches("\\d{1,9}") || Long.parseLong(age) > NANOSECONDS.toSeconds(waitedNanos);
+    }
     for (AsciiString name : VERDICTS) {
-      String verdict = headers.get(name);
-      // "fwd=" says that the request was passed on, as in "fwd=stale".
-      cached |= verdict != null && HIT.matcher(verdict.replaceAll("fwd=\\w+", "")).find();
+      for (String verdict : headers.getAll(name)) {
+        // "fwd=" says that the request was passed on, as in "fwd=stale".
+        cached |= HIT.matcher(verdict.replaceAll("fwd=\\w+", "")).find();
+      }
     }
     if (cached) {
       throw new Refusal(

@@ -12,7 +12,6 @@ import java.util.regex.Pattern;
 final class UrlTemplate {
   private static final String PLACE = "{key}";
   private static final String NO_PLACE = "put " + PLACE + " in the URL's path or query";
-  private static final String NO_HOST = "start the URL with http://host or https://host";
 
   /** Proxies decode a path and then tidy it, so escaping does not protect an empty or dot part. */
   private static final Pattern MOVES_THE_PATH =
@@ -61,7 +60,7 @@ final class UrlTemplate {
   /** Its messages never repeat the URL, which may hold a token. */
   static URI parse(String url) {
     if (!url.startsWith("http://") && !url.startsWith("https://")) {
-      throw new IllegalArgumentException(NO_HOST);
+      throw new IllegalArgumentException(Origin.NO_HOST);
     }
     URI parsed;
     try {
@@ -69,16 +68,11 @@ final class UrlTemplate {
     } catch (URISyntaxException e) {
       throw new IllegalArgumentException("this is not a URL: " + e.getReason());
     }
-    if (parsed.getHost() == null) {
-      throw new IllegalArgumentException(NO_HOST);
-    }
-    if (parsed.getPort() > 65_535) {
-      throw new IllegalArgumentException("write a port up to 65535");
-    }
-    if (parsed.getRawUserInfo() != null || parsed.getRawFragment() != null) {
+    if (String.valueOf(parsed.getRawAuthority()).contains("@") || parsed.getRawFragment() != null) {
       throw new IllegalArgumentException(
           "leave user@ and #fragment out of the URL, and put any password in a header");
     }
+    var unused = Origin.of(parsed);
     return URI.create(parsed.toASCIIString());
   }
 }

@@ -5,11 +5,13 @@ import static io.tailblame.sources.http.Service.reply;
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -159,6 +161,20 @@ class HttpFeedTest {
   }
 
   @Test
+  void aLogThatGoesBackInItsEpochIsRefusedWithTheFixAndANewEpochIsServed() {
+    Map<String, String> backup = changes.headersFor("7");
+    Position restored = Protocol.position(backup.get(Protocol.POSITION_HEADER));
+    write("7", "lost");
+    assertThat(Outcomes.of("7").after(restored).from(source)).containsExactly("lost");
+    lagging = new Replica(backup, "old");
+    assertThat(Outcomes.of("7").after(restored).from(source).get(0))
+        .startsWith("failed: ")
+        .contains("new epoch");
+    lagging = new Replica(new ChangeEndpoint().headersFor("7"), "old");
+    assertThat(Outcomes.of("7").after(restored).from(source)).containsExactly("expiring: old");
+  }
+
+  @Test
   void anotherSpellingIsRefusedEvenWhenNotFound() {
     String refused = "failed: the service spells this key another way; use its spelling";
     assertThat(Outcomes.of("7", "07", "08").from(source)).containsExactly("old", refused, refused);
@@ -188,13 +204,19 @@ class HttpFeedTest {
         "tailblame-changes/1 more 1:5 0\n"
       })
   void aDoubtfulReplyIsNoEvidence(String body) {
-    assertThatThrownBy(() -> HttpFeed.parse(new Position(1, 5), body)).isInstanceOf(Refusal.class);
+    assertThatThrownBy(() -> parse(new Position(1, 5), body)).isInstanceOf(Refusal.class);
   }
 
   @Test
   void eitherLineEndWillDo() throws Refusal {
     String body = "tailblame-changes/1 current 1:6 1\r\na%2fb\r\n";
-    assertThat(HttpFeed.parse(new Position(1, 5), body).keys()).containsExactly(Key.of("a/b"));
+    assertThat(parse(new Position(1, 5), body).keys()).containsExactly(Key.of("a/b"));
+  }
+
+  static Changes parse(Position since, String body) throws Refusal {
+    FeedReply reply = new FeedReply(since, new Allowance());
+    reply.read(ISO_8859_1.encode(body));
+    return reply.end();
   }
 
   private void write(String key, String value) {

@@ -53,7 +53,7 @@ class HttpFuzzTest {
         .run(
             input -> {
               String body = new String(input, ISO_8859_1);
-              Changes changes = HttpFeed.parse(since, body);
+              Changes changes = HttpFeedTest.parse(since, body);
               if (changes.from() != null) {
                 assertThat(changes.to().covers(since)).isTrue();
                 assertThat(body.lines().findFirst().orElseThrow())
@@ -91,7 +91,7 @@ class HttpFuzzTest {
     Map<String, Job.Item> items = new HashMap<>();
     Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
     MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
-    Body body = new Body(new Allowance(budget), Body.Limit.VALUE);
+    Body body = new Body(new Allowance(budget));
     BatchReader reader = new BatchReader(items, body);
     try {
       for (int at = 0; at < reply.length; at += pieceBytes) {
@@ -118,7 +118,7 @@ class HttpFuzzTest {
             input -> {
               String since = new String(input, UTF_8);
               Position asked = Protocol.position(since);
-              Changes changes = HttpFeed.parse(asked, endpoint.reply(since));
+              Changes changes = HttpFeedTest.parse(asked, endpoint.reply(since));
               if (changes.from() != null) {
                 assertThat(changes.keys()).isEqualTo(changed.subList((int) asked.offset(), 3));
               }

@@ -238,7 +238,7 @@ class HttpSourceTest {
       Outcomes batch = Outcomes.of("a", "b", "c");
       Map<String, Job.Item> items = new HashMap<>();
       Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-      BatchReader reader = new BatchReader(items, new Body(new Allowance(), Body.Limit.VALUE));
+      BatchReader reader = new BatchReader(items, new Body(new Allowance()));
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }

@@ -290,9 +290,20 @@ class ProxyTest {
   @Test
   void serversPoolOnlyUnderOneCredentialUnlessAHeaderNamesTheData() {
     assertThat(as("ann").dataset()).isNotEqualTo(as("bob").dataset()).doesNotContain("ann");
-    assertThat(as("ann").feedDataset()).isEqualTo(as("bob").feedUrl(one.feedUrl).feedDataset());
     assertThat(as("ann").header("Tailblame-Dataset", "shop").dataset())
         .isEqualTo(as("bob").header("Tailblame-Dataset", "shop").dataset());
+  }
+
+  @Test
+  void aRelayMustHaveTheServersFeedUrlAndCredentialUnlessAHeaderNamesTheData() {
+    assertThat(as("ann").feedUrl(one.feedUrl).feedDataset())
+        .isEqualTo(as("ann").feedUrl(one.feedUrl).batchUrl(one.url).feedDataset())
+        .isNotEqualTo(as("bob").feedUrl(one.feedUrl).feedDataset())
+        .isNotEqualTo(as("ann").feedUrl(one.feedUrl + "?topic=prices").feedDataset())
+        .isNotEqualTo(as("ann").feedDataset())
+        .doesNotContain("ann");
+    assertThat(as("ann").header("Tailblame-Dataset", "shop").feedDataset())
+        .isEqualTo(as("bob").header("Tailblame-Dataset", "shop").feedDataset());
   }
 
   private HttpBackend as(String user) {

@@ -99,7 +99,7 @@ class ResponseFuzzTest {
         new HttpSource(
             client,
             new HttpSource.Settings(
-                template, null, false, CacheBuster.ALWAYS, Exchange.IDENTITY, "", ""));
+                template, null, false, CacheBuster.ALWAYS, Codings.NONE, "", ""));
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setAllocator(new UnpooledByteBufAllocator(false));
     new Connection(client.poolFor(template.example()), channel).serve();

@@ -1,0 +1,53 @@
+package io.tailblame.sources.http;
+
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.tailblame.sources.support.Refusal;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The content codings that a request asks for. A body is kept as it comes, and never decoded. */
+record Codings(Set<String> names) {
+  static final String IDENTITY = "identity";
+
+  /** For a reply that we read ourselves. */
+  static final Codings NONE = new Codings(Set.of());
+
+  private static final Codings CHUNKED = new Codings(Set.of("chunked"));
+
+  /** Takes an {@code Accept-Encoding} header, in which a weight of zero means "not this one". */
+  static Codings listedIn(String header) {
+    return new Codings(
+        Stream.of(header.toLowerCase(Locale.ROOT).split(",", -1))
+            .filter(entry -> !entry.matches(".*;\\s*q=0(\\.0*)?\\s*"))
+            .map(entry -> entry.replaceFirst(";.*", "").strip())
+            .collect(toUnmodifiableSet()));
+  }
+
+  /** Refuses a body that has any other coding. */
+  void require(HttpResponse response) throws Refusal {
+    if (!cover(response.headers(), HttpHeaderNames.CONTENT_ENCODING)
+        || !CHUNKED.cover(response.headers(), HttpHeaderNames.TRANSFER_ENCODING)) {
+      throw new Refusal(
+          "the service encoded its answer unasked; have it send no Content-Encoding but one that"
+              + " the request's Accept-Encoding lists");
+    }
+  }
+
+  private boolean cover(HttpHeaders headers, CharSequence header) {
+    for (String value : headers.getAll(header)) {
+      String name = value.toLowerCase(Locale.ROOT);
+      if (!(name.isEmpty()
+          || name.equals(IDENTITY)
+          || names.contains(name)
+          || names.contains("*"))) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,136 @@
+package io.tailblame.sources.http;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Refusal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a feed's reply as it arrives, and holds only its keys. For one thread at a time.
+ *
+ * <p>The keys are charged to the feed's allowance. If a reply of the usual size has no room, others
+ * hold the memory for now, and it is asked for again. A larger one may never fit, so it becomes a
+ * reset.
+ */
+final class FeedReply {
+  private static final int KEY_OVERHEAD_BYTES = 80;
+
+  /** A longer line is a key that cannot be looked up, however it is escaped. */
+  private static final int MAX_LINE_BYTES = 3 * Key.MAX_BYTES + 1;
+
+  private static final Pattern HEAD =
+      Pattern.compile(
+          "%s (%s|%s|%s) (\\S+) (0|[1-9]\\d{0,17})"
+              .formatted(Protocol.FEED_FORMAT, Protocol.CURRENT, Protocol.MORE, Protocol.RESET));
+
+  /**
+   * The first line.
+   *
+   * @param from where the reply goes on from, or null if it is a reset
+   */
+  private record Head(@Nullable Position from, Position to, boolean more, long count) {}
+
+  private final @Nullable Position since;
+  private final Tally room;
+  private final List<Key> keys = new ArrayList<>();
+  private final StringBuilder line = new StringBuilder();
+  private @Nullable Head head;
+  private long count;
+  private @Nullable Changes overflow;
+
+  FeedReply(@Nullable Position since, Allowance allowance) {
+    this.since = since;
+    this.room = new Tally(allowance);
+  }
+
+  /** Reads on. Returns a reset if the keys do not fit, and the rest is then not wanted. */
+  @Nullable Changes read(ByteBuffer content) throws Refusal {
+    while (overflow == null && content.hasRemaining()) {
+      char next = (char) (content.get() & 0xff);
+      if (next == '\n') {
+        onLine(takeLine());
+      } else if (line.length() <= MAX_LINE_BYTES) {
+        line.append(next);
+      }
+    }
+    return overflow;
+  }
+
+  private String takeLine() {
+    boolean crLf = !line.isEmpty() && line.charAt(line.length() - 1) == '\r';
+    String text = line.substring(0, line.length() - (crLf ? 1 : 0));
+    line.setLength(0);
+    return text;
+  }
+
+  private void onLine(String text) throws Refusal {
+    if (head == null) {
+      head = parseHead(text);
+    } else if (++count > head.count()) {
+      throw malformed();
+    } else if (head.from() != null && text.length() < MAX_LINE_BYTES) {
+      keep(Key.of(Protocol.unescape(text)), head);
+    }
+  }
+
+  private Head parseHead(String text) throws Refusal {
+    Matcher parts = HEAD.matcher(text);
+    Position to = parts.matches() ? Protocol.position(parts.group(2)) : null;
+    if (to == null) {
+      throw malformed();
+    }
+    long named = Long.parseLong(parts.group(3));
+    if (since == null || parts.group(1).equals(Protocol.RESET) || to.epoch() != since.epoch()) {
+      return new Head(null, to, true, named);
+    }
+    if (!to.covers(since)) {
+      throw new Refusal("the feed went backwards; " + Positions.FIX);
+    }
+    boolean more = parts.group(1).equals(Protocol.MORE);
+    if (to.equals(since) && (more || named > 0)) {
+      throw new Refusal("the feed has changes, but its position did not move");
+    }
+    return new Head(since, to, more, named);
+  }
+
+  private void keep(Key key, Head head) throws Refusal {
+    if (key.length() > Key.MAX_BYTES) {
+      return;
+    }
+    if (room.tryAdd(key.length() + KEY_OVERHEAD_BYTES)) {
+      keys.add(key);
+    } else if (head.count() <= Changes.MAX_KEYS) {
+      throw new Refusal("the heap has no room for the feed's reply just now");
+    } else {
+      String reason = "one reply named %d keys, too many to hold; send up to %d at a time";
+      overflow = Changes.startAt(head.to(), reason.formatted(head.count(), Changes.MAX_KEYS));
+    }
+  }
+
+  /** Returns the answer. Its count shows a reply that was cut short where HTTP would not. */
+  Changes end() throws Refusal {
+    if (head == null || count != head.count() || !line.isEmpty()) {
+      throw malformed();
+    }
+    return head.from() == null
+        ? Changes.startAt(head.to())
+        : new Changes(since, head.to(), keys, head.more() ? Changes.NO_EVIDENCE : 0, head.more());
+  }
+
+  /** Stops counting the keys against the allowance. */
+  void release() {
+    room.clear();
+  }
+
+  private static Refusal malformed() {
+    return new Refusal("the feed's reply is not in the format " + Protocol.FEED_FORMAT);
+  }
+}
