@@ -29,5 +29,6 @@ production read staging's values. We had ruled out resolved addresses for needin
 its dialers do, and put the hashes in its hello. Equal lists now also need a machine in common. The other way to close the window, pooling only once a controller has been
 reached, would have cost every fleet its pool for a server restarted while controllers are down. This costs that only where their name then resolves to nothing.
 
-What remains needs a name: two fleets that list the very same machines, which by every sign are one; a cell with no controllers whose first server lists no seeds; and a controller or relay
-taken over behind a tunnel. Spot checks do not see a merged fleet, since a value from another feed's epoch is never renewed. The new fields follow the old hello, which 0.4.0 ignores but signs, so it still links, unjudged.
+What remains needs a name: two fleets that list the very same machines, which by every sign are one, and a controller or relay
+taken over behind a tunnel. Spot checks do not see a merged fleet, since a value from another feed's epoch is never renewed. The new fields follow the old hello, which 0.4.0 ignores but signs, so it linked, unjudged.
+A server with nothing to be known by, and a named fleet beside an unnamed one, were [closed later](bugs/known-R1.md).

@@ -53,7 +53,8 @@ class FleetTest {
 
   @TempDir Path directory;
 
-  private final Network network = new Network(Security.withSecret("a secret for one test"), 2);
+  private final Network network =
+      new Network(Security.withSecret("a secret for one test").withFleetName("test"), 2);
   private final SystemScheduler scheduler = new SystemScheduler();
   private final List<AutoCloseable> opened = new ArrayList<>();
   private final AtomicInteger nextKey = new AtomicInteger();

@@ -79,7 +79,7 @@ final class Rehearsal {
     if (DONE.getAndSet(true)) {
       return;
     }
-    try (Network links = new Network(security, 1)) {
+    try (Network links = new Network(security.withFleetName(BACKEND), 1)) {
       new Rehearsal(links, new LoopScheduler(links.loops(), scheduler)).run(front);
     } catch (UncheckedIOException e) {
       LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());

@@ -92,6 +92,20 @@ class TwoFleetsTest {
   }
 
   @Test
+  void aServerWithNoSeedsHoldsTheAddressOfStagingsSeed() throws IOException {
+    RawClient production = client(server("production", "cells: {default: []}", taken));
+    server("staging", "cells: {default: [" + taken + "]}", 0);
+    assertKeptApart(production);
+  }
+
+  @Test
+  void onlyOneOfTwoFleetsWithTheSameSeedsHasAName() throws IOException {
+    String cell = "\ncells: {default: [" + taken + "]}";
+    server("staging", cell, taken);
+    assertKeptApart(client(server("production", "fleet: production" + cell, 0)));
+  }
+
+  @Test
   void aControllerIsReplacedByStagings() throws IOException {
     start(new ControllerCommand(), "staging", "controllers: [" + taken + "]", "--http 0", taken);
     RawClient client =

@@ -67,7 +67,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
     this.protocol = protocol;
     this.handler = handler;
     this.dialling = dialling;
-    this.fleet = new FleetCheck(security.fleetName(), identity);
+    this.fleet = new FleetCheck(security.fleetName(), identity, protocol);
     this.handshake = new Handshake(protocol, name, security, fleet, dialling, this::sendHandshake);
     int queueBytes = 2 * protocol.maxFrameBytes();
     channel.config().setWriteBufferWaterMark(new WriteBufferWaterMark(queueBytes, queueBytes));

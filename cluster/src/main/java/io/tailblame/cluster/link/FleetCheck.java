@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * {@link Identity} and the listener's address as that end sees it. One thread at a time.
  */
 final class FleetCheck {
+  private static final String FIX =
+      ". If the two are of one fleet, give every process the same name with the 'fleet' setting";
+
   private final String name;
+  private final boolean carriesValues;
   private final AtomicReference<Identity> own;
   private long listener;
   private String remoteName = "";
@@ -22,7 +26,8 @@ final class FleetCheck {
   private @Nullable Identity checked;
 
   /** Takes the fleet's name, which may be empty, and the identity that a process's links share. */
-  FleetCheck(String name, AtomicReference<Identity> own) {
+  FleetCheck(String name, AtomicReference<Identity> own, Protocol protocol) {
+    this.carriesValues = protocol.carriesValues();
     this.name = name;
     this.own = own;
   }
@@ -55,20 +60,26 @@ final class FleetCheck {
     if (now != checked) {
       String conflict = conflict(now);
       if (conflict != null) {
-        throw new IllegalArgumentException(conflict);
+        throw new IllegalArgumentException("the other end is of another fleet: " + conflict + FIX);
       }
       checked = now;
     }
   }
 
   private @Nullable String conflict(Identity now) {
-    if (name.isEmpty() || remoteName.isEmpty()) {
-      return now.conflictWith(remote, direct);
+    if (!name.equals(remoteName)) {
+      return describe(remoteName) + ", not " + describe(name);
     }
-    return name.equals(remoteName)
-        ? null
-        : "the other end is of another fleet: '%s', not '%s'"
-            .formatted(remoteName.replaceAll("[^\\p{Print}]", "?"), name);
+    if (!name.isEmpty()) {
+      return null;
+    }
+    return carriesValues ? now.conflictWithPeer(remote) : now.conflictWith(remote, direct);
+  }
+
+  private static String describe(String fleet) {
+    return fleet.isEmpty()
+        ? "one with no name"
+        : "'" + fleet.replaceAll("[^\\p{Print}]", "?") + "'";
   }
 
   private Identity own() {

@@ -12,18 +12,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * What tells a process's fleet from another that has the same secret. Immutable.
  *
- * <p>Two ends that both {@linkplain Security#withFleetName name} their fleet are judged by the
- * names alone. Otherwise a fleet is known by its controllers, and a cell with none by its seeds.
- * See journal/fleet-identity.md.
+ * <p>It counts only where neither end {@linkplain Security#withFleetName names} its fleet. Such a
+ * fleet is known by its controllers, and a cell with none by its seeds. A server with neither is
+ * known by nothing, and exchanges no values. See journal/fleet-identity.md.
  */
 public final class Identity {
-  /** A process that has not said which fleet it is in. Only a name can keep it out. */
+  /** A process that has not said which fleet it is in. */
   static final Identity UNKNOWN =
       new Identity(Role.UNKNOWN, List.of(), List.of(), List.of(), List.of());
 
   private static final int MAX_ITEMS = 64;
-  private static final String FIX =
-      ". If the two are of one fleet, give every process the same name with the 'fleet' setting";
 
   private enum Role {
     UNKNOWN,
@@ -108,13 +106,8 @@ public final class Identity {
    *     may know the same controllers by different addresses.
    */
   @Nullable String conflictWith(Identity other, boolean direct) {
-    String difference = difference(other, direct);
-    return difference == null ? null : "the other end is of another fleet: " + difference + FIX;
-  }
-
-  private @Nullable String difference(Identity other, boolean direct) {
     if (role == Role.SERVER && other.role == Role.SERVER) {
-      return differenceFromPeer(other);
+      return conflictWithPeer(other);
     }
     if (!direct || controllers.isEmpty() || other.controllers.isEmpty()) {
       return null;
@@ -127,7 +120,13 @@ public final class Identity {
     return same ? null : "it lists other controllers";
   }
 
-  private @Nullable String differenceFromPeer(Identity peer) {
+  /**
+   * Does the same for a link that carries values, where having nothing to compare is a conflict.
+   */
+  @Nullable String conflictWithPeer(Identity peer) {
+    if (role != Role.SERVER || peer.role != Role.SERVER) {
+      return "one of the two has not joined a fleet as a server";
+    }
     if (!reached.isEmpty() && !peer.reached.isEmpty()) {
       return Collections.disjoint(reached, peer.reached) ? "it reports to other controllers" : null;
     }
@@ -135,7 +134,7 @@ public final class Identity {
       return "it lists other controllers";
     }
     if (controllers.isEmpty() && (seeds.isEmpty() || peer.seeds.isEmpty())) {
-      return null;
+      return "one of the two lists no controllers and no seeds";
     }
     if (controllers.isEmpty() && !seeds.equals(peer.seeds)) {
       return "it lists other servers for the cell";

@@ -6,5 +6,11 @@ package io.tailblame.cluster.link;
  * @param version the newest format that this end knows, from 1. A link uses the older of its two
  *     ends' versions, and marks each frame with it.
  * @param maxFrameBytes the longest frame. A link may also have twice this much waiting to be sent.
+ * @param carriesValues whether it does, and so must be proved to stay within its fleet
  */
-public record Protocol(String name, int version, int maxFrameBytes) {}
+public record Protocol(String name, int version, int maxFrameBytes, boolean carriesValues) {
+  /** Describes a link that carries no values. */
+  public Protocol(String name, int version, int maxFrameBytes) {
+    this(name, version, maxFrameBytes, false);
+  }
+}

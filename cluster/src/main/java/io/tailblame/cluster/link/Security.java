@@ -83,8 +83,8 @@ public final class Security {
   }
 
   /**
-   * Returns settings that name the fleet. Two processes that both give a name link only if it is
-   * the same. Otherwise their {@link Identity} decides.
+   * Returns settings that name the fleet. A process that gives a name links only with those that
+   * give the same. Between two that give none, their {@link Identity} decides.
    */
   public Security withFleetName(String name) {
     if (!name.matches("[A-Za-z0-9_.-]{1,64}")) {

@@ -34,6 +34,6 @@ final class Records {
 
   /** Names the cell, so that the handshake refuses a server from any other. */
   static Protocol protocol(String cell) {
-    return new Protocol("cell/" + cell, 1, Frame.MAX_BYTES);
+    return new Protocol("cell/" + cell, 1, Frame.MAX_BYTES, /* carriesValues= */ true);
   }
 }

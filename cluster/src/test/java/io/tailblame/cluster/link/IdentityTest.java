@@ -49,7 +49,8 @@ class IdentityTest {
   @Test
   void aCellWithNoControllersIsKnownByItsSeeds() {
     assertThat(link(seeded("1", "2"), seeded("2", "1"), true)).isTrue();
-    assertThat(link(seeded("1"), seeded(), true)).isTrue();
+    assertThat(link(seeded("1"), seeded(), true)).isFalse();
+    assertThat(link(seeded(), seeded(), true)).isFalse();
     assertThat(link(seeded("1", "2"), seeded("2", "3"), true)).isFalse();
   }
 

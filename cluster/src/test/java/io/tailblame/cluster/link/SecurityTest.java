@@ -104,7 +104,7 @@ class SecurityTest {
   }
 
   private static FleetCheck anyFleet() {
-    return new FleetCheck("", new AtomicReference<>(Identity.UNKNOWN));
+    return new FleetCheck("", new AtomicReference<>(Identity.UNKNOWN), PROTOCOL);
   }
 
   private static void assertRefused(Security dialler, Security listener, String reason) {

@@ -41,7 +41,7 @@ class HubTest {
 
   private final class Server {
     final String name;
-    final Network network = new Network(Security.NONE, 1);
+    final Network network = new Network(Security.NONE.withFleetName("test"), 1);
     final Engine engine = new Engine(new ArenaStore(1 << 20), scheduler, servers.size());
     final Backend backend;
     final Cell cell;
