@@ -21,8 +21,19 @@ record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
 
   static final int MAX_KEYS = PIECES * 4096;
 
+  private static final long KEY_OVERHEAD_BYTES = 96;
+
   /** Tells a commit from any other, even in another history of the same database. */
   record Id(int xid, long endLsn, long timeMicros) {}
+
+  /** Returns about how much of the heap a key takes while it is held. */
+  static long weight(Key key) {
+    return key.length() + KEY_OVERHEAD_BYTES;
+  }
+
+  long keyBytes() {
+    return keys.stream().mapToLong(Commit::weight).sum();
+  }
 
   /**
    * A feed's answer can end only between offsets, so a transaction is spread over several. A key's

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
@@ -54,6 +55,16 @@ final class Database {
       throw new IllegalArgumentException(
           "write jdbc:postgresql://host:port/database, and give the user and password separately");
     }
+  }
+
+  /** Returns the same database at each of the URL's hosts alone, whether primary or standby. */
+  List<Database> hosts() {
+    int start = url.indexOf("//") + 2;
+    int end = url.indexOf('/', start);
+    String rest = url.substring(end) + (url.contains("?") ? "&" : "?") + "targetServerType=any";
+    return Stream.of(url.substring(start, end).split(",", -1))
+        .map(host -> new Database(url.substring(0, start) + host + rest, user, password))
+        .toList();
   }
 
   /** Returns a new watch on the names of its hosts. */

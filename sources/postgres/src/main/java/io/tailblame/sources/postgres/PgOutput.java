@@ -3,7 +3,10 @@ package io.tailblame.sources.postgres;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.data.Key;
-import java.nio.ByteBuffer;
+import io.tailblame.internal.memory.Tally;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,16 +21,16 @@ import org.jspecify.annotations.Nullable;
  * they run. So the server need not set them aside on disk, and then hold up the stream to replay
  * them.
  *
- * <p>Where a message does not say which key it touched, every key counts as changed.
+ * <p>Where a message does not say which key it touched, or there is no room to hold its key, every
+ * key counts as changed. A commit's keys stay in the tally, until whoever takes it removes them.
  */
 final class PgOutput {
   private static final int NO_COLUMN = -1;
-  private static final int KEY_OVERHEAD_BYTES = 96;
-  private static final long MAX_HELD_BYTES = Runtime.getRuntime().maxMemory() / 4;
+  private static final int MAX_NAME_BYTES = 512;
 
   private static final class Transaction {
     final int xid;
-    final Set<Key> keys = new LinkedHashSet<>();
+    Set<Key> keys = new LinkedHashSet<>();
 
     /** As its own messages give them. Other transactions see them only once it commits. */
     final Map<Long, Integer> keyIndexes = new HashMap<>();
@@ -43,29 +46,30 @@ final class PgOutput {
 
   private final Map<Long, String> keyColumns;
   private final String markerPrefix;
+  private final Tally tally;
   private final Map<Long, Integer> keyIndexes = new HashMap<>();
   private final Map<Long, String> tableNames = new HashMap<>();
   private final Map<Integer, Transaction> running = new HashMap<>();
   private Transaction current = new Transaction(0);
   private boolean inWhole;
   private boolean inPart;
-  private long heldBytes;
 
-  PgOutput(Map<Long, String> keyColumns, String markerPrefix) {
+  PgOutput(Map<Long, String> keyColumns, String markerPrefix, Tally tally) {
+    this.tally = tally;
     this.keyColumns = keyColumns;
     this.markerPrefix = markerPrefix;
   }
 
   /** Returns the transaction that this message ends, if it ends one. */
-  @Nullable Commit read(ByteBuffer message) {
-    byte type = message.get();
+  @Nullable Commit read(DataInputStream message) throws IOException {
+    byte type = message.readByte();
     if (inPart && "RIUDTM".indexOf(type) >= 0) {
-      skip(message, Integer.BYTES); // Its subtransaction, whose keys do no harm if it aborts.
+      message.skipNBytes(Integer.BYTES); // Its subtransaction, whose keys do no harm if it aborts.
     }
     switch (type) {
       case 'B' -> {
-        skip(message, 2 * Long.BYTES); // The final LSN and the time.
-        current = new Transaction(message.getInt());
+        message.skipNBytes(2 * Long.BYTES); // The final LSN and the time.
+        current = new Transaction(message.readInt());
         inWhole = true;
       }
       case 'C' -> {
@@ -76,20 +80,20 @@ final class PgOutput {
         if (inWhole) {
           throw new IllegalArgumentException("the replication stream mixes two transactions");
         }
-        current = running.computeIfAbsent(message.getInt(), Transaction::new);
+        current = running.computeIfAbsent(message.readInt(), Transaction::new);
         inPart = true;
       }
       case 'E' -> inPart = false;
       case 'c' -> {
-        Transaction ended = running.remove(message.getInt());
+        Transaction ended = running.remove(message.readInt());
         if (ended == null) {
           throw new IllegalArgumentException("the replication stream ends an unknown transaction");
         }
         return commit(ended, message);
       }
       case 'A' -> {
-        int xid = message.getInt();
-        Transaction aborted = xid == message.getInt() ? running.remove(xid) : null;
+        int xid = message.readInt();
+        Transaction aborted = xid == message.readInt() ? running.remove(xid) : null;
         if (aborted != null) {
           forgetKeys(aborted);
         }
@@ -98,8 +102,8 @@ final class PgOutput {
       case 'I', 'U', 'D' -> readChange(message);
       case 'T' -> readTruncate(message);
       case 'M' -> {
-        boolean transactional = message.get() == 1;
-        skip(message, Long.BYTES);
+        boolean transactional = message.readByte() == 1;
+        message.skipNBytes(Long.BYTES);
         String prefix = readString(message);
         if (transactional && prefix.startsWith(markerPrefix)) {
           current.marker = prefix;
@@ -110,16 +114,16 @@ final class PgOutput {
     return null;
   }
 
-  private Commit commit(Transaction ended, ByteBuffer message) {
-    skip(message, 1 + Long.BYTES); // Flags, and where the commit record starts.
-    Commit.Id id = new Commit.Id(ended.xid, message.getLong(), message.getLong());
+  private Commit commit(Transaction ended, DataInputStream message) throws IOException {
+    message.skipNBytes(1 + Long.BYTES); // Flags, and where the commit record starts.
+    Commit.Id id = new Commit.Id(ended.xid, message.readLong(), message.readLong());
     Commit commit = new Commit(id, List.copyOf(ended.keys), ended.reset, ended.marker);
     keyIndexes.putAll(ended.keyIndexes);
-    forgetKeys(ended);
+    current = new Transaction(0);
     return commit;
   }
 
-  private void readRelation(ByteBuffer message) {
+  private void readRelation(DataInputStream message) throws IOException {
     long table = readOid(message);
     readString(message); // The schema.
     String name = readString(message);
@@ -127,36 +131,36 @@ final class PgOutput {
       return;
     }
     tableNames.put(table, name);
-    skip(message, 1);
+    message.skipNBytes(1);
     int keyIndex = NO_COLUMN;
-    int columns = message.getShort();
+    int columns = message.readShort();
     for (int column = 0; column < columns; column++) {
-      boolean identifiesRow = (message.get() & 1) == 1;
+      boolean identifiesRow = (message.readByte() & 1) == 1;
       if (readString(message).equals(keyColumns.get(table)) && identifiesRow) {
         if (keyIndex != NO_COLUMN) {
           throw new IllegalArgumentException("the replication stream names a key column twice");
         }
         keyIndex = column;
       }
-      skip(message, 2 * Integer.BYTES); // The type and its modifier.
+      message.skipNBytes(2 * Integer.BYTES); // The type and its modifier.
     }
     boolean everyKey = PostgresBackend.EVERY_KEY.equals(keyColumns.get(table));
     current.keyIndexes.put(table, everyKey ? NO_COLUMN : keyIndex);
   }
 
-  private void readTruncate(ByteBuffer message) {
-    int tables = message.getInt();
-    skip(message, 1);
+  private void readTruncate(DataInputStream message) throws IOException {
+    int tables = message.readInt();
+    message.skipNBytes(1);
     for (int i = 0; i < tables; i++) {
       long table = readOid(message);
       if (keyColumns.containsKey(table)) {
-        reset(tableNames.get(table) + " was truncated");
+        reset(current, tableNames.get(table) + " was truncated");
       }
     }
   }
 
   /** Reads the old row, the new row or both. An update has the old one if the key changed. */
-  private void readChange(ByteBuffer message) {
+  private void readChange(DataInputStream message) throws IOException {
     long table = readOid(message);
     if (current.reset != null || !keyColumns.containsKey(table)) {
       return;
@@ -164,71 +168,76 @@ final class PgOutput {
     int keyIndex =
         current.keyIndexes.getOrDefault(table, keyIndexes.getOrDefault(table, NO_COLUMN));
     boolean keyKnown = false;
-    while (message.hasRemaining()) {
-      skip(message, 1); // Which row this is.
-      int columns = message.getShort();
+    while (message.available() > 0) {
+      message.skipNBytes(1); // Which row this is.
+      int columns = message.readShort();
       for (int column = 0; column < columns; column++) {
-        byte kind = message.get();
+        byte kind = message.readByte();
         int length = readLength(kind, message);
         keyKnown |= column == keyIndex && kind != 'u'; // That is, unchanged and not sent.
         if (column == keyIndex && kind == 't' && length <= Key.MAX_BYTES) {
           byte[] key = new byte[length];
-          message.get(key);
+          message.readFully(key);
           hold(Key.wrap(key));
         } else {
-          skip(message, length);
+          message.skipNBytes(length);
         }
       }
     }
     if (!keyKnown) {
-      reset("a row of " + tableNames.get(table) + " changed, which may affect any key");
-    } else if (current.keys.size() > Commit.MAX_KEYS || heldBytes > MAX_HELD_BYTES) {
-      reset("one transaction changed over " + (current.keys.size() - 1) + " keys");
+      reset(current, "a row of " + tableNames.get(table) + " changed, which may affect any key");
+    } else if (current.keys.size() > Commit.MAX_KEYS) {
+      reset(current, "one transaction changed over " + Commit.MAX_KEYS + " keys");
     }
   }
 
   private void hold(Key key) {
-    if (current.keys.add(key)) {
-      current.keyBytes += key.length() + KEY_OVERHEAD_BYTES;
-      heldBytes += key.length() + KEY_OVERHEAD_BYTES;
+    while (current.reset == null && !current.keys.contains(key)) {
+      if (tally.tryAdd(Commit.weight(key))) {
+        current.keys.add(key);
+        current.keyBytes += Commit.weight(key);
+      } else {
+        Transaction largest = current;
+        for (Transaction other : running.values()) {
+          largest = other.keyBytes > largest.keyBytes ? other : largest;
+        }
+        reset(largest, "one transaction changed more keys than the relay had memory for");
+      }
     }
   }
 
-  private void reset(String reason) {
-    current.reset = reason;
-    forgetKeys(current);
+  private void reset(Transaction transaction, String reason) {
+    transaction.reset = reason;
+    forgetKeys(transaction);
   }
 
   private void forgetKeys(Transaction transaction) {
-    heldBytes -= transaction.keyBytes;
+    tally.remove(transaction.keyBytes);
     transaction.keyBytes = 0;
-    transaction.keys.clear();
+    transaction.keys = new LinkedHashSet<>();
   }
 
   /** A column is text, null or unchanged. To guess at anything else could miss a key. */
-  private static int readLength(byte kind, ByteBuffer message) {
-    int length = kind == 't' ? message.getInt() : 0;
+  private static int readLength(byte kind, DataInputStream message) throws IOException {
+    int length = kind == 't' ? message.readInt() : 0;
     if (length < 0 || (kind != 't' && kind != 'n' && kind != 'u')) {
       throw new IllegalArgumentException("the replication stream holds a damaged row");
     }
     return length;
   }
 
-  private static long readOid(ByteBuffer message) {
-    return Integer.toUnsignedLong(message.getInt());
+  private static long readOid(DataInputStream message) throws IOException {
+    return Integer.toUnsignedLong(message.readInt());
   }
 
-  private static String readString(ByteBuffer message) {
-    int start = message.position();
-    int end = start;
-    while (message.get(end) != 0) {
-      end++;
+  /** Keeps only the start of a long one, such as the prefix of another program's message. */
+  private static String readString(DataInputStream message) throws IOException {
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    for (byte next = message.readByte(); next != 0; next = message.readByte()) {
+      if (text.size() < MAX_NAME_BYTES) {
+        text.write(next);
+      }
     }
-    message.position(end + 1);
-    return UTF_8.decode(message.slice(start, end - start)).toString();
-  }
-
-  private static void skip(ByteBuffer message, int bytes) {
-    message.position(message.position() + bytes);
+    return text.toString(UTF_8);
   }
 }

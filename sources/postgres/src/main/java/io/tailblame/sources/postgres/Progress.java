@@ -19,5 +19,6 @@ final class Progress {
    */
   @Nullable Proof proof;
 
-  @Nullable String provedInRun;
+  /** The history that it was made in. */
+  @Nullable String provedIn;
 }

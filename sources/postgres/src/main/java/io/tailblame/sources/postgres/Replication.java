@@ -2,13 +2,13 @@ package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.source.ChangeLog;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
+import java.io.IOException;
 import java.security.SecureRandom;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -23,10 +23,12 @@ import org.postgresql.PGConnection;
  * One connection's reading of the database's log: it proves the query, takes a slot, and then
  * checks in each round that the proof still holds.
  *
+ * <p>One epoch is one history, so none outlasts a run of the server. A restored or promoted copy
+ * has the same slots and reuses log positions, and nothing in it shows what was left out.
+ *
  * <p>A slot outlives its reader only if {@code max_slot_wal_keep_size} keeps it from filling the
- * disk. Then the feed goes on from where it was after a restart of the relay, or a clean one of
- * PostgreSQL. Otherwise the slot is temporary, and the server ends a connection that stalls in any
- * state.
+ * disk. Then the feed goes on from where it was after a restart of the relay. Otherwise the slot is
+ * temporary, and the server ends a connection that stalls in any state.
  */
 final class Replication implements Follower.Session {
   private static final String STALL_LIMITS =
@@ -36,17 +38,19 @@ final class Replication implements Follower.Session {
   private static final String CONTROL_SETTINGS =
       "SET synchronous_commit = local; SET statement_timeout = '10s'";
 
-  private static final String RUN = "SELECT extract(epoch FROM pg_postmaster_start_time())";
-
   /**
-   * A crash can undo commits that fetches have seen and the stream has not, so it must start a new
-   * epoch. It resets the statistics, which a clean restart keeps.
+   * What else tells two histories apart within a run. Recovery from a backend's crash can undo
+   * commits that fetches have seen, and it resets the statistics. A copy of the database can take
+   * over its name, with the same catalog.
    */
-  private static final String LAST_CRASH =
-      "SELECT (version(), extract(epoch FROM stats_reset)) FROM pg_stat_archiver";
+  private static final String HISTORY =
+      """
+      SELECT (extract(epoch FROM stats_reset), d.oid) FROM pg_stat_archiver, pg_database d
+      WHERE datname = current_database()
+      """;
 
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
-  private static final long SWEEP_EVERY_NANOS = MINUTES.toNanos(10);
+  private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Database database;
@@ -55,11 +59,12 @@ final class Replication implements Follower.Session {
   private final Progress progress;
   private @Nullable Connection control;
   private @Nullable Connection replication;
-  private @Nullable Reading reading;
-  private List<Slots.State> idleAtLastSweep = List.of();
-  private long nextSweepNanos = Clock.SYSTEM.nanos();
-
-  private record Reading(Proof proof, Slots slots, SlotReader reader, String run) {}
+  private @Nullable SlotReader reader;
+  private @Nullable Confirmations confirmations;
+  private @Nullable SlotSweeper sweeper;
+  private String run = "";
+  private boolean temporary;
+  private int movesPutOff;
 
   Replication(Database database, Watch watch, ChangeLog log, Progress progress) {
     this.database = database;
@@ -69,7 +74,7 @@ final class Replication implements Follower.Session {
   }
 
   @Override
-  public void start() throws SQLException, Refusal, InterruptedException {
+  public void start() throws SQLException, IOException, Refusal, InterruptedException {
     try {
       control = database.connect();
       if (!Database.isDirect(control)) {
@@ -79,36 +84,50 @@ final class Replication implements Follower.Session {
       Database.execute(control, CONTROL_SETTINGS);
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
-      String run = Database.ask(control, RUN);
-      Proof proof = prove(control, slots, run);
+      run = Slots.run(control);
+      String history = run + Database.ask(control, HISTORY);
+      Proof proof = prove(control, slots, history);
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
 
-      replication = database.connectForReplication();
-      Database.execute(replication, STALL_LIMITS);
-      if (!Database.ask(replication, RUN).equals(run)) {
-        throw new Refusal("two connections to this URL reached different servers");
-      }
+      replication = connectForReplication();
+      confirmations =
+          new Confirmations(control, Database.ask(replication, "SHOW application_name"));
+      temporary = Database.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
       Slot wanted =
           Slot.of(
               watch.toString(),
               Database.ask(control, "SELECT " + Session.STATE),
               run,
-              Database.ask(control, LAST_CRASH)
-                  + proof.fingerprint().sums()
-                  + new TreeMap<>(proof.keyColumns()),
+              history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
               RANDOM.nextInt());
       Optional<Slot> left = slotToResume(slots, wanted);
-      SlotReader reader =
-          left.isPresent() ? resume(left.get(), proof, slots, run) : begin(wanted, proof, slots);
+      if (left.isPresent()) {
+        resume(left.get(), slots);
+      } else {
+        begin(wanted, slots);
+      }
       progress.loss = null;
-      slots.announce(requireNonNull(progress.slot));
-      reading = new Reading(proof, slots, reader, run);
+      sweeper = SlotSweeper.start(database);
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
   }
 
-  private Proof prove(Connection connection, Slots slots, String run)
+  private Connection connectForReplication() throws SQLException, Refusal {
+    Connection connection = database.connectForReplication();
+    try {
+      Database.execute(connection, STALL_LIMITS);
+      if (!Slots.run(connection).equals(run)) {
+        throw new Refusal("two connections to this URL reached different servers");
+      }
+      return connection;
+    } catch (SQLException | Refusal e) {
+      Database.closeQuietly(connection);
+      throw e;
+    }
+  }
+
+  private Proof prove(Connection connection, Slots slots, String history)
       throws SQLException, Refusal, InterruptedException {
     if (Database.ask(connection, "SELECT pg_is_in_recovery()").equals("t")) {
       throw new Refusal(Database.STANDBY);
@@ -121,12 +140,12 @@ final class Replication implements Follower.Session {
     if (progress.loss != null) {
       slots.drop(last.stream().toList());
     }
-    Proof proof = run.equals(progress.provedInRun) ? progress.proof : null;
+    Proof proof = history.equals(progress.provedIn) ? progress.proof : null;
     if (proof == null || proof.fingerprint().change(connection).isPresent()) {
       proof = Proof.attempt(connection, watch);
     }
     progress.proof = proof;
-    progress.provedInRun = run;
+    progress.provedIn = history;
     if (proof.flaw() != null) {
       throw new Refusal(proof.flaw());
     }
@@ -150,112 +169,130 @@ final class Replication implements Follower.Session {
   /** Picks an idle slot, our own if it can, and drops this backend's slots that are of no use. */
   private Optional<Slot> slotToResume(Slots slots, Slot wanted) throws SQLException {
     List<Slots.State> idle =
-        slots.list().stream()
-            .filter(state -> !state.active() && state.slot().backend() == wanted.backend())
+        slots.idle().stream()
+            .filter(state -> state.here() && state.slot().backend() == wanted.backend())
             .toList();
     slots.drop(
-        idle.stream().filter(state -> state.lost() || !state.slot().sameProof(wanted)).toList());
+        idle.stream().filter(state -> state.lost() || !state.slot().sameFeed(wanted)).toList());
     return idle.stream()
-        .filter(state -> !state.lost() && state.slot().sameProof(wanted) && progress.loss == null)
+        .filter(state -> !state.lost() && state.slot().sameFeed(wanted) && progress.loss == null)
         .map(Slots.State::slot)
         .max(Comparator.comparing(slot -> slot.equals(progress.slot)));
   }
 
   /**
-   * A server restored from a snapshot of its disk has the slot, but another history. So the slot
-   * must replay the last commit that we published, or else a marker of this run of the server.
+   * To go on with the log, the slot must replay the last commit that is in it. Another relay may
+   * have moved the slot up meanwhile, or the server's machine gone back to a snapshot.
    */
-  private SlotReader resume(Slot slot, Proof proof, Slots slots, String run)
-      throws SQLException, Refusal, InterruptedException {
+  private void resume(Slot slot, Slots slots)
+      throws SQLException, IOException, Refusal, InterruptedException {
     Commit.Id last = slot.equals(progress.slot) ? progress.lastCommit : null;
     progress.slot = slot;
     progress.loss = "the slot could not be shown to hold every change since it was last read";
-    SlotReader reader = reader(slot, proof);
+    SlotReader resumed = read(slot, 0);
     if (last == null) {
       long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
       log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");
     }
-    boolean sameHistory =
-        reader.catchUp(
-            "probe",
-            commit -> last == null ? reader.isMarker(commit, run) : commit.id().equals(last));
-    if (!sameHistory) {
+    if (!resumed.catchUp(commit -> last == null || commit.id().equals(last))) {
       throw new Refusal(progress.loss);
     }
-    return reader;
   }
 
-  private SlotReader begin(Slot wanted, Proof proof, Slots slots)
-      throws SQLException, Refusal, InterruptedException {
-    // Servers keep their entries as they move between relays, if those are in one epoch.
-    Slot slot =
-        slots.list().stream()
-            .filter(state -> state.announced() && state.slot().sameProof(wanted))
-            .map(state -> wanted.inEpochOf(state.slot()))
-            .findFirst()
-            .orElse(wanted);
-    boolean temporary =
-        Database.ask(requireNonNull(control), "SHOW max_slot_wal_keep_size").equals("-1");
-    String reason = requireNonNullElse(progress.loss, whyNoSlotWasLeft(wanted, temporary));
+  private void begin(Slot slot, Slots slots)
+      throws SQLException, IOException, Refusal, InterruptedException {
+    String reason = requireNonNullElse(progress.loss, whyNoSlotWasLeft(slot));
     progress.slot = slot;
     progress.lastCommit = null;
     progress.loss = reason;
     long startLsn = slots.create(slot, temporary, requireNonNull(replication));
-    SlotReader reader = reader(slot, proof);
-    reader.awaitEarlierCommits();
+    read(slot, 0).awaitEarlierCommits();
     log.restartAt(slot.position(startLsn), reason);
-    return reader;
   }
 
-  private String whyNoSlotWasLeft(Slot wanted, boolean temporary) {
-    if (progress.slot != null && !progress.slot.sameProof(wanted)) {
-      return "PostgreSQL crashed, failed over or was upgraded, or its catalog changed meanwhile";
+  private String whyNoSlotWasLeft(Slot wanted) {
+    if (progress.slot != null && !progress.slot.sameFeed(wanted)) {
+      return "PostgreSQL restarted, crashed or failed over, or the database or its catalog changed";
     }
     return temporary
-        ? "the relay or PostgreSQL restarted, or they lost touch; to keep entries through that,"
+        ? "the relay restarted, or lost touch with PostgreSQL; to keep entries through that,"
             + " set max_slot_wal_keep_size"
         : "the feed has a new slot, since none that was left could be read on";
   }
 
-  private SlotReader reader(Slot slot, Proof proof) throws SQLException {
-    return new SlotReader(
-        requireNonNull(control),
-        requireNonNull(replication),
-        slot,
-        watch.publication(),
-        new PgOutput(proof.keyColumns(), slot.name()),
-        log,
-        progress);
+  private SlotReader read(Slot slot, long afterLsn) throws SQLException, IOException {
+    reader =
+        new SlotReader(
+            requireNonNull(control),
+            new WalStream(requireNonNull(replication), slot, watch.publication(), afterLsn),
+            slot,
+            requireNonNull(progress.proof).keyColumns(),
+            log,
+            progress);
+    return reader;
   }
 
   @Override
-  public void catchUp() throws SQLException, Refusal, InterruptedException {
-    Reading current = requireNonNull(reading);
+  public void catchUp() throws SQLException, IOException, Refusal, InterruptedException {
     try {
-      Optional<String> change = current.proof().fingerprint().change(requireNonNull(control));
+      Optional<String> change =
+          requireNonNull(progress.proof).fingerprint().change(requireNonNull(control));
       if (change.isPresent()) {
         progress.loss = change.get();
         throw new Refusal(change.get());
       }
-      current.reader().catchUp(current.run(), commit -> false);
-      if (Clock.SYSTEM.nanos() - nextSweepNanos >= 0) {
-        sweep(current.slots());
+      SlotReader current = requireNonNull(reader);
+      current.catchUp(commit -> false);
+      Optional<Confirmations.Move> move = requireNonNull(confirmations).due(current.readLsn());
+      if (move.isPresent() && move.get().reportable()) {
+        current.confirm(move.get().lsn());
+      } else if (move.isPresent()) {
+        moveBetweenStreams(current, move.get().lsn());
       }
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
   }
 
-  /** Drops the slots of relays and backends that are gone for good. */
-  private void sweep(Slots slots) throws SQLException {
-    List<Slots.State> idle = slots.list().stream().filter(state -> !state.active()).toList();
-    slots.drop(idle.stream().filter(idleAtLastSweep::contains).toList());
-    idleAtLastSweep = idle;
-    nextSweepNanos = Clock.SYSTEM.nanos() + SWEEP_EVERY_NANOS;
+  /**
+   * A connection can stream only once, so another takes over, with a copy of the slot if that is
+   * temporary. If there is never room for them the feed must end, or its slot would fill the disk.
+   */
+  private void moveBetweenStreams(SlotReader old, long lsn)
+      throws SQLException, IOException, Refusal, InterruptedException {
+    Slot slot = requireNonNull(progress.slot);
+    Slot next = temporary ? slot.withId(RANDOM.nextInt()) : slot;
+    Connection successor = null;
+    try {
+      successor = connectForReplication();
+      if (temporary) {
+        Slots.copy(slot, next, successor);
+      }
+    } catch (SQLException e) {
+      Database.closeQuietly(successor);
+      if (++movesPutOff > MAX_MOVES_PUT_OFF) {
+        throw e;
+      }
+      return;
+    }
+    movesPutOff = 0;
+    old.close();
+    Database.closeQuietly(replication);
+    replication = successor;
+    awaitRelease(new Slots(database, requireNonNull(control)));
+    progress.slot = next;
+    Slots.advance(next, lsn, successor);
+    read(next, old.readLsn());
   }
 
   @Override
   public void close() {
+    if (reader != null) {
+      reader.close();
+    }
+    if (sweeper != null) {
+      sweeper.close();
+    }
     Database.closeQuietly(replication);
     Database.closeQuietly(control);
   }

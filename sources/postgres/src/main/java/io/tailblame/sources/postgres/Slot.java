@@ -13,14 +13,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param backend a hash of what is watched
  * @param session a hash of the {@link Session#STATE} that the proof was made in
- * @param epoch the feed's. Its top bits name the server's run in which this history began, and the
- *     rest are a hash of the proof.
+ * @param epoch the feed's, which every relay works out for itself: a hash of the server's run, the
+ *     database and the proof. Its top bits name the run alone.
  * @param id tells apart the slots of several relays
  */
 record Slot(int backend, int session, long epoch, int id) {
   private static final Pattern NAME =
       Pattern.compile("tailblame_([0-9a-f]{8})_([0-9a-f]{8})_([0-9a-f]{16})_([0-9a-f]{8})");
-  private static final long PROOF_BITS = (1L << 40) - 1;
+  private static final long RUN_BITS = -1L << 40;
 
   /** An offset's top byte tells our positions from those of a feed that an app brings. */
   private static final long KIND = (long) 'p' << 56;
@@ -29,7 +29,7 @@ record Slot(int backend, int session, long epoch, int id) {
   static final int OFFSETS_PER_LSN = 8;
 
   static Slot of(String backend, String session, String run, String proof, int id) {
-    long epoch = (hash(run) & ~PROOF_BITS) | (hash(proof) & PROOF_BITS);
+    long epoch = (hash(run) & RUN_BITS) | (hash(run + proof) & ~RUN_BITS);
     return new Slot((int) hash(backend), (int) hash(session), epoch, id);
   }
 
@@ -50,15 +50,17 @@ record Slot(int backend, int session, long epoch, int id) {
     return "tailblame_%08x_%08x_%016x_%08x".formatted(backend, session, epoch, id);
   }
 
-  /** Returns whether both follow one backend under one proof, in whichever run they began. */
-  boolean sameProof(Slot other) {
-    return backend == other.backend
-        && session == other.session
-        && (epoch & PROOF_BITS) == (other.epoch & PROOF_BITS);
+  /** Returns whether a reader of either could go on with the other. */
+  boolean sameFeed(Slot other) {
+    return backend == other.backend && session == other.session && epoch == other.epoch;
   }
 
-  Slot inEpochOf(Slot other) {
-    return new Slot(backend, session, other.epoch, id);
+  Slot withId(int newId) {
+    return new Slot(backend, session, epoch, newId);
+  }
+
+  boolean isOfRun(String run) {
+    return (epoch & RUN_BITS) == (hash(run) & RUN_BITS);
   }
 
   /** Returns the position of a commit that ends here, which is the same for every reader. */

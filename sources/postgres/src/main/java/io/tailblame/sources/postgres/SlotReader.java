@@ -3,21 +3,20 @@ package io.tailblame.sources.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
-import java.nio.ByteBuffer;
+import java.io.DataInputStream;
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
-import org.postgresql.PGConnection;
-import org.postgresql.replication.LogSequenceNumber;
-import org.postgresql.replication.PGReplicationStream;
 
 /**
  * Copies one slot's stream into a log. For one thread.
@@ -26,96 +25,83 @@ import org.postgresql.replication.PGReplicationStream;
  * write acknowledged before the round is then in hand, even one whose commit did not wait for the
  * disk. A commit can be streamed before queries see it, so it is published only once they do.
  */
-final class SlotReader {
+final class SlotReader implements AutoCloseable {
   private static final long PATIENCE_NANOS = SECONDS.toNanos(30);
-  private static final int MAX_HELD_KEYS = 1 << 17;
 
-  /** The slot is kept this many rounds behind, so that its next reader reaches every server. */
-  private static final int UNCONFIRMED_ROUNDS = 50;
+  /** Commits are published in groups this small, which never lack room whatever others hold. */
+  private static final long GROUP_BYTES = Allowance.SMALL_BYTES / 2;
+
+  private static final int COMMIT_OVERHEAD_BYTES = 64;
 
   private final Connection control;
-  private final PGReplicationStream stream;
+  private final WalStream stream;
   private final Slot slot;
   private final PgOutput decoder;
   private final ChangeLog log;
   private final Progress progress;
+  private final Tally tally = new Tally(new Allowance());
 
   /** Tells this reader's markers from those of the slot's earlier readers. */
-  private final String name = UUID.randomUUID().toString();
+  private final String marker;
 
-  private final Deque<Long> unconfirmedLsns = new ArrayDeque<>();
+  private long readLsn;
 
   SlotReader(
       Connection control,
-      Connection replication,
+      WalStream stream,
       Slot slot,
-      String publication,
-      PgOutput decoder,
+      Map<Long, String> keyColumns,
       ChangeLog log,
-      Progress progress)
-      throws SQLException {
+      Progress progress) {
     this.control = control;
+    this.stream = stream;
     this.slot = slot;
-    this.decoder = decoder;
     this.log = log;
     this.progress = progress;
-    stream =
-        replication
-            .unwrap(PGConnection.class)
-            .getReplicationAPI()
-            .replicationStream()
-            .logical()
-            .withSlotName(slot.name())
-            .withSlotOption("proto_version", 2)
-            .withSlotOption("streaming", true)
-            .withSlotOption("publication_names", '"' + publication + '"')
-            .withSlotOption("messages", true)
-            .withStatusInterval(1, SECONDS)
-            .withAutomaticFlush(false)
-            .start();
+    marker = slot.name() + " " + UUID.randomUUID();
+    decoder = new PgOutput(keyColumns, marker, tally);
+  }
+
+  /** Returns where the last round ended. */
+  long readLsn() {
+    return readLsn;
+  }
+
+  void confirm(long lsn) throws IOException {
+    stream.confirm(lsn);
   }
 
   /** A commit from just before a new slot's start is not streamed, and may not be visible yet. */
-  void awaitEarlierCommits() throws SQLException, Refusal, InterruptedException {
-    long newer = Long.parseLong(Database.ask(control, "SELECT pg_current_xact_id()"));
-    awaitSnapshot(snapshot -> snapshot.xmin() > newer);
-  }
-
-  /** Returns whether the commit is a marker with this label, from any reader of the slot. */
-  boolean isMarker(Commit commit, String label) {
-    return commit.marker().startsWith(marker(label, ""));
-  }
-
-  private String marker(String label, String reader) {
-    return String.join(" ", slot.name(), label, reader);
+  void awaitEarlierCommits() throws SQLException, IOException, Refusal, InterruptedException {
+    long newer = Snapshot.newXid(control);
+    awaitSnapshot(snapshot -> snapshot.hasEndedAllUpTo(newer));
   }
 
   /** Does one round, and returns whether any commit on the way passed the test. */
-  boolean catchUp(String label, Predicate<Commit> test)
-      throws SQLException, Refusal, InterruptedException {
-    String marker = marker(label, name);
+  boolean catchUp(Predicate<Commit> test)
+      throws SQLException, IOException, Refusal, InterruptedException {
     Database.ask(control, "SELECT pg_logical_emit_message(true, ?, '')", marker);
     long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
     List<Commit> held = new ArrayList<>();
-    int heldKeys = 0;
+    long heldBytes = 0;
     boolean passed = false;
     while (Clock.SYSTEM.nanos() < giveUpNanos) {
-      ByteBuffer message = stream.readPending(); // Waits for up to a millisecond.
+      DataInputStream message = stream.next();
       Commit commit = message == null ? null : decoder.read(message);
       if (commit == null) {
         continue;
       }
       passed |= test.test(commit);
       held.add(commit);
-      heldKeys += 1 + commit.keys().size();
+      heldBytes += COMMIT_OVERHEAD_BYTES + commit.keyBytes();
       boolean done = commit.marker().equals(marker);
-      if (done || heldKeys > MAX_HELD_KEYS) {
+      if (done || heldBytes > GROUP_BYTES) {
         publish(held);
         held.clear();
-        heldKeys = 0;
+        heldBytes = 0;
       }
       if (done) {
-        confirm(commit.id().endLsn());
+        readLsn = commit.id().endLsn();
         return passed;
       }
     }
@@ -123,7 +109,8 @@ final class SlotReader {
     throw new Refusal(progress.loss);
   }
 
-  private void publish(List<Commit> commits) throws SQLException, Refusal, InterruptedException {
+  private void publish(List<Commit> commits)
+      throws SQLException, IOException, Refusal, InterruptedException {
     List<Commit> changes =
         commits.stream().filter(each -> each.reset() != null || !each.keys().isEmpty()).toList();
     if (!changes.isEmpty()) {
@@ -135,27 +122,25 @@ final class SlotReader {
         commit.publish(log, slot);
         progress.lastCommit = commit.id();
       }
-    }
-  }
-
-  private void confirm(long lsn) {
-    unconfirmedLsns.add(lsn);
-    if (unconfirmedLsns.size() > UNCONFIRMED_ROUNDS) {
-      LogSequenceNumber confirmed = LogSequenceNumber.valueOf(unconfirmedLsns.remove());
-      stream.setFlushedLSN(confirmed);
-      stream.setAppliedLSN(confirmed);
+      tally.remove(commit.keyBytes());
     }
   }
 
   private void awaitSnapshot(Predicate<Snapshot> test)
-      throws SQLException, Refusal, InterruptedException {
+      throws SQLException, IOException, Refusal, InterruptedException {
     long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
-    while (!test.test(Snapshot.parse(Database.ask(control, "SELECT pg_current_snapshot()")))) {
+    while (!test.test(Snapshot.take(control))) {
       if (Clock.SYSTEM.nanos() > giveUpNanos) {
         throw new Refusal("a transaction has stayed invisible for 30 s");
       }
-      stream.forceUpdateStatus();
+      stream.keepAlive();
       Thread.sleep(10);
     }
+  }
+
+  /** Gives back its memory. The connections are the caller's. */
+  @Override
+  public void close() {
+    tally.clear();
   }
 }

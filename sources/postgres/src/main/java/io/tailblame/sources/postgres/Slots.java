@@ -8,22 +8,22 @@ import java.util.List;
 import java.util.Optional;
 import org.postgresql.replication.LogSequenceNumber;
 
-/** Lists, makes and drops our replication slots in one database. For one thread. */
+/** Lists, makes and drops our replication slots on one server. For one thread. */
 final class Slots {
   private static final String LIST =
       """
-      SELECT slot_name, active, wal_status = 'lost', confirmed_flush_lsn,
-        EXISTS (SELECT FROM pg_stat_activity WHERE application_name = slot_name)
-      FROM pg_replication_slots WHERE database = current_database() ORDER BY slot_name
+      SELECT slot_name, active, wal_status = 'lost', coalesce(confirmed_flush_lsn, '0/0'),
+        database = current_database()
+      FROM pg_replication_slots ORDER BY slot_name
       """;
 
   /**
    * A slot as the server has it.
    *
    * @param lost whether the server has given up the log that it needs
-   * @param announced whether its reader has shown that it is in the epoch that it names
+   * @param here whether it is in this database
    */
-  record State(Slot slot, boolean active, boolean lost, long confirmedLsn, boolean announced) {}
+  record State(Slot slot, boolean active, boolean lost, long confirmedLsn, boolean here) {}
 
   private final Database database;
   private final Connection control;
@@ -33,7 +33,12 @@ final class Slots {
     this.control = control;
   }
 
-  List<State> list() throws SQLException {
+  /** Names this run of the server. A restore or a failover always leads to another. */
+  static String run(Connection connection) throws SQLException {
+    return Database.ask(connection, "SELECT extract(epoch FROM pg_postmaster_start_time())");
+  }
+
+  private List<State> list() throws SQLException {
     List<State> states = new ArrayList<>();
     for (List<String> row : Database.rows(control, LIST)) {
       Slot.parse(row.get(0))
@@ -54,9 +59,8 @@ final class Slots {
     return list().stream().filter(state -> state.slot().equals(slot)).findFirst();
   }
 
-  /** Lets other relays join this slot's epoch. */
-  void announce(Slot slot) throws SQLException {
-    Database.rows(control, "SELECT set_config('application_name', ?, false)", slot.name());
+  List<State> idle() throws SQLException {
+    return list().stream().filter(state -> !state.active()).toList();
   }
 
   /** Returns where the new slot starts. A temporary one goes with the replication connection. */
@@ -71,10 +75,23 @@ final class Slots {
         throw new Refusal("the feed cannot start until a long write transaction ends");
       }
       if ("53400".equals(e.getSQLState())) { // All are in use, so make room for the next try.
-        drop(list().stream().filter(state -> !state.active()).limit(1).toList());
+        drop(idle().stream().limit(1).toList());
       }
       throw e;
     }
+  }
+
+  /** Makes a temporary copy of a slot, which goes with the replication connection. */
+  static void copy(Slot from, Slot to, Connection replication) throws SQLException {
+    Database.rows(
+        replication, "SELECT pg_copy_logical_replication_slot(?, ?, true)", from.name(), to.name());
+  }
+
+  /** Moves up a slot that is not being read. */
+  static void advance(Slot slot, long lsn, Connection replication) throws SQLException {
+    String position = LogSequenceNumber.valueOf(lsn).asString();
+    Database.rows(
+        replication, "SELECT pg_replication_slot_advance(?, ?::pg_lsn)", slot.name(), position);
   }
 
   /** Drops those that no reader has taken up in the meantime. */

@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.postgres.Shop.SLOTS;
 import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
@@ -23,8 +24,6 @@ import org.junit.jupiter.api.parallel.ExecutionMode;
 
 @Execution(ExecutionMode.CONCURRENT)
 class FaultTest {
-  private static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
-
   @AutoClose private final ScratchPostgres db = new ScratchPostgres();
   private final PostgresBackend backend = Shop.reset(db);
   @AutoClose private final OpenSource source = backend.openSource();
@@ -34,14 +33,14 @@ class FaultTest {
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
       cache.awaitCached(Map.of("1", "old"));
-      setStandby("absent");
+      Shop.setStandbys(db, "absent");
       FutureTask<String> write = new FutureTask<>(() -> db.sql("UPDATE p SET v = 'new'"));
       new Thread(write).start();
       String waiting = "SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'";
       eventually().until(() -> db.sql(waiting).equals("1"));
       letTheBoundPass();
       assertThat(cache.get("1")).isEqualTo("old");
-      setStandby("");
+      Shop.setStandbys(db, "");
       write.get();
       letTheBoundPass();
       assertThat(cache.get("1")).isEqualTo("new");
@@ -100,12 +99,5 @@ class FaultTest {
       db.restart();
       assertThat(Outcomes.of("0").from(slow)).containsExactly("");
     }
-  }
-
-  private void setStandby(String name) {
-    db.sql("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
-    db.sql("SELECT pg_reload_conf()");
-    eventually().until(() -> db.sql("SHOW synchronous_standby_names").equals(name));
-    db.sql("CHECKPOINT"); // The checkpointer is what tells commits to wait.
   }
 }

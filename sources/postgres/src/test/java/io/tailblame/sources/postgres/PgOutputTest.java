@@ -6,11 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.tailblame.data.Key;
 import io.tailblame.fuzz.Fuzzer;
-import java.nio.BufferUnderflowException;
-import java.nio.ByteBuffer;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.internal.memory.Tally;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -36,7 +42,7 @@ class PgOutputTest {
   private static final String MARKER = "M\1" + LSN + "marker\0\0\0\0\0";
 
   private static Commit transaction(String... messages) {
-    PgOutput decoder = new PgOutput(Map.of(7L, "id"), "marker");
+    PgOutput decoder = decoder(1 << 30);
     read(decoder, BEGIN);
     read(decoder, RELATION);
     List.of(messages).forEach(message -> read(decoder, message));
@@ -44,7 +50,56 @@ class PgOutputTest {
   }
 
   private static Commit read(PgOutput decoder, String message) {
-    return decoder.read(ByteBuffer.wrap(message.getBytes(ISO_8859_1)));
+    try {
+      return decoder.read(
+          new DataInputStream(new ByteArrayInputStream(message.getBytes(ISO_8859_1))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static PgOutput decoder(long budgetBytes) {
+    return decoder(new MemoryBudget(budgetBytes, 0));
+  }
+
+  private static PgOutput decoder(MemoryBudget budget) {
+    return new PgOutput(Map.of(7L, "id"), "marker", new Tally(new Allowance(budget)));
+  }
+
+  /** Sends part of a transaction, which inserts this many keys and stays open. */
+  private static void insertInPart(PgOutput decoder, String xid, int keys) {
+    read(decoder, "S" + xid + "\1");
+    read(decoder, "R" + xid + RELATION.substring(1));
+    for (int i = 0; i < keys; i++) {
+      read(decoder, "I" + xid + TABLE + "N\0\2t\0\0\0\7" + (1_000_000 + i) + "n");
+    }
+    read(decoder, "E");
+  }
+
+  @Test
+  void feedsThatReadOneBulkWriteShareOneBudget() {
+    String xid = "\0\0\0\1";
+    MemoryBudget budget = new MemoryBudget(4 << 20, 0);
+    List<PgOutput> feeds = Stream.generate(() -> decoder(budget)).limit(8).toList();
+    feeds.forEach(feed -> insertInPart(feed, xid, 10_000)); // A megabyte each.
+
+    List<Commit> commits =
+        feeds.stream().map(feed -> read(feed, "c" + xid + COMMIT.substring(1))).toList();
+    assertThat(commits.stream().mapToLong(Commit::keyBytes).sum()).isBetween(1L << 20, 4L << 20);
+    assertThat(commits)
+        .allMatch(commit -> commit.reset() != null || commit.keys().size() == 10_000);
+  }
+
+  @Test
+  void theLargestOpenTransactionMakesRoomForASmallOne() {
+    String large = "\0\0\0\1";
+    String small = "\0\0\0\2";
+    PgOutput decoder = decoder(2 << 20);
+    insertInPart(decoder, large, 10_000);
+    insertInPart(decoder, small, 2_000);
+
+    assertThat(read(decoder, "c" + small + COMMIT.substring(1)).keys()).hasSize(2_000);
+    assertThat(read(decoder, "c" + large + COMMIT.substring(1)).reset()).contains("memory");
   }
 
   @Test
@@ -70,7 +125,7 @@ class PgOutputTest {
 
   @Test
   void keepsTheKeysOfTransactionsThatComeInPartsApart() {
-    PgOutput decoder = new PgOutput(Map.of(7L, "id"), "marker");
+    PgOutput decoder = decoder(1 << 30);
     String one = "\0\0\0\1";
     String two = "\0\0\0\2";
     for (String message :
@@ -128,8 +183,7 @@ class PgOutputTest {
     Fuzzer.ofText(BEGIN, COMMIT, RELATION, KEY_SECOND, INSERT, KEY_CHANGE, DELETE, TRUNCATE, MARKER)
         .splicing("t", "n", "u", "\0", "\377\377\377\363", "\177\377\377\377")
         .refusingWith(IllegalArgumentException.class)
-        .refusingWith(IndexOutOfBoundsException.class)
-        .refusingWith(BufferUnderflowException.class)
+        .refusingWith(UncheckedIOException.class)
         .run(
             input -> {
               String message = new String(input, ISO_8859_1);

@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.postgres.Shop.SLOTS;
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.util.Objects.requireNonNull;
@@ -17,14 +18,12 @@ import org.junit.jupiter.api.Test;
 
 /** What does not change is kept through restarts and large transactions, if that can be shown. */
 class RestartTest extends EachVersion {
-  private static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
-
   @BeforeEach
   void boundTheLog() {
     awaitIdleSlots();
     db.sql("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots");
     Shop.reset(db);
-    set("max_slot_wal_keep_size", "1GB");
+    Shop.set(db, "max_slot_wal_keep_size", "1GB");
   }
 
   @Test
@@ -42,20 +41,32 @@ class RestartTest extends EachVersion {
   }
 
   @Test
-  void aCleanRestartOfPostgresKeepsTheEpochForEveryRelay() {
+  void aCleanRestartOfPostgresMovesEveryRelayToOneNewEpoch() {
     try (OpenFeed feed = backend().openFeed();
         OpenSource source = backend().openSource()) {
       FeedReader reader = FeedReader.caughtUp(feed);
       db.shutDown();
       db.restart();
+      assertThat(reader.catchUp()).contains(EVERYTHING);
       db.sql("DELETE FROM p WHERE id = 2");
       assertThat(reader.catchUp()).containsExactly("2");
+      assertThat(db.sql(SLOTS)).isEqualTo("1");
       Position after = requireNonNull(reader.position());
       assertThat(Outcomes.of("1").after(after).from(source)).containsExactly("old");
       try (OpenFeed later = backend().openFeed()) {
         assertThat(requireNonNull(FeedReader.caughtUp(later).position()).epoch())
             .isEqualTo(after.epoch());
       }
+    }
+  }
+
+  @Test
+  void aRelayThatLosesItsConnectionsGoesOnFromWhereItWas() {
+    try (OpenFeed feed = backend().openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
+      db.sql("DELETE FROM p WHERE id = 2");
+      assertThat(reader.catchUp()).containsExactly("2");
     }
   }
 
@@ -77,6 +88,7 @@ class RestartTest extends EachVersion {
       db.shutDown();
       db.copy("data", "snapshot");
       db.restart();
+      reader.catchUp();
       db.sql("UPDATE p SET v = 'to be lost' WHERE id = 1");
       assertThat(reader.catchUp()).containsExactly("1");
       db.shutDown();
@@ -104,7 +116,7 @@ class RestartTest extends EachVersion {
   @Test
   void aSlotThatPassedTheLimitIsReplaced() {
     Position before = followAndStop();
-    set("max_slot_wal_keep_size", "1MB");
+    Shop.set(db, "max_slot_wal_keep_size", "1MB");
     eventually()
         .until(
             () -> {
@@ -119,7 +131,7 @@ class RestartTest extends EachVersion {
   void noSlotOutlivesItsRelayOnceTheLimitIsLifted() {
     try (OpenFeed feed = backend().openFeed()) {
       FeedReader reader = FeedReader.caughtUp(feed);
-      set("max_slot_wal_keep_size", "-1");
+      Shop.set(db, "max_slot_wal_keep_size", "-1");
       eventually().until(() -> reader.catchUp().contains(EVERYTHING));
     }
     eventually().until(() -> db.sql(SLOTS).equals("0"));
@@ -136,7 +148,7 @@ class RestartTest extends EachVersion {
 
   @Test
   void aBulkLoadIsReadAsItRunsAndNotSetAside() throws SQLException {
-    set("logical_decoding_work_mem", "64kB");
+    Shop.set(db, "logical_decoding_work_mem", "64kB");
     try (OpenFeed feed = backend().openFeed();
         Connection loader = db.connect()) {
       FeedReader reader = FeedReader.caughtUp(feed);
@@ -150,7 +162,7 @@ class RestartTest extends EachVersion {
       eventually()
           .until(() -> db.sql("SELECT stream_txns > 0 FROM pg_stat_replication_slots").equals("t"));
     } finally {
-      set("logical_decoding_work_mem", "64MB");
+      Shop.set(db, "logical_decoding_work_mem", "64MB");
     }
   }
 
@@ -176,11 +188,5 @@ class RestartTest extends EachVersion {
 
   private void awaitIdleSlots() {
     eventually().until(() -> db.sql(SLOTS + " WHERE active").equals("0"));
-  }
-
-  private void set(String setting, String value) {
-    db.sql("ALTER SYSTEM SET " + setting + " = '" + value + "'");
-    db.sql("SELECT pg_reload_conf()");
-    eventually().until(() -> db.sql("SHOW " + setting).equals(value));
   }
 }

@@ -1,11 +1,14 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
+
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.util.Map;
 
 /** The table that the feed's tests follow. */
 final class Shop {
   static final String QUERY = "SELECT id, v FROM p WHERE id = ANY(?)";
+  static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
   static final Session SESSION = new Session("UTC", null, null);
   static final Watch WATCH = new Watch(QUERY, Map.of("p", "id"), "tailblame", SESSION);
 
@@ -21,5 +24,17 @@ final class Shop {
         CREATE PUBLICATION tailblame FOR TABLE p
         """);
     return PostgresBackend.at(db.url()).user(ScratchPostgres.USER).query(QUERY).watch("p", "id");
+  }
+
+  /** Changes one of the server's settings, and waits until it has been read. */
+  static void set(ScratchPostgres db, String setting, String value) {
+    db.sql("ALTER SYSTEM SET " + setting + " = '" + value + "'");
+    db.sql("SELECT pg_reload_conf()");
+    eventually().until(() -> db.sql("SHOW " + setting).equals(value));
+  }
+
+  static void setStandbys(ScratchPostgres db, String names) {
+    set(db, "synchronous_standby_names", names);
+    db.sql("CHECKPOINT"); // The checkpointer is what tells commits to wait.
   }
 }

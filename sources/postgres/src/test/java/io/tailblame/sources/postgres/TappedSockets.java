@@ -4,9 +4,11 @@ import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,10 +26,38 @@ public final class TappedSockets extends SocketFactory {
     /** Is given the bytes that its socket has read so far. */
     volatile LongConsumer beforeRead = bytes -> {};
 
+    private volatile long stallAfterBytes = Long.MAX_VALUE;
+    private volatile long stallMillis;
+
     private final String name = UUID.randomUUID().toString();
 
     Tap() {
       TAPS.put(name, this);
+    }
+
+    /** Holds up, once, what follows this many bytes of any one socket, as a network would. */
+    void stallAfter(long bytes, long millis) {
+      stallMillis = millis;
+      stallAfterBytes = bytes;
+    }
+
+    boolean hasStalled() {
+      return stallMillis == 0;
+    }
+
+    private void stallIfDue(long bytesRead, int timeoutMillis) throws IOException {
+      if (bytesRead >= stallAfterBytes && stallMillis > 0) {
+        long millis = timeoutMillis == 0 ? stallMillis : Math.min(timeoutMillis, stallMillis);
+        try {
+          Thread.sleep(millis);
+        } catch (InterruptedException e) {
+          throw new InterruptedIOException();
+        }
+        stallMillis -= millis;
+        if (stallMillis > 0) {
+          throw new SocketTimeoutException();
+        }
+      }
     }
 
     String urlOptions() {
@@ -57,6 +87,7 @@ public final class TappedSockets extends SocketFactory {
           @Override
           public int read(byte[] bytes, int offset, int length) throws IOException {
             tap.beforeRead.accept(bytesRead);
+            tap.stallIfDue(bytesRead, getSoTimeout());
             int count = in.read(bytes, offset, length);
             bytesRead += count;
             return count;

@@ -1,0 +1,106 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.sql.Connection;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** One epoch is one history, even for a relay that slept through what was undone. */
+@Execution(ExecutionMode.CONCURRENT)
+class HistoryTest {
+  @AutoClose private final ScratchPostgres db = new ScratchPostgres();
+  @AutoClose private final SteppedRelay paused = new SteppedRelay(db.url());
+
+  @BeforeEach
+  void followWithALastingSlot() throws Exception {
+    Shop.reset(db);
+    Shop.set(db, "max_slot_wal_keep_size", "1GB");
+    paused.connect().close();
+  }
+
+  @Test
+  void aRestoreStartsAnEpochThatNoRelayHasBeenIn() throws Exception {
+    long first = paused.epoch();
+    db.shutDown();
+    db.copy("data", "backup");
+    db.restart();
+    try (SteppedRelay awake = new SteppedRelay(db.url())) {
+      db.sql("UPDATE p SET v = 'to be undone'");
+      long undone = awake.connect().epoch();
+      awake.close();
+      db.shutDown();
+      db.copy("backup", "data");
+      db.restart();
+
+      assertThat(paused.connect().epoch()).isNotIn(first, undone);
+      assertThat(awake.connect().epoch()).isEqualTo(paused.epoch());
+    }
+  }
+
+  @Test
+  void aFailoverToAStandbyThatBeganAsAColdCopyStartsANewEpoch() throws Exception {
+    long before = paused.epoch();
+    db.shutDown();
+    db.copy("data", "standby");
+    db.restart();
+    db.sql("UPDATE p SET v = 'never replicated'");
+    db.kill();
+    db.copy("standby", "data");
+    db.restartAsStandby();
+    db.sql("SELECT pg_promote()");
+
+    assertThat(paused.connect().epoch()).isNotEqualTo(before);
+  }
+
+  @Test
+  void aCopyThatTakesOverTheDatabasesNameHasItsOwnEpoch() throws Exception {
+    long original = paused.epoch();
+    administer("CREATE DATABASE backup TEMPLATE postgres");
+    administer("ALTER DATABASE postgres RENAME TO aside; ALTER DATABASE backup RENAME TO postgres");
+
+    assertThat(paused.connect().epoch()).isNotEqualTo(original);
+  }
+
+  @Test
+  void aPrimaryThatComesBackAsAStandbyLosesItsSlots() throws Exception {
+    db.restartAsStandby();
+    assertThat(db.sql(Shop.SLOTS)).isEqualTo("1");
+    try (ScratchPostgres promoted = new ScratchPostgres();
+        SteppedRelay relay =
+            new SteppedRelay(db.url().replace("//", "//127.0.0.1:" + promoted.port() + ","))) {
+      Shop.reset(promoted);
+      relay.connect();
+
+      eventually().until(() -> db.sql(Shop.SLOTS).equals("0"));
+    }
+  }
+
+  @Test
+  void aSlotOfThisRunIsDroppedOnceItHasBeenIdleForTenMinutesInAnyDatabase() {
+    long minuteNanos = 60_000_000_000L;
+    eventually().until(() -> db.sql(Shop.SLOTS + " WHERE active").equals("0"));
+    SlotSweeper.Host host = new SlotSweeper.Host(template());
+    host.sweep(0);
+    host.sweep(9 * minuteNanos);
+    assertThat(db.sql(Shop.SLOTS)).isEqualTo("1");
+    host.sweep(10 * minuteNanos);
+    assertThat(db.sql(Shop.SLOTS)).isEqualTo("0");
+  }
+
+  private Database template() {
+    return new Database(
+        db.url().replaceFirst("postgres$", "template1"), ScratchPostgres.USER, null);
+  }
+
+  private void administer(String statements) throws Exception {
+    try (Connection connection = template().connect()) {
+      Database.execute(connection, statements);
+    }
+  }
+}
