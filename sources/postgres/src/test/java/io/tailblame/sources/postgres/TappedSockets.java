@@ -12,6 +12,7 @@ import java.net.SocketTimeoutException;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 import javax.net.SocketFactory;
 
@@ -27,7 +28,7 @@ public final class TappedSockets extends SocketFactory {
     volatile LongConsumer beforeRead = bytes -> {};
 
     private volatile long stallAfterBytes = Long.MAX_VALUE;
-    private volatile long stallMillis;
+    private final AtomicLong stallMillis = new AtomicLong();
 
     private final String name = UUID.randomUUID().toString();
 
@@ -37,24 +38,24 @@ public final class TappedSockets extends SocketFactory {
 
     /** Holds up, once, what follows this many bytes of any one socket, as a network would. */
     void stallAfter(long bytes, long millis) {
-      stallMillis = millis;
+      stallMillis.set(millis);
       stallAfterBytes = bytes;
     }
 
     boolean hasStalled() {
-      return stallMillis == 0;
+      return stallMillis.get() == 0;
     }
 
     private void stallIfDue(long bytesRead, int timeoutMillis) throws IOException {
-      if (bytesRead >= stallAfterBytes && stallMillis > 0) {
-        long millis = timeoutMillis == 0 ? stallMillis : Math.min(timeoutMillis, stallMillis);
+      long left = stallMillis.get();
+      if (bytesRead >= stallAfterBytes && left > 0) {
+        long millis = timeoutMillis == 0 ? left : Math.min(timeoutMillis, left);
         try {
           Thread.sleep(millis);
         } catch (InterruptedException e) {
           throw new InterruptedIOException();
         }
-        stallMillis -= millis;
-        if (stallMillis > 0) {
+        if (stallMillis.addAndGet(-millis) > 0) {
           throw new SocketTimeoutException();
         }
       }
