@@ -9,8 +9,8 @@ import java.util.ServiceLoader;
  */
 public interface Transactions {
   /**
-   * Runs {@code task} on the calling thread once its transaction has ended, whatever the outcome.
-   * Does nothing if the thread is in none.
+   * Runs {@code task} once each transaction that the calling thread is in has ended, whatever the
+   * outcome. Does nothing if the thread is in none. The task may be run more often, on any thread.
    */
   void afterCurrent(Runnable task);
 

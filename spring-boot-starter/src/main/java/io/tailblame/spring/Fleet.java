@@ -105,10 +105,10 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
   }
 
   private void leave() {
+    member.close(); // It hands over only the entries that the relays still vouch for.
     if (relays != null) {
       relays.close();
     }
-    member.close();
     network.close();
   }
 }

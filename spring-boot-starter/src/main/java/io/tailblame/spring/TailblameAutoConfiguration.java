@@ -6,12 +6,20 @@ import static java.util.Optional.ofNullable;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.Tailblame;
+import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.server.EmbeddedServer;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Source;
 import io.tailblame.time.Tasks;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
@@ -22,6 +30,7 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.Ordered;
+import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.util.unit.DataSize;
 
 /** Provides the {@link Tailblame} bean, to which the app adds its backends. */
@@ -55,7 +64,37 @@ public class TailblameAutoConfiguration {
         () -> new Fleet(cache.engine(), requireNonNull(properties.name()), properties));
   }
 
-  /** Spring reads nested classes first, so these beans displace the two above. */
+  @Bean
+  static BeanPostProcessor tailblameTransactionHooks() {
+    return new BeanPostProcessor() {
+      @Override
+      public Object postProcessBeforeInitialization(Object bean, String name) {
+        if (bean instanceof AbstractPlatformTransactionManager manager) {
+          // The app may have given it a list that cannot be added to.
+          var listeners = new ArrayList<>(manager.getTransactionExecutionListeners());
+          listeners.add(OpenTransaction.LISTENER);
+          manager.setTransactionExecutionListeners(listeners);
+        }
+        return bean;
+      }
+    };
+  }
+
+  /** A server hands over only the entries that its feeds vouch for, so it must stop before them. */
+  @Bean
+  SmartInitializingSingleton tailblameStopOrder(ConfigurableListableBeanFactory beans) {
+    return () -> {
+      for (Class<?> type : List.of(ChangeFeed.class, FeedClient.class, Source.class)) {
+        for (String needed : beans.getBeanNamesForType(type, false, false)) {
+          Stream.of("tailblameFleet", "tailblameServer")
+              .filter(beans::containsBean)
+              .forEach(server -> beans.registerDependentBean(needed, server));
+        }
+      }
+    };
+  }
+
+  /** Spring reads nested classes first, so these beans displace the cache and the fleet above. */
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(EmbeddedServer.class)
   @ConditionalOnProperty(FLEET_FILE)

@@ -1,0 +1,121 @@
+package io.tailblame.spring;
+
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isSynchronizationActive;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
+
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+import org.springframework.transaction.TransactionExecution;
+import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.support.TransactionSynchronization;
+
+/**
+ * A transaction that a thread is in, and the tasks that wait for its end.
+ *
+ * <p>A write may belong to any of the thread's transactions, but Spring takes hooks only for the
+ * innermost. So each is hooked as it begins, through the {@link #LISTENER} on its manager. Those of
+ * a manager that is not a bean are hooked when a task comes, and {@link UnseenTransactions} looks
+ * after any around them.
+ */
+final class OpenTransaction implements TransactionSynchronization {
+  static final TransactionExecutionListener LISTENER =
+      new TransactionExecutionListener() {
+        @Override
+        public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
+          if (failure == null) {
+            hookCurrent(/* atItsStart= */ true);
+          }
+        }
+      };
+
+  private static final ThreadLocal<@Nullable OpenTransaction> INNERMOST = new ThreadLocal<>();
+
+  private final @Nullable OpenTransaction outer;
+  private final boolean hookedAtItsStart;
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+
+  /** Whether it is the one that Spring would give a new hook to. */
+  private boolean current = true;
+
+  /** JTA may end it on another thread. */
+  private volatile boolean ended;
+
+  private OpenTransaction(@Nullable OpenTransaction outer, boolean hookedAtItsStart) {
+    this.outer = outer;
+    this.hookedAtItsStart = hookedAtItsStart;
+  }
+
+  /** Runs the task at the end of every transaction that the calling thread is in. */
+  static void afterEach(Runnable task) {
+    hookCurrent(/* atItsStart= */ false);
+    for (OpenTransaction each = innermost(); each != null; each = each.outer) {
+      each.tasks.add(task);
+    }
+  }
+
+  private static void hookCurrent(boolean atItsStart) {
+    OpenTransaction known = innermost();
+    if (isSynchronizationActive() && (known == null || !known.current)) {
+      OpenTransaction hooked = new OpenTransaction(known, atItsStart);
+      registerSynchronization(hooked);
+      INNERMOST.set(hooked);
+    }
+  }
+
+  /** Forgets those that have ended, and returns the next. */
+  private static @Nullable OpenTransaction innermost() {
+    OpenTransaction open = INNERMOST.get();
+    while (open != null && open.ended) {
+      open = open.outer;
+    }
+    INNERMOST.set(open);
+    return open;
+  }
+
+  /** Runs before the app's own hooks, which may be slow or may read the cache. */
+  @Override
+  public int getOrder() {
+    return HIGHEST_PRECEDENCE;
+  }
+
+  @Override
+  public void suspend() {
+    current = false;
+  }
+
+  @Override
+  public void resume() {
+    current = true;
+  }
+
+  @Override
+  public void beforeCompletion() {
+    current = false;
+  }
+
+  @Override
+  public void afterCommit() {
+    tasks.forEach(Runnable::run);
+  }
+
+  /**
+   * Runs the tasks whatever the outcome, and even if they have run. A commit that threw may have
+   * taken effect, and in a JTA transaction that Spring only joined, the real one comes only now.
+   */
+  @Override
+  public void afterCompletion(int status) {
+    ended = true;
+    var unused = innermost();
+    tasks.forEach(Runnable::run);
+    if (!hookedAtItsStart) {
+      UnseenTransactions.repeatIfInMoreThan(depth(), List.copyOf(tasks));
+    }
+    tasks.clear();
+  }
+
+  private int depth() {
+    return outer == null ? 1 : 1 + outer.depth();
+  }
+}

@@ -1,0 +1,155 @@
+package io.tailblame.spring;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.springframework.transaction.TransactionDefinition.PROPAGATION_NOT_SUPPORTED;
+import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRES_NEW;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Transactions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.support.AbstractPlatformTransactionManager;
+import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionTemplate;
+
+/** A change must be announced after the commit of whichever transaction holds its write. */
+@Timeout(60)
+class NestedTransactionsTest {
+  private final Database catalog = new Database();
+  private final Database orders = new Database();
+  private final CountDownLatch announcedAfterCommit = new CountDownLatch(1);
+  private final ApplicationContextRunner app =
+      new ApplicationContextRunner()
+          .withConfiguration(AutoConfigurations.of(TailblameAutoConfiguration.class))
+          .withBean("catalog", Database.class, () -> catalog)
+          .withBean("orders", Database.class, () -> orders);
+
+  private void announce() {
+    Transactions.afterAny(
+        () -> {
+          if (catalog.outermostCommitted) {
+            announcedAfterCommit.countDown();
+          }
+        });
+  }
+
+  private void announceIn(Database manager, int propagation) {
+    TransactionTemplate inner = new TransactionTemplate(manager);
+    inner.setPropagationBehavior(propagation);
+    inner.executeWithoutResult(status -> announce());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {PROPAGATION_REQUIRES_NEW, PROPAGATION_NOT_SUPPORTED})
+  void anInnerScopePassesItToTheOuterTransaction(int propagation) {
+    app.run(
+        context -> {
+          TransactionStatus outer = catalog.getTransaction(null);
+          announceIn(catalog, propagation);
+          catalog.commit(outer);
+
+          assertThat(announcedAfterCommit.getCount()).isZero();
+        });
+  }
+
+  @Test
+  void soDoesAnotherManagersTransaction() {
+    app.run(
+        context -> {
+          TransactionStatus outer = catalog.getTransaction(null);
+          announceIn(orders, PROPAGATION_REQUIRES_NEW);
+          catalog.commit(outer);
+
+          assertThat(announcedAfterCommit.getCount()).isZero();
+        });
+  }
+
+  @Test
+  void anOuterTransactionWhoseManagerIsNoBeanIsWatchedForItsEnd() throws InterruptedException {
+    new TransactionTemplate(catalog)
+        .executeWithoutResult(outer -> announceIn(catalog, PROPAGATION_REQUIRES_NEW));
+
+    assertThat(announcedAfterCommit.await(20, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aTransactionThatSpringOnlyJoinedIsFollowedToItsRealCommit() {
+    catalog.open = 1; // As when an app server has begun one through JTA.
+    new TransactionTemplate(catalog).executeWithoutResult(status -> announce());
+    catalog.outermostCommitted = true;
+    catalog.atRealEnd.forEach(
+        hook -> hook.afterCompletion(TransactionSynchronization.STATUS_COMMITTED));
+
+    assertThat(announcedAfterCommit.getCount()).isZero();
+  }
+
+  @Test
+  void aBulkAppendIsRepeatedAtTheCommit() {
+    ChangeLog changes = ChangeLog.origin();
+    List<Key> keys = List.of(Key.of("a"), Key.of("b"));
+    TransactionStatus transaction = catalog.getTransaction(null);
+    changes.append(changes.head().offset() + 1, keys);
+    var beforeCommit = changes.head();
+    catalog.commit(transaction);
+
+    assertThat(changes.read(beforeCommit).keys()).isEqualTo(keys);
+  }
+
+  /** Suspends and joins as the managers for JDBC, JPA and JTA do. */
+  private static final class Database extends AbstractPlatformTransactionManager {
+    final transient List<TransactionSynchronization> atRealEnd = new ArrayList<>();
+    volatile boolean outermostCommitted;
+    int open;
+
+    @Override
+    protected Object doGetTransaction() {
+      return this;
+    }
+
+    @Override
+    protected boolean isExistingTransaction(Object transaction) {
+      return open > 0;
+    }
+
+    @Override
+    protected void doBegin(Object transaction, TransactionDefinition definition) {
+      open++;
+    }
+
+    @Override
+    protected Object doSuspend(Object transaction) {
+      return this;
+    }
+
+    @Override
+    protected void doResume(Object transaction, Object suspended) {}
+
+    @Override
+    protected void doCommit(DefaultTransactionStatus status) {
+      outermostCommitted = --open == 0;
+    }
+
+    @Override
+    protected void doRollback(DefaultTransactionStatus status) {
+      open--;
+    }
+
+    @Override
+    protected void registerAfterCompletionWithExistingTransaction(
+        Object transaction, List<TransactionSynchronization> hooks) {
+      atRealEnd.addAll(hooks);
+    }
+  }
+}

@@ -1,0 +1,40 @@
+package io.tailblame.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Page;
+import io.tailblame.Tailblame;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+import org.springframework.mock.web.MockHttpServletRequest;
+import org.springframework.mock.web.MockHttpServletResponse;
+
+class PageFilterTest {
+  @Test
+  void aRequestThatGoesAsynchronousByItselfKeepsItsPageUntilItCompletes() throws Exception {
+    try (Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      BackendCache<String> echo =
+          cache.backend("echo", Codec.utf8()).deadline(Duration.ofMillis(1500)).build(key -> key);
+      MockHttpServletRequest request = new MockHttpServletRequest();
+      request.setAsyncSupported(true);
+      AtomicReference<Page> page = new AtomicReference<>();
+
+      new PageFilter(cache)
+          .doFilter(
+              request,
+              new MockHttpServletResponse(),
+              (handled, response) -> {
+                page.set(cache.currentPage().orElseThrow());
+                handled.startAsync();
+              });
+      assertThat(page.get().get(echo, "a").join()).contains("a");
+
+      request.getAsyncContext().complete();
+      assertThatThrownBy(() -> page.get().get(echo, "a")).hasMessageContaining("closed");
+    }
+  }
+}

@@ -1,0 +1,116 @@
+package io.tailblame.spring;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
+import io.tailblame.cluster.FleetMember;
+import io.tailblame.cluster.FleetSettings;
+import io.tailblame.cluster.feed.FeedServer;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.peer.CellSettings;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.springframework.beans.factory.config.DestructionAwareBeanPostProcessor;
+import org.springframework.boot.autoconfigure.AutoConfigurations;
+import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+
+/** A server hands over only what its feeds vouch for, so they must outlast it. */
+@Timeout(60)
+class StopOrderTest {
+  private final ApplicationContextRunner app =
+      new ApplicationContextRunner()
+          .withConfiguration(AutoConfigurations.of(TailblameAutoConfiguration.class))
+          .withPropertyValues("tailblame.name=a", "tailblame.shared-memory=off");
+
+  @Test
+  void theAppsOwnFeedIsDestroyedAfterTheServerHasLeft() {
+    List<String> destroyed = new ArrayList<>();
+    DestructionAwareBeanPostProcessor recorder = (bean, name) -> destroyed.add(name);
+    app.withBean(DestructionAwareBeanPostProcessor.class, () -> recorder)
+        .withBean(
+            "feed",
+            ChangeFeed.class,
+            ChangeLog::origin,
+            made -> made.setDependsOn("tailblameFleet"))
+        .run(context -> assertThat(context).hasNotFailed());
+
+    assertThat(destroyed).containsSubsequence("tailblameFleet", "feed");
+  }
+
+  @Test
+  void theRelaysAreReadUntilTheHandoverEnds() {
+    ChangeLog log = ChangeLog.origin();
+    Semaphore polls = new Semaphore(0);
+    try (Network relays = new Network(Security.NONE, 1);
+        Network peers = new Network(Security.NONE, 1);
+        Tailblame peer = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      FeedServer relay = new FeedServer(relays, Address.loopback(0));
+      relay.offer(
+          "rows",
+          since -> {
+            polls.release();
+            return log.changesSince(since);
+          });
+      addRows(peer, log);
+      FleetMember member =
+          FleetMember.join(
+              peer.engine(),
+              peers,
+              FleetSettings.of("b", List.of()).withCell(CellSettings.of("", Address.loopback(0))));
+      member.ready().toCompletableFuture().join();
+      CompletableFuture<Boolean> polledWhileLeaving = new CompletableFuture<>();
+
+      app.withPropertyValues(
+              "tailblame.relays=" + relay.address(),
+              "tailblame.cell.listen=127.0.0.1:0",
+              "tailblame.cell.seeds=" + member.cell().advertised())
+          .withUserConfiguration(Rows.class)
+          .run(
+              context -> {
+                context.getBean(Rows.class).cached.getAll(List.of("1", "2", "3", "4", "5", "6"));
+                polls.drainPermits();
+                // The peer takes nothing over until the relay has been asked twice more.
+                peers.loops().execute(() -> polledWhileLeaving.complete(twice(polls)));
+              });
+
+      assertThat(polledWhileLeaving.join()).isTrue();
+    }
+  }
+
+  private static boolean twice(Semaphore polls) {
+    try {
+      return polls.tryAcquire(2, 10, SECONDS);
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static BackendCache<String> addRows(Tailblame cache, ChangeFeed feed) {
+    return cache
+        .backend("rows", Codec.utf8())
+        .version("1")
+        .deadline(Duration.ofSeconds(1))
+        .feed(feed)
+        .build(key -> key);
+  }
+
+  static class Rows {
+    final BackendCache<String> cached;
+
+    Rows(Tailblame cache, Fleet fleet) {
+      cached = addRows(cache, fleet.relayedFeed("rows"));
+    }
+  }
+}
