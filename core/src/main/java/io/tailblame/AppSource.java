@@ -6,6 +6,8 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Concurrency;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import java.util.List;
@@ -34,6 +36,11 @@ record AppSource(Source inner, AppCalls calls) implements Source {
           cancel.run();
           var unused = sourcesCancel.thenAccept(calls::run);
         });
+  }
+
+  @Override
+  public Concurrency concurrency() {
+    return inner.concurrency();
   }
 
   @Override
@@ -89,8 +96,8 @@ record AppSource(Source inner, AppCalls calls) implements Source {
     }
 
     @Override
-    public void fail(int index, String reason, Throwable cause) {
-      batch.fail(index, reason, cause);
+    public void fail(int index, Fault fault, String reason, @Nullable Throwable cause) {
+      batch.fail(index, fault, reason, cause);
     }
 
     @Override

@@ -4,12 +4,15 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Concurrency;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import java.time.Duration;
-import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a backend. Set what differs from the defaults, then call one of the {@code build}
@@ -18,7 +21,11 @@ import java.util.function.Function;
  * @param <V> the type of its values
  */
 public final class BackendBuilder<V> {
-  private static final int MAX_LOADER_THREADS = 64;
+  private static final int MAX_BLOCKING_LOADS = 64;
+
+  /** Leaves room beside those for loads that were cancelled, and have yet to return. */
+  private static final int MAX_LOADER_THREADS = 256;
+
   private static final int MAX_FEED_THREADS = 4;
 
   private final Tailblame cache;
@@ -87,32 +94,38 @@ public final class BackendBuilder<V> {
     return add(calls -> source instanceof NonBlocking ? source : new AppSource(source, calls));
   }
 
-  /** Adds the backend, read one key to a call, on up to 64 threads at once. */
+  /** Adds the backend, read one key to a call, with up to 64 calls at once. */
   public BackendCache<V> build(Loader<V> loader) {
     return addLoader(
         keys -> {
-          String key = keys.iterator().next();
-          return completedFuture(Collections.singletonMap(key, loader.load(key)));
+          Map<String, @Nullable V> values = new HashMap<>(2);
+          for (String key : keys) {
+            values.put(key, loader.load(key));
+          }
+          return completedFuture(values);
         },
-        /* keyByKey= */ true);
+        Concurrency.ofKeys(MAX_BLOCKING_LOADS));
   }
 
-  /** Adds the backend, read one batch of misses to a call, on up to 64 threads at once. */
+  /** Adds the backend, read one batch of misses to a call, with up to 64 calls at once. */
   public BackendCache<V> buildBulk(BulkLoader<V> loader) {
-    return addLoader(keys -> completedFuture(loader.loadAll(keys)), /* keyByKey= */ false);
+    return addLoader(
+        keys -> completedFuture(loader.loadAll(keys)), Concurrency.ofBatches(MAX_BLOCKING_LOADS));
   }
 
   /** Adds the backend, read one batch of misses to a call, which holds no thread while it waits. */
   public BackendCache<V> buildAsync(AsyncBulkLoader<V> loader) {
-    return addLoader(loader::loadAll, /* keyByKey= */ false);
+    return addLoader(loader::loadAll, Concurrency.UNLIMITED);
   }
 
-  private BackendCache<V> addLoader(LoaderSource.Load<V> load, boolean keyByKey) {
-    return add(calls -> new LoaderSource<>(calls, load, codec, keyByKey));
+  private BackendCache<V> addLoader(LoaderSource.Load<V> load, Concurrency concurrency) {
+    return add(calls -> new LoaderSource<>(calls, load, codec, concurrency));
   }
 
   private BackendCache<V> add(Function<AppCalls, Source> sourceOn) {
-    AppCalls fetches = cache.newCalls(MAX_LOADER_THREADS);
+    // Any code may block, so each fetch must be able to have a thread. Otherwise they would queue
+    // here, oldest first, and all be late.
+    AppCalls fetches = cache.newCalls(Math.max(MAX_LOADER_THREADS, settings.maxFetches()));
     AppCalls polls = cache.newCalls(MAX_FEED_THREADS);
     Source source = sourceOn.apply(fetches);
     ChangeFeed feed = settings.feed();

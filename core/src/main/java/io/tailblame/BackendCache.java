@@ -28,7 +28,7 @@ import java.util.function.Function;
 public final class BackendCache<V> {
   final Tailblame cache;
   final Codec<V> codec;
-  final Lane callbacks;
+  final Callbacks callbacks;
   private final Backend first;
 
   /** Whether it stands for whichever backend has its name, or for the first alone. */
@@ -39,7 +39,7 @@ public final class BackendCache<V> {
     this.first = backend;
     this.byName = byName;
     this.codec = codec;
-    this.callbacks = cache.callbackLane();
+    this.callbacks = cache.newCallbacks();
   }
 
   public String name() {

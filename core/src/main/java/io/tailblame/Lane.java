@@ -1,6 +1,5 @@
 package io.tailblame;
 
-import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -51,12 +50,8 @@ final class Lane implements Executor {
   }
 
   private void drain() {
-    Thread thread = Thread.currentThread();
     for (Runnable task = next(); task != null; task = next()) {
-      // Undo what the last task may have left.
-      Thread.interrupted();
-      thread.setContextClassLoader(classLoader);
-      Tasks.runLogged(task);
+      AppThreads.runAfresh(task, classLoader);
     }
   }
 

@@ -3,14 +3,21 @@ package io.tailblame;
 import io.tailblame.LoaderThread.NestedLookupException;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Concurrency;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
-import java.util.ArrayList;
+import java.net.ConnectException;
+import java.net.NoRouteToHostException;
+import java.net.SocketTimeoutException;
+import java.net.UnknownHostException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLHandshakeException;
 
 /** Fetches through an app's own loader and codec. */
 final class LoaderSource<V> implements Source {
@@ -20,36 +27,40 @@ final class LoaderSource<V> implements Source {
     CompletableFuture<? extends Map<String, ? extends V>> start(Set<String> keys) throws Exception;
   }
 
+  /** A chain of causes may be a loop. */
+  private static final int MAX_CAUSES = 16;
+
   private final AppCalls calls;
   private final Load<V> load;
   private final Codec<V> codec;
-  private final boolean keyByKey;
+  private final Concurrency concurrency;
 
-  LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, boolean keyByKey) {
+  LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, Concurrency concurrency) {
     this.calls = calls;
     this.load = load;
     this.codec = codec;
-    this.keyByKey = keyByKey;
+    this.concurrency = concurrency;
+  }
+
+  @Override
+  public Concurrency concurrency() {
+    return concurrency;
   }
 
   @Override
   public void fetch(Batch batch) {
-    List<Runnable> cancels = new ArrayList<>(1);
     Map<String, Integer> indexes = new LinkedHashMap<>();
     for (int index = 0; index < batch.keys().size(); index++) {
       String key = TextKeys.toText(batch.keys().get(index));
       if (key == null) {
         batch.fail(index, "the key is not UTF-8");
-      } else if (keyByKey) {
-        cancels.add(start(batch, Map.of(key, index)));
       } else {
         indexes.put(key, index);
       }
     }
     if (!indexes.isEmpty()) {
-      cancels.add(start(batch, indexes));
+      batch.onExpiry(start(batch, indexes));
     }
-    batch.onExpiry(() -> cancels.forEach(Runnable::run));
   }
 
   private Runnable start(Batch batch, Map<String, Integer> indexes) {
@@ -76,6 +87,25 @@ final class LoaderSource<V> implements Source {
   /** The app's own messages may hold values, so only ours goes in the reason. */
   static void fail(Batch batch, int index, String reason, Throwable cause) {
     boolean ours = cause instanceof NestedLookupException;
-    batch.fail(index, ours ? String.valueOf(cause.getMessage()) : reason, cause);
+    batch.fail(index, faultOf(cause), ours ? String.valueOf(cause.getMessage()) : reason, cause);
+  }
+
+  /** Clients wrap the JDK's exceptions in their own, so it looks through the causes. */
+  static Fault faultOf(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int depth = 0; cause != null && depth < MAX_CAUSES; depth++, cause = cause.getCause()) {
+      if (cause instanceof ConnectException
+          || cause instanceof NoRouteToHostException
+          || cause instanceof UnknownHostException
+          || cause instanceof SSLHandshakeException) {
+        return Fault.UNREACHED;
+      }
+      if (cause instanceof TimeoutException
+          || cause instanceof SocketTimeoutException
+          || cause instanceof RejectedExecutionException) {
+        return Fault.OVERLOAD;
+      }
+    }
+    return Fault.KEY;
   }
 }

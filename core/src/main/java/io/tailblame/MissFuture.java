@@ -35,7 +35,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
 
   private final Page page;
   private final PageWaiters waiters;
-  private final Lane callbacks;
+  private final Callbacks callbacks;
   private final Supplier<T> decode;
 
   /** How many of its misses have yet to end, which falls to READY, and then becomes CLAIMED. */
@@ -47,7 +47,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   MissFuture(
       Page page,
       PageWaiters waiters,
-      Lane callbacks,
+      Callbacks callbacks,
       long handOverNanos,
       int misses,
       Supplier<T> decode) {
@@ -98,12 +98,15 @@ final class MissFuture<T> extends CompletableFuture<T> {
   /** The app's executor is its own code too: it may block, or run a task on the calling thread. */
   private void finishOnExecutor() {
     Executor executor = waiters.appExecutor();
-    if (executor == null) {
-      finish();
-      return;
-    }
     try {
-      executor.execute(this::finish);
+      if (unclaimed() && getNumberOfDependents() > 0) {
+        callbacks.requireRoom();
+      }
+      if (executor == null) {
+        finish();
+      } else {
+        executor.execute(this::finish);
+      }
     } catch (Throwable refused) {
       completeExceptionally(refused);
     }

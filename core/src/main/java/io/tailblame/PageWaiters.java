@@ -26,15 +26,17 @@ final class PageWaiters {
   private int blockedCallers;
   private int unendedLookups;
   private long handOverNanos;
-  private @Nullable Lane callbacks;
-  private @Nullable MissFuture<Page> whole;
+  private @Nullable Callbacks callbacks;
+
+  /** One for each call of {@link #whole}, since a caller may complete its own, as by a timeout. */
+  private List<MissFuture<Page>> wholes = List.of();
 
   PageWaiters(Page page, Tailblame cache) {
     this.page = page;
     this.cache = cache;
   }
 
-  synchronized void lookupMissed(Lane itsCallbacks, long itsHandOverNanos) {
+  synchronized void lookupMissed(Callbacks itsCallbacks, long itsHandOverNanos) {
     unendedLookups++;
     callbacks = itsCallbacks;
     handOverNanos = itsHandOverNanos;
@@ -43,15 +45,17 @@ final class PageWaiters {
   /** Takes a future whose misses have all ended. */
   void lookupEnded(MissFuture<?> future) {
     future.release();
-    MissFuture<Page> all = null;
+    List<MissFuture<Page>> ready = List.of();
     synchronized (this) {
       if (--unendedLookups == 0) {
-        all = whole;
-        whole = null;
+        ready = wholes;
+        wholes = List.of();
       }
     }
-    if (all != null && all.countDown()) {
-      all.release();
+    for (MissFuture<Page> whole : ready) {
+      if (whole.countDown()) {
+        whole.release();
+      }
     }
   }
 
@@ -60,9 +64,11 @@ final class PageWaiters {
     if (unendedLookups == 0 || callbacks == null) {
       return CompletableFuture.completedFuture(page);
     }
-    if (whole == null) {
-      whole = new MissFuture<>(page, this, callbacks, handOverNanos, 1, this::finishLeft);
+    var whole = new MissFuture<>(page, this, callbacks, handOverNanos, 1, this::finishLeft);
+    if (wholes.isEmpty()) {
+      wholes = new ArrayList<>(1);
     }
+    wholes.add(whole);
     return whole;
   }
 
@@ -88,7 +94,7 @@ final class PageWaiters {
   /** Keeps a ready future for a caller and returns true, unless there is no caller or no time. */
   boolean leaveForCaller(MissFuture<?> future) {
     synchronized (this) {
-      if ((blockedCallers == 0 && whole == null) || isDue(future)) {
+      if ((blockedCallers == 0 && wholes.isEmpty()) || isDue(future)) {
         return false;
       }
       if (left.isEmpty()) {

@@ -39,9 +39,6 @@ import org.jspecify.annotations.Nullable;
  * each other.
  */
 public final class Tailblame implements AutoCloseable {
-  /** So many callbacks of one backend may block before its other callbacks wait. */
-  private static final int MAX_CALLBACK_THREADS = 256;
-
   private static final long CLOSE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   @SuppressWarnings("ThreadLocalUsage") // A page belongs to one cache.
@@ -153,8 +150,8 @@ public final class Tailblame implements AutoCloseable {
     return new AppCalls(new Lane(loaderThreads::start, loaderThreads.classLoader, maxThreads));
   }
 
-  Lane callbackLane() {
-    return new Lane(callbacks, callbackThreads.classLoader, MAX_CALLBACK_THREADS);
+  Callbacks newCallbacks() {
+    return new Callbacks(callbacks, callbackThreads.classLoader);
   }
 
   /** Describes a cache. Only the capacity must be given. */
@@ -175,8 +172,9 @@ public final class Tailblame implements AutoCloseable {
     }
 
     /**
-     * Sets where the callbacks of misses run. By default they run on threads of the cache's own, on
-     * which up to 256 for each backend may block before another waits.
+     * Sets where the callbacks of misses run. By default they run on threads of the cache's own,
+     * where they may block. While 1,024 of one backend's do, its futures that have callbacks fail
+     * with a {@link java.util.concurrent.RejectedExecutionException}.
      */
     public Builder executor(Executor executor) {
       this.executor = executor;

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -120,12 +121,60 @@ class AppCodeCasesTest {
   }
 
   @Test
-  void aBackendWhoseCallbackThreadsAreAllTakenStillServesCallersThatWait() throws Exception {
+  void aBackendWithManyBlockedCallbacksStillServesCallersThatWait() throws Exception {
     BackendCache<String> slow = healthy("slow");
     blockCallbacks(slow, 256);
 
     assertThat(slow.get("waited for")).contains("waited for");
     assertServed(healthy());
+  }
+
+  @Test
+  void noCallbackWaitsForOthersThatAreBlocked() throws Exception {
+    BackendCache<String> slow = healthy("slow");
+    blockCallbacks(slow, 300);
+
+    assertThat(afterMiss(slow)).succeedsWithin(Duration.ofSeconds(20)).isEqualTo(true);
+  }
+
+  @Test
+  void pastTheLimitOfBlockedCallbacksAFutureFailsAndACallerThatWaitsIsServed() throws Exception {
+    BackendCache<String> slow = healthy("slow");
+    blockCallbacks(slow, Callbacks.MAX_BLOCKED);
+
+    assertThat(afterMiss(slow))
+        .failsWithin(Duration.ofSeconds(20))
+        .withThrowableThat()
+        .withMessageContaining("callbacks are blocked");
+    assertThat(slow.get("waited for")).contains("waited for");
+    assertServed(healthy());
+  }
+
+  /** Returns a stage that was added before its lookup ended. */
+  private CompletableFuture<Boolean> afterMiss(BackendCache<String> from) {
+    for (int i = 0; ; i++) {
+      Thread caller = Thread.currentThread();
+      CompletableFuture<Boolean> elsewhere =
+          from.getAsync("staged " + i).thenApply(value -> !Thread.currentThread().equals(caller));
+      if (!elsewhere.isDone() || elsewhere.isCompletedExceptionally() || elsewhere.join()) {
+        return elsewhere;
+      }
+    }
+  }
+
+  @Test
+  void aTimeLimitOnOneWaitForThePageEndsNoOther() {
+    CompletableFuture<Map<String, String>> answer = new CompletableFuture<>();
+    BackendCache<String> slow = backend("slow").buildAsync(keys -> answer);
+    try (Page page = cache.openPage()) {
+      var lookup = page.get(slow, "a");
+      page.ready().completeExceptionally(new TimeoutException());
+      CompletableFuture<Page> second = page.ready();
+      assertThat(!second.isDone() || lookup.isDone()).isTrue();
+
+      answer.complete(Map.of("a", "a"));
+      assertThat(second.join()).isSameAs(page);
+    }
   }
 
   @Test
