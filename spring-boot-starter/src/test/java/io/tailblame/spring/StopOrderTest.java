@@ -29,6 +29,8 @@ import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 /** A server hands over only what its feeds vouch for, so they must outlast it. */
 @Timeout(60)
 class StopOrderTest {
+  private static final Security FLEET = Security.NONE.withFleetName("test");
+
   private final ApplicationContextRunner app =
       new ApplicationContextRunner()
           .withConfiguration(AutoConfigurations.of(TailblameAutoConfiguration.class))
@@ -53,8 +55,8 @@ class StopOrderTest {
   void theRelaysAreReadUntilTheHandoverEnds() {
     ChangeLog log = ChangeLog.origin();
     Semaphore polls = new Semaphore(0);
-    try (Network relays = new Network(Security.NONE, 1);
-        Network peers = new Network(Security.NONE, 1);
+    try (Network relays = new Network(FLEET, 1);
+        Network peers = new Network(FLEET, 1);
         Tailblame peer = Tailblame.builder().capacityBytes(16 << 20).build()) {
       FeedServer relay = new FeedServer(relays, Address.loopback(0));
       relay.offer(
@@ -73,6 +75,7 @@ class StopOrderTest {
       CompletableFuture<Boolean> polledWhileLeaving = new CompletableFuture<>();
 
       app.withPropertyValues(
+              "tailblame.fleet-name=test",
               "tailblame.relays=" + relay.address(),
               "tailblame.cell.listen=127.0.0.1:0",
               "tailblame.cell.seeds=" + member.cell().advertised())
