@@ -38,13 +38,15 @@ final class Catalog {
       SELECT proname, provolatile = 'i', lanname IN ('c', 'internal') AND (prokind = 'a' OR EXISTS (
           SELECT FROM pg_depend WHERE classid = p.tableoid AND objid = p.oid AND deptype IN ('e', 'i'))),
         prosqlbody, proargdefaults,
-        ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[]
+        ARRAY[aggtransfn, aggfinalfn, aggcombinefn, aggmtransfn, aggminvtransfn, aggmfinalfn]::oid[],
+        (SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+          WHERE classid = p.tableoid AND objid = p.oid AND deptype = 'e' AND p.oid >= 16384)
       FROM pg_proc p JOIN pg_language l ON l.oid = prolang
       LEFT JOIN pg_aggregate ON aggfnoid = p.oid AND p.oid >= 16384
       WHERE p.oid = ?::oid
       """;
 
-  /** JSON is built, and a value is made text, with the casts that a user's type may have. */
+  /** JSON is built, and a value is made text, with a user's type's casts and output function. */
   private static final String TYPE =
       """
       SELECT typname, typrelid, ARRAY[typbasetype, typelem]
@@ -52,6 +54,15 @@ final class Catalog {
           || ARRAY(SELECT rngsubtype FROM pg_range WHERE t.oid IN (rngtypid, rngmultitypid)),
         ARRAY(SELECT castfunc FROM pg_cast WHERE castsource = t.oid AND oid >= 16384
           AND casttarget IN ('text'::regtype, 'json'::regtype, 'jsonb'::regtype))
+          || ARRAY(SELECT typoutput::oid WHERE typoutput::oid >= 16384)
+      FROM pg_type t WHERE oid = ?::oid
+      """;
+
+  /** What runs when a value is cast to a type: a domain's checks, and the reading of text. */
+  private static final String CAST_TO =
+      """
+      SELECT (SELECT string_agg(conbin::text, ' ') FROM pg_constraint WHERE contypid = t.oid),
+        ARRAY(SELECT typinput::oid WHERE typinput::oid >= 16384)
       FROM pg_type t WHERE oid = ?::oid
       """;
 
@@ -60,6 +71,7 @@ final class Catalog {
    *
    * @param compiled whether it is in C, and came with an extension or a type. An aggregate counts,
    *     since its steps are checked.
+   * @param extension the one that it came with, or an empty string
    * @param body its tree, if it is written with {@code RETURN} or {@code BEGIN ATOMIC}
    * @param defaults the trees of its arguments' defaults
    */
@@ -68,6 +80,7 @@ final class Catalog {
       boolean builtIn,
       boolean immutable,
       boolean compiled,
+      String extension,
       List<Node> body,
       List<Node> defaults) {}
 
@@ -79,6 +92,7 @@ final class Catalog {
   private final Map<Long, Function> functions = new HashMap<>();
   private final Map<Long, Long> operatorFunctions = new HashMap<>();
   private final Map<Long, Type> types = new HashMap<>();
+  private final Map<Long, List<Node>> checksByCastTarget = new HashMap<>();
   private final Map<Long, Boolean> deterministicCollations = new HashMap<>();
 
   private Catalog(Connection connection) {
@@ -96,6 +110,11 @@ final class Catalog {
       relations.addAll(node.oids("relid"));
       loadFunctions(oids(node, FUNCTION_FIELDS));
       loadTypes(oids(node, TYPE_FIELDS));
+      if (node.is("COERCETODOMAIN") || node.is("COERCEVIAIO")) {
+        loadCastsTo(node.oids("resulttype"));
+      } else if (node.is("CONST")) { // A literal array or row is checked as it is parsed.
+        loadCastsTo(node.oids("consttype"));
+      }
       for (long oid : oids(node, OPERATOR_FIELDS)) {
         if (!operatorFunctions.containsKey(oid)) {
           String code = row("SELECT oprcode::oid FROM pg_operator WHERE oid = ?::oid", oid).get(0);
@@ -123,6 +142,7 @@ final class Catalog {
                 builtIn,
                 row.get(1).equals("t"),
                 row.get(2).equals("t"),
+                row.get(6),
                 builtIn ? List.of() : Node.parse(row.get(3)),
                 Node.parse(row.get(4)));
         functions.put(oid, function);
@@ -141,6 +161,19 @@ final class Catalog {
         relations.addAll(numbers(row.get(1)));
         loadTypes(numbers(row.get(2)));
         loadFunctions(numbers(row.get(3)));
+      }
+    }
+  }
+
+  private void loadCastsTo(List<Long> oids) throws SQLException, Refusal {
+    for (long oid : oids) {
+      if (oid >= FIRST_USER_OID && !checksByCastTarget.containsKey(oid)) {
+        List<String> row = row(CAST_TO, oid);
+        List<Node> checks = Node.parse(row.get(0));
+        checksByCastTarget.put(oid, checks);
+        load(checks);
+        loadFunctions(numbers(row.get(1)));
+        loadCastsTo(type(oid).parts());
       }
     }
   }
@@ -166,6 +199,11 @@ final class Catalog {
 
   Map<Long, Type> types() {
     return types;
+  }
+
+  /** Returns the CHECK expressions of the domains that values are cast to. */
+  List<Node> domainChecks() {
+    return checksByCastTarget.values().stream().flatMap(List::stream).toList();
   }
 
   Set<Long> operators() {

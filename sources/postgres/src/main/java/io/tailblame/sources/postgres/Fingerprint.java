@@ -71,6 +71,8 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
         UNION ALL SELECT 'type ' || typname::text, (oid, xmin)::text FROM pg_type
           WHERE typname = ANY(ARRAY(SELECT typname FROM type)) AND typnamespace IN (TABLE schema)
         UNION ALL SELECT 'an enum', (oid, xmin)::text FROM p, pg_enum WHERE enumtypid = ANY(types)
+        UNION ALL SELECT 'a domain', (oid, xmin)::text FROM p, pg_constraint
+          WHERE contypid = ANY(types)
         UNION ALL SELECT 'a cast', (oid, xmin)::text FROM p, pg_cast
           WHERE oid >= 16384 AND castsource = ANY(types)
         UNION ALL SELECT 'a collation', (oid, xmin)::text FROM pg_collation
@@ -81,8 +83,8 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
           WHERE member = ANY(ARRAY(TABLE role))
         UNION ALL SELECT 'a role', datdba::text FROM pg_database WHERE datname = current_database()
         UNION ALL SELECT 'a setting', (%s, %s, current_setting('max_slot_wal_keep_size') = '-1')::text
-        UNION ALL SELECT 'a subscription', srrelid::text FROM p, pg_subscription_rel
-          WHERE srrelid = ANY(rels)
+        UNION ALL SELECT 'a subscription', srrelid::text FROM pg_subscription_rel
+          WHERE srrelid = ANY(ARRAY(TABLE rel))
         UNION ALL SELECT 'the publication', (oid, xmin)::text FROM publication
         UNION ALL SELECT 'the publication', (oid, xmin)::text FROM pg_publication_rel
           WHERE prrelid = ANY(ARRAY(TABLE rel)) AND prpubid = (SELECT oid FROM publication)

@@ -22,7 +22,7 @@ final class Purity {
           NAMEDARGEXPR OPEXPR DISTINCTEXPR NULLIFEXPR SCALARARRAYOPEXPR BOOLEXPR SUBLINK FIELDSELECT
           RELABELTYPE COERCEVIAIO ARRAYCOERCEEXPR CONVERTROWTYPEEXPR COLLATEEXPR CASEEXPR CASEWHEN
           CASETESTEXPR ARRAYEXPR ROWEXPR ROWCOMPAREEXPR COALESCEEXPR MINMAXEXPR SQLVALUEFUNCTION
-          XMLEXPR NULLTEST BOOLEANTEST COERCETODOMAIN JSONCONSTRUCTOREXPR JSONVALUEEXPR JSONFORMAT
+          XMLEXPR NULLTEST BOOLEANTEST COERCETODOMAIN COERCETODOMAINVALUE JSONCONSTRUCTOREXPR JSONVALUEEXPR JSONFORMAT
           JSONRETURNING JSONISPREDICATE
           """
               .split("\\s"));
@@ -38,6 +38,20 @@ final class Purity {
           | date | time | timestamp(tz)? | make_timestamptz | extract | date_(part|trunc|add|subtract)
           | timestamptz_(pl|mi)_interval | interval_pl_timestamptz | generate_series | overlaps
           | (date|timestamp(tz)?)_(eq|ne|lt|le|gt|ge)_(date|timestamp(tz)?)
+          """,
+          Pattern.COMMENTS);
+
+  /**
+   * An extension's functions, as EXTENSION.FUNCTION, that are pure if they are IMMUTABLE. That mark
+   * alone is only its author's word: hstore's populate_record reads the clock for 'now'.
+   */
+  private static final Pattern PURE_EXTENSION_FUNCTIONS =
+      Pattern.compile(
+          """
+          (citext | cube | earthdistance | fuzzystrmatch | intarray | ltree | pgcrypto | pg_trgm
+            | uuid-ossp | vector) \\..+
+          | hstore \\. (?!populate_record) .+
+          | postgis \\. (geo(metry|graphy)_out | st_(x|y|astext|asbinary))
           """,
           Pattern.COMMENTS);
 
@@ -75,6 +89,11 @@ final class Purity {
     }
     for (Catalog.Function function : catalog.functions().values()) {
       requirePure(function, catalog);
+    }
+    for (Node check : catalog.domainChecks()) {
+      for (Node node : check.all()) {
+        requirePure(node, catalog);
+      }
     }
     for (Catalog.Type type : catalog.types().values()) {
       if (type.builtIn() && CATALOG_TYPES.matcher(type.name()).matches()) {
@@ -134,6 +153,13 @@ final class Purity {
             calls
                 + ", whose result can change with no write to a watched row; return the columns,"
                 + " and do that part in the app");
+      }
+      String fullName = function.extension() + "." + function.name();
+      if (!function.extension().isEmpty()
+          && !PURE_EXTENSION_FUNCTIONS.matcher(fullName).matches()) {
+        throw new Refusal(
+            "%s of the extension %s, which is not known to be pure; store the result in a column"
+                .formatted(calls, function.extension()));
       }
     } else if (function.body().isEmpty()) {
       // IMMUTABLE is only its author's word, and is often given to functions that read tables.

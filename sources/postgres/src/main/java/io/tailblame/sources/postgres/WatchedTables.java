@@ -39,7 +39,8 @@ final class WatchedTables {
         CASE
           WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR c.oid < 16384
             THEN 'is not an ordinary logged table, so its changes cannot be followed'
-          WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid) THEN ?
+          WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid
+            OR srrelid IN (SELECT pg_partition_ancestors(c.oid))) THEN ?
           WHEN EXISTS (SELECT FROM published WHERE pubname = pub AND how ->> 'rowfilter' <> '')
             THEN 'is published with a row filter, which would hide changes; remove it'
           WHEN col = '*' THEN NULL

@@ -36,6 +36,11 @@ final class Store {
           AS 'BEGIN RETURN (SELECT name FROM cats); END';
         CREATE FUNCTION alias(oid) RETURNS bytea IMMUTABLE LANGUAGE internal AS 'be_lo_get';
         CREATE EXTENSION citext; CREATE TYPE span AS RANGE (subtype = float8);
+        CREATE EXTENSION hstore; CREATE EXTENSION seg;
+        CREATE FUNCTION least_allowed() RETURNS int RETURN 1;
+        CREATE DOMAIN positive AS int CHECK (VALUE >= least_allowed());
+        CREATE DOMAIN known AS int CHECK (lying(VALUE) IS NOT NULL);
+        CREATE DOMAIN upcoming AS timestamptz CHECK (VALUE > now());
         CREATE AGGREGATE total(int) (sfunc = int4pl, stype = int);
         CREATE FUNCTION reading() RETURNS text IMMUTABLE RETURN (SELECT name FROM cats);
         CREATE FUNCTION shout(t text) RETURNS text IMMUTABLE RETURN upper(t);
