@@ -34,6 +34,15 @@ final class Database {
   private static final Set<String> QUOTABLE =
       Set.of("08", "0A", "25", "28", "3D", "3F", "42", "53", "55", "57");
 
+  /**
+   * These follow the URL's own options, and so outrank them. A batch of statements must reach the
+   * server in one piece, with none prepared, and a column must read as it prints. The driver must
+   * also not remember a primary as down.
+   */
+  private static final String FIXED_OPTIONS =
+      "stringtype=varchar&prepareThreshold=0&autosave=never&binaryTransfer=false"
+          + "&binaryTransferEnable=&hostRecheckSeconds=0&preferQueryMode=";
+
   private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]*");
 
   static final String STANDBY = "this PostgreSQL is a standby, which may lag; use the primary";
@@ -75,9 +84,7 @@ final class Database {
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */
   Connection connect() throws SQLException {
-    Connection connection = connect(new Properties());
-    connection.unwrap(PGConnection.class).setPrepareThreshold(0);
-    return connection;
+    return connect(new Properties(), "extended");
   }
 
   /** A pooler makes up the process ID that it gives a client. */
@@ -89,11 +96,10 @@ final class Database {
   Connection connectForReplication() throws SQLException {
     Properties options = new Properties();
     PGProperty.REPLICATION.set(options, "database");
-    PGProperty.PREFER_QUERY_MODE.set(options, "simple");
-    return connect(options);
+    return connect(options, "simple");
   }
 
-  private Connection connect(Properties options) throws SQLException {
+  private Connection connect(Properties options, String queryMode) throws SQLException {
     PGProperty.USER.set(options, user);
     PGProperty.PASSWORD.set(options, password);
     PGProperty.APPLICATION_NAME.set(options, "tailblame");
@@ -101,10 +107,9 @@ final class Database {
     PGProperty.TARGET_SERVER_TYPE.set(options, "preferPrimary");
     PGProperty.CONNECT_TIMEOUT.set(options, 2);
     PGProperty.SOCKET_TIMEOUT.set(options, 15);
-    PGProperty.BINARY_TRANSFER.set(options, false); // So that a column always reads as it prints.
-    PGProperty.BINARY_TRANSFER_ENABLE.set(options, "BYTEA");
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
-    return requireNonNull(new Driver().connect(url, options));
+    String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
+    return requireNonNull(new Driver().connect(url + fixed, options));
   }
 
   static void execute(Connection connection, String sql) throws SQLException {
@@ -157,13 +162,34 @@ final class Database {
    * @throws SQLException if the error is not the server's, which may then still be at work
    */
   static Refusal refusal(SQLException error) throws SQLException {
-    ServerErrorMessage said = error instanceof PSQLException e ? e.getServerErrorMessage() : null;
-    if (said == null) {
+    if (!isFromServer(error)) {
       throw error;
+    }
+    return new Refusal(reasonFor(error));
+  }
+
+  static boolean isFromServer(SQLException error) {
+    return said(error) != null;
+  }
+
+  /** Returns whether the server ran out of time, or of a resource. */
+  static boolean isOverload(SQLException error) {
+    return String.valueOf(error.getSQLState()).matches("57014|55P03|53.*");
+  }
+
+  /** Words an error without quoting a row. */
+  static String reasonFor(SQLException error) {
+    ServerErrorMessage said = said(error);
+    if (said == null) {
+      return Refusal.reasonFor(error);
     }
     String state = String.valueOf(said.getSQLState());
     boolean quotable = QUOTABLE.contains(state.substring(0, 2));
-    return new Refusal("PostgreSQL error " + state + (quotable ? ": " + said.getMessage() : ""));
+    return "PostgreSQL error " + state + (quotable ? ": " + said.getMessage() : "");
+  }
+
+  private static @Nullable ServerErrorMessage said(SQLException error) {
+    return error instanceof PSQLException e ? e.getServerErrorMessage() : null;
   }
 
   static void closeQuietly(@Nullable Connection connection) {

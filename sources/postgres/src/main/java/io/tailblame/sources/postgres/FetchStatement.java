@@ -3,26 +3,25 @@ package io.tailblame.sources.postgres;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Value;
+import io.tailblame.sources.postgres.Transactions.TimeLimit;
+import io.tailblame.sources.postgres.Transactions.Transaction;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGStatement;
 
 /**
- * Runs the user's query for a batch of keys, in one round trip. For one thread at a time.
+ * Runs the user's query for a batch of keys, in one round trip, for as long as it has one {@link
+ * QueryShape}. For one thread at a time.
  *
  * <p>The query runs once for each key, so no key's value depends on its batch.
- *
- * <p>It is prepared, unless the session is a pooler's. A prepared statement keeps what its names
- * meant even after a new object takes one over, so it is parsed again a few times a second, and
- * before any fetch that a new epoch of the feed could renew.
  */
 final class FetchStatement {
   private static final long CHECK_EVERY_NANOS = MILLISECONDS.toNanos(250);
@@ -31,117 +30,140 @@ final class FetchStatement {
   private static final String QUERY =
       """
       SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw FROM (
-        SELECT tailblame_key::text, tailblame_key::text = k::text COLLATE "C", v%s,
+        SELECT asked::text, asked::text = k::text COLLATE "C", v%s,
           pg_typeof(coalesce(v, NULL)) = 'bytea'::regtype
-        FROM unnest(?::%s[]) tailblame_keys(tailblame_key), LATERAL (%s
-      ) q(k, v) LIMIT ?) r(k, matches, v, raw)
+        FROM (%s) q(asked, k, v) LIMIT ?) r(k, matches, v, raw)
       """;
 
-  /** What is too dear to ask in every fetch. The query's locks show what it has read. */
-  private static final String CHECK =
-      """
-      SELECT %s, CASE WHEN EXISTS (TABLE pg_subscription_rel) THEN
-        (SELECT min(srrelid::regclass::text) FROM pg_subscription_rel JOIN pg_locks
-          ON relation = srrelid WHERE pid = pg_backend_pid()) END
-      """
-          .formatted(Session.ROLE_DEFAULTS);
-
   /**
-   * A row for one of the keys.
-   *
-   * @param matchesKey whether the query gave the row that very key
-   * @param value null if it was withheld for its size
+   * One plan for all the keys. OFFSET keeps the planner from making the key's test a join, which it
+   * could not push into a grouped view.
    */
-  record Row(String key, boolean matchesKey, @Nullable Value value, int sizeBytes) {}
+  private static final String TOGETHER =
+      """
+      SELECT * FROM unnest(?::%s[]) tailblame_keys(tailblame_key), LATERAL (SELECT * FROM (%s
+      ) q OFFSET 0) fenced
+      """;
 
-  record Result(List<Row> rows, Transactions.Server server) {}
+  /** A plan for one key. The planner sees the key, so it leaves other partitions unlocked. */
+  private static final String APART = "SELECT ?::%s, * FROM (%s\n) q";
 
-  private final Connection connection;
+  /** Too dear to ask in every fetch. A subscription may list a relative of the table it fills. */
+  private static final String SUBSCRIBED =
+      """
+      ;SELECT CASE WHEN EXISTS (TABLE pg_subscription_rel) THEN (WITH %s
+        SELECT min(srrelid::regclass::text) FROM pg_subscription_rel
+        WHERE srrelid IN (TABLE locked UNION SELECT pg_partition_ancestors(id) FROM locked)
+          OR ARRAY(SELECT pg_partition_ancestors(srrelid)::oid) && ARRAY(TABLE locked)) END
+      """
+          .formatted(QueryShape.LOCKED);
+
+  /** A key's row. Its value is null if it was withheld for its size. */
+  record Row(@Nullable Value value, int sizeBytes) {}
+
+  record Result(Map<String, Row> rows, Transactions.Server server) {}
+
+  /** The statement gave nothing of use, because of one of its keys or a change of shape. */
+  static final class Unanswered extends Exception {
+    final String reason;
+
+    Unanswered(String reason) {
+      super(reason, null, false, false);
+      this.reason = reason;
+    }
+  }
+
   private final Transactions transactions;
   private final QueryShape shape;
-  private final PreparedStatement plain;
-  private final PreparedStatement checked;
-  private long nextCheckNanos = Clock.SYSTEM.nanos();
-  private Set<Long> checkedEpochs = Set.of();
-  private @Nullable String firstDefaults;
-  private boolean hasOldDefaults;
+  private final String together;
+  private final String apart;
+  private final long madeNanos = Clock.SYSTEM.nanos();
+  private long nextCheckNanos = madeNanos;
 
-  FetchStatement(Connection connection, Session session, String query)
+  FetchStatement(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
-    this.connection = connection;
-    transactions = new Transactions(connection, session);
-    shape = QueryShape.of(transactions, query);
-    String sql =
-        QUERY.formatted(
-            shape.binaryValues() ? "" : "::text",
-            shape.keyType().sqlName(),
-            QueryShape.replaceParameter(query, "(ARRAY[tailblame_keys.tailblame_key])"));
-    plain = transactions.prepare(sql);
-    // Only a statement that is not prepared takes 'now' afresh each time.
-    boolean prepare = !transactions.pooled() && !Purity.mayQuoteTheClock(query);
-    checked = transactions.prepare((prepare ? "DISCARD PLANS;" : "") + sql + ";" + CHECK);
-    plain.unwrap(PGStatement.class).setPrepareThreshold(prepare ? 1 : 0);
+    this.transactions = transactions;
+    shape = QueryShape.of(transactions, query, limit);
+    String type = shape.keyType().sqlName();
+    String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
+    together = TOGETHER.formatted(type, QueryShape.replaceParameter(query, lateralKey));
+    apart = APART.formatted(type, QueryShape.replaceParameter(query, "(ARRAY[?::" + type + "])"));
   }
 
-  KeyType keyType() {
-    return shape.keyType();
+  QueryShape shape() {
+    return shape;
   }
 
-  /** Until a statement is prepared, {@code bytea} comes as hex. */
+  boolean madeBefore(long nanos) {
+    return madeNanos - nanos < 0;
+  }
+
+  /** The driver takes {@code bytea} as hex. */
   int wireBytesPerByte() {
     return shape.binaryValues() ? 2 : 1;
   }
 
-  /** Returns whether a new connection would start with other settings. */
-  boolean hasOldDefaults() {
-    return hasOldDefaults;
+  Result run(Set<String> keys, int maxValueBytes, TimeLimit limit)
+      throws SQLException, Refusal, Unanswered {
+    List<Object> parameters = new ArrayList<>(List.of(maxValueBytes));
+    String rows;
+    if (keys.size() > shape.mostKeysApart()) {
+      rows = together;
+      parameters.add(keys.toArray(String[]::new));
+    } else {
+      rows = String.join(" UNION ALL ", Collections.nCopies(keys.size(), apart));
+      keys.forEach(key -> parameters.addAll(List.of(key, key)));
+    }
+    parameters.add(keys.size() + 1);
+    long nowNanos = Clock.SYSTEM.nanos();
+    boolean check = nowNanos - nextCheckNanos >= 0;
+    String sql = QUERY.formatted(shape.binaryValues() ? "" : "::text", rows);
+    try (Transaction fetch = transactions.run(check ? sql + SUBSCRIBED : sql, parameters, limit)) {
+      Result result = new Result(read(fetch.results().next(), keys), fetch.server());
+      if (check) {
+        refuseSubscribed(fetch.results().nextRow().getString(1));
+        nextCheckNanos = nowNanos + CHECK_EVERY_NANOS;
+      }
+      return result;
+    } catch (SQLException e) {
+      if (transactions.survives(e) && !Database.isOverload(e)) {
+        throw new Unanswered(Database.reasonFor(e));
+      }
+      throw e;
+    }
   }
 
-  /** Takes the epochs of the feed positions that the keys were asked at. */
-  Result run(Set<String> keys, Set<Long> epochs, int maxValueBytes, int timeoutMillis)
-      throws SQLException, Refusal {
-    long nowNanos = Clock.SYSTEM.nanos();
-    boolean check = nowNanos - nextCheckNanos >= 0 || !checkedEpochs.containsAll(epochs);
-    PreparedStatement statement = check ? checked : plain;
-    Object array = connection.createArrayOf(keyType().sqlName(), keys.toArray());
-    Transactions.Server server =
-        transactions.run(statement, timeoutMillis, maxValueBytes, array, keys.size() + 1);
-    List<Row> rows = new ArrayList<>();
-    try (ResultSet result = Transactions.nextResult(statement)) {
-      while (result.next()) {
-        if (result.getBoolean(5) != shape.binaryValues()) {
-          throw new Refusal("the value's type has just changed");
-        }
-        rows.add(row(result));
+  private Map<String, Row> read(ResultSet result, Set<String> keys)
+      throws SQLException, Unanswered {
+    Map<String, Row> rows = new HashMap<>();
+    while (result.next()) {
+      String key = result.getString(1);
+      if (result.getBoolean(5) != shape.binaryValues()) {
+        throw new Unanswered("the value's type has just changed");
+      }
+      // The database's encoding may respell a key on its way in or out.
+      if (!result.getBoolean(2) || !keys.contains(key)) {
+        throw new Unanswered("the query returned another key, or another spelling of this one");
+      }
+      if (rows.put(key, row(result)) != null) {
+        throw new Unanswered("the query returned several rows for this key");
       }
     }
-    if (check) {
-      check(statement);
-      checkedEpochs = epochs;
-      nextCheckNanos = nowNanos + CHECK_EVERY_NANOS;
-    }
-    return new Result(rows, server);
+    return rows;
   }
 
   private static Row row(ResultSet result) throws SQLException {
-    String key = result.getString(1);
-    boolean matches = result.getBoolean(2);
     byte[] bytes = result.getBytes(3);
     int sizeBytes = result.getInt(4);
     if (result.wasNull()) {
-      return new Row(key, matches, Value.NOT_FOUND, 0);
+      return new Row(Value.NOT_FOUND, 0);
     }
-    return new Row(key, matches, bytes == null ? null : Value.wrap(bytes), sizeBytes);
+    return new Row(bytes == null ? null : Value.wrap(bytes), sizeBytes);
   }
 
-  private void check(PreparedStatement statement) throws SQLException, Refusal {
-    ResultSet result = Transactions.nextResult(statement);
-    result.next();
-    if (result.getString(2) != null) {
-      throw new Refusal(result.getString(2) + " " + Database.SUBSCRIBED);
+  private static void refuseSubscribed(@Nullable String table) throws Refusal {
+    if (table != null) {
+      throw new Refusal(table + " " + Database.SUBSCRIBED);
     }
-    String defaults = String.valueOf(result.getString(1));
-    firstDefaults = firstDefaults == null ? defaults : firstDefaults;
-    hasOldDefaults = !defaults.equals(firstDefaults);
   }
 }

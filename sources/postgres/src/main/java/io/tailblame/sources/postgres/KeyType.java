@@ -47,6 +47,20 @@ enum KeyType {
     return sqlName;
   }
 
+  /** Returns some key of this type. */
+  String example() {
+    return this == UUID ? "00000000-0000-0000-0000-000000000001" : "1";
+  }
+
+  boolean spells(Key key) {
+    try {
+      text(key);
+      return true;
+    } catch (Refusal e) {
+      return false;
+    }
+  }
+
   String text(Key key) throws Refusal {
     String text = KeyText.of(key);
     if (!canonical.test(text)) {

@@ -104,11 +104,6 @@ final class Purity {
     }
   }
 
-  /** Returns whether the text has a literal that the parser may take from the clock. */
-  static boolean mayQuoteTheClock(String sql) {
-    return QUOTED_CLOCK.matcher(sql).find() || DISGUISED_LITERAL.matcher(sql).find();
-  }
-
   private static void refuseClockLiteral(String sql) throws Refusal {
     var literal = QUOTED_CLOCK.matcher(sql);
     if (literal.find()) {

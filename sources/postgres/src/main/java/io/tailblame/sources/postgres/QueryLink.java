@@ -1,21 +1,24 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchStatement.Row;
+import io.tailblame.sources.postgres.FetchStatement.Unanswered;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -49,8 +52,13 @@ final class QueryLink implements FetchThreads.Link {
 
   private static final long MAX_ROOM_BYTES = 2L * Value.MAX_BYTES;
 
+  // A migration may change the query's shape with no error. A key that does not fit is one sign.
+  private static final long SHAPE_LASTS_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long DOUBTED_SHAPE_LASTS_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final int WARM_UP_MILLIS = 2000;
+
   /** A key, and its value's size if an earlier statement has told that, or else -1. */
-  private record Wanted(String key, Item item, int sizeBytes) {}
+  private record Wanted(Item item, int sizeBytes) {}
 
   /** Opens one backend's links. Any thread may call it. */
   static final class Opener implements Callable<FetchThreads.Link> {
@@ -69,25 +77,19 @@ final class QueryLink implements FetchThreads.Link {
 
     @Override
     public QueryLink call() throws SQLException, Refusal {
-      Connection connection = null;
       try {
-        connection = database.connect();
-        QueryLink link = new QueryLink(this, connection);
-        connection = null;
-        return link;
+        return new QueryLink(this, new Transactions(database, session));
       } catch (SQLException e) {
         throw Database.refusal(e);
-      } finally {
-        Database.closeQuietly(connection);
       }
     }
   }
 
   private final Opener opener;
   private final Allowance allowance;
-  private final Connection connection;
-  private final FetchStatement statement;
+  private final Transactions transactions;
 
+  private @Nullable FetchStatement statement;
   private boolean used;
   private @Nullable Position firstPosition;
 
@@ -96,37 +98,76 @@ final class QueryLink implements FetchThreads.Link {
 
   private long warnAfterNanos;
 
-  private QueryLink(Opener opener, Connection connection) throws SQLException, Refusal {
+  private QueryLink(Opener opener, Transactions transactions) throws SQLException, Refusal {
     this.opener = opener;
     this.allowance = opener.allowance;
-    this.connection = connection;
-    statement = new FetchStatement(connection, opener.session, opener.query);
+    this.transactions = transactions;
+    try {
+      statement = new FetchStatement(transactions, opener.query, () -> WARM_UP_MILLIS);
+    } catch (SQLException | Refusal e) {
+      if (!transactions.isOpen()) {
+        throw e;
+      }
+      // Fetches will meet the same error, and report it. Another connection would do no better.
+    }
   }
 
   @Override
   public void fetch(Job job) throws SQLException, Refusal {
-    List<Wanted> wanted = new ArrayList<>();
-    for (Item item : job.items()) {
-      try {
-        wanted.add(new Wanted(statement.keyType().text(item.key()), item, -1));
-      } catch (Refusal e) {
-        item.fail(Refusal.reasonFor(e));
-      }
+    try {
+      fetchInParts(job);
+    } catch (SQLException e) {
+      failUnanswered(job, Database.isOverload(e) ? Fault.OVERLOAD : Fault.KEY, Database.refusal(e));
+    } catch (Refusal e) {
+      failUnanswered(job, Fault.KEY, e);
     }
-    Deque<List<Wanted>> parts = new ArrayDeque<>(wanted.isEmpty() ? List.of() : List.of(wanted));
+  }
+
+  private void failUnanswered(Job job, Fault fault, Refusal refusal) throws SQLException, Refusal {
+    if (!transactions.isOpen()) {
+      throw refusal;
+    }
+    job.items()
+        .forEach(item -> item.batch().fail(item.index(), fault, Refusal.reasonFor(refusal), null));
+  }
+
+  private void fetchInParts(Job job) throws SQLException, Refusal {
+    long beganNanos = Clock.SYSTEM.nanos();
+    KeyType keyType = statementSince(beganNanos - SHAPE_LASTS_NANOS, job).shape().keyType();
+    if (!job.items().stream().allMatch(item -> keyType.spells(item.key()))) {
+      statementSince(beganNanos - DOUBTED_SHAPE_LASTS_NANOS, job);
+    }
+    Deque<List<Wanted>> parts = new ArrayDeque<>();
+    parts.add(job.items().stream().map(item -> new Wanted(item, -1)).toList());
     for (List<Wanted> part = parts.poll(); part != null; part = parts.poll()) {
-      long roomBytes = takeRoom(part);
+      FetchStatement current = requireNonNull(statement);
+      long roomBytes = takeRoom(part, current.wireBytesPerByte());
       try {
         parts.addAll(
-            roomBytes == 0 ? isolate(part, Allowance.NO_ROOM) : fetch(job, part, roomBytes));
+            roomBytes == 0
+                ? isolate(part, Allowance.NO_ROOM)
+                : fetch(current, part, roomBytes, job));
+      } catch (Unanswered e) {
+        // This throws if the query itself is broken. If it is not, some row is at fault.
+        boolean reshaped = !statementSince(beganNanos, job).shape().equals(current.shape());
+        parts.addAll(reshaped ? List.of(part) : isolate(part, e.reason));
       } finally {
         allowance.giveBack(roomBytes);
       }
     }
   }
 
+  /** Returns a statement for the shape that the query had at this time, or later. */
+  private FetchStatement statementSince(long nanos, Job job) throws SQLException, Refusal {
+    if (statement == null || statement.madeBefore(nanos)) {
+      statement = null;
+      statement = new FetchStatement(transactions, opener.query, job::remainingMillis);
+    }
+    return statement;
+  }
+
   /** Returns the bytes taken, or 0 if there is no room for these values together. */
-  private long takeRoom(List<Wanted> wanted) {
+  private long takeRoom(List<Wanted> wanted, int wireBytesPerByte) {
     if (wanted.get(0).sizeBytes() < 0) {
       long guessBytes =
           Math.max(
@@ -136,60 +177,45 @@ final class QueryLink implements FetchThreads.Link {
     long largestBytes = wanted.stream().mapToLong(Wanted::sizeBytes).max().orElseThrow();
     // The extra eighth lets a value that keeps growing fit.
     long valueBytes = Math.min(Value.MAX_BYTES, largestBytes + largestBytes / 8);
-    long roomBytes = wanted.size() * valueBytes * statement.wireBytesPerByte();
+    long roomBytes = wanted.size() * valueBytes * wireBytesPerByte;
     return roomBytes <= MAX_ROOM_BYTES && allowance.tryTake(roomBytes) ? roomBytes : 0;
   }
 
   /** Runs one statement, and returns the keys for each further one that is needed. */
-  private List<List<Wanted>> fetch(Job job, List<Wanted> wanted, long roomBytes)
-      throws SQLException, Refusal {
-    Set<String> keys = new HashSet<>();
-    Set<Long> epochs = new HashSet<>();
-    for (Wanted each : wanted) {
-      keys.add(each.key());
-      Position feed = each.item().batch().notBefore();
-      if (feed != null) {
-        epochs.add(feed.epoch());
-      }
+  private List<List<Wanted>> fetch(
+      FetchStatement current, List<Wanted> part, long roomBytes, Job job)
+      throws SQLException, Refusal, Unanswered {
+    Map<Wanted, String> keys = spell(part, current.shape().keyType());
+    if (keys.isEmpty()) {
+      return List.of();
     }
-    FetchStatement.Result result;
-    try {
-      long valueBytes = roomBytes / keys.size() / statement.wireBytesPerByte();
-      result =
-          statement.run(
-              keys, epochs, (int) Math.min(Value.MAX_BYTES, valueBytes), job.remainingMillis());
-    } catch (SQLException e) {
-      String reason = Refusal.reasonFor(Database.refusal(e));
-      String state = String.valueOf(e.getSQLState());
-      if (state.matches("(21|22|P0).*")) { // Errors in one row's data, or raised over it.
-        return isolate(wanted, reason);
-      }
-      if (state.equals("57014")) { // Timed out, with no harm to the connection.
-        wanted.forEach(each -> each.item().fail(reason));
-        return List.of();
-      }
-      throw new Refusal(reason);
-    }
-    Map<String, Row> byKey = new HashMap<>();
-    for (Row row : result.rows()) {
-      if (!row.matchesKey()) {
-        return isolate(wanted, "the query returned another key, or another spelling of this one");
-      }
-      if (byKey.put(row.key(), row) != null) {
-        return isolate(wanted, "the query returned several rows for this key");
-      }
-    }
-    List<Wanted> withheld = answer(wanted, byKey, result.server());
+    Set<String> distinct = new HashSet<>(keys.values());
+    long valueBytes =
+        Math.min(Value.MAX_BYTES, roomBytes / distinct.size() / current.wireBytesPerByte());
+    FetchStatement.Result result = current.run(distinct, (int) valueBytes, job::remainingMillis);
+    List<Wanted> withheld = answer(keys, result);
     return withheld.isEmpty() ? List.of() : List.of(withheld);
   }
 
+  /** Returns the keys as text, and fails those that the type cannot spell. */
+  private static Map<Wanted, String> spell(List<Wanted> part, KeyType type) {
+    Map<Wanted, String> keys = new LinkedHashMap<>();
+    for (Wanted each : part) {
+      try {
+        keys.put(each, type.text(each.item().key()));
+      } catch (Refusal e) {
+        each.item().fail(Refusal.reasonFor(e));
+      }
+    }
+    return keys;
+  }
+
   /** Returns the keys whose values did not fit. */
-  private List<Wanted> answer(
-      List<Wanted> wanted, Map<String, Row> rows, Transactions.Server server) {
+  private List<Wanted> answer(Map<Wanted, String> keys, FetchStatement.Result result) {
     List<Wanted> withheld = new ArrayList<>();
-    for (Wanted each : wanted) {
-      Row row = rows.get(each.key());
-      boolean renewable = renewable(each.item().batch().notBefore(), server);
+    for (Wanted each : keys.keySet()) {
+      Row row = result.rows().get(keys.get(each));
+      boolean renewable = renewable(each.item().batch().notBefore(), result.server());
       if (row == null) {
         each.item().answer(Value.NOT_FOUND, renewable);
       } else if (row.value() != null) {
@@ -197,7 +223,7 @@ final class QueryLink implements FetchThreads.Link {
       } else if (row.sizeBytes() > Value.MAX_BYTES) {
         each.item().fail(Job.TOO_LARGE);
       } else {
-        withheld.add(new Wanted(each.key(), each.item(), row.sizeBytes()));
+        withheld.add(new Wanted(each.item(), row.sizeBytes()));
       }
     }
     return withheld;
@@ -240,21 +266,16 @@ final class QueryLink implements FetchThreads.Link {
   /** A feed that stands still is down, and then a new connection would do no better. */
   @Override
   public boolean straysFrom(@Nullable Position feed) {
-    return statement.hasOldDefaults()
-        || (unvouchedAt != null && !Objects.equals(feed, firstPosition));
+    return unvouchedAt != null && !Objects.equals(feed, firstPosition);
   }
 
   @Override
   public boolean alive() {
-    try {
-      return connection.isValid(1);
-    } catch (SQLException e) {
-      return false;
-    }
+    return transactions.alive();
   }
 
   @Override
   public void close() {
-    Database.closeQuietly(connection);
+    transactions.close();
   }
 }

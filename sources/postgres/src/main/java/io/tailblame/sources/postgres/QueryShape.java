@@ -1,7 +1,8 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.postgres.Transactions.TimeLimit;
+import io.tailblame.sources.postgres.Transactions.Transaction;
 import io.tailblame.sources.support.Refusal;
-import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
@@ -11,13 +12,20 @@ import java.util.UUID;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
-/** What the server says of a query's keys and values, without running it. */
-record QueryShape(KeyType keyType, boolean binaryValues) {
+/**
+ * What the server says of a query's keys, values and partitions, without running it.
+ *
+ * @param mostKeysApart up to this many keys, planning the query for each locks fewer partitions
+ *     than planning it once for any key
+ */
+record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
   static final String ADVICE =
       "the query must take one array of keys and return a key and a value,"
           + " as in SELECT id, details FROM products WHERE id = ANY(?)";
 
-  private static final int TIMEOUT_MILLIS = 10_000;
+  /** What this transaction has read, or planned to. */
+  static final String LOCKED =
+      "locked(id) AS (SELECT relation FROM pg_locks WHERE pid = pg_backend_pid())";
 
   /** The driver could ask this, but not inside our transaction without keeping it open. */
   private static final String KEY_TYPE =
@@ -29,27 +37,40 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
       DEALLOCATE %1$s
       """;
 
-  static QueryShape of(Transactions transactions, String query) throws SQLException, Refusal {
-    KeyType keyType = keyType(transactions, query);
+  /** Plans the query, and counts its partitioned tables' members: all, and those not pruned. */
+  private static final String PLAN =
+      """
+      SELECT * FROM (%s
+      ) q LIMIT 0;
+      WITH RECURSIVE %s, family(id) AS (
+        SELECT partrelid FROM pg_partitioned_table WHERE partrelid IN (TABLE locked)
+        UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = id)
+      SELECT count(*), count(*) FILTER (WHERE id IN (TABLE locked)) FROM family
+      """;
+
+  /** Throws unless the query can be planned, and the user may run it. */
+  static QueryShape of(Transactions transactions, String query, TimeLimit limit)
+      throws SQLException, Refusal {
+    KeyType keyType = keyType(transactions, query, limit);
     String noKeys = "(NULL::" + keyType.sqlName() + "[])";
-    String sql = "SELECT * FROM (" + replaceParameter(query, noKeys) + "\n) q LIMIT 0";
-    try (PreparedStatement statement = transactions.prepare(sql)) {
-      transactions.run(statement, TIMEOUT_MILLIS);
-      ResultSetMetaData columns = Transactions.nextResult(statement).getMetaData();
+    try (Transaction plan = plan(transactions, query, noKeys, limit)) {
+      ResultSetMetaData columns = plan.results().next().getMetaData();
       if (columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
       }
-      return new QueryShape(keyType, columns.getColumnType(2) == Types.BINARY);
+      boolean binaryValues = columns.getColumnType(2) == Types.BINARY;
+      boolean partitioned = plan.results().nextRow().getInt(1) > 0;
+      int mostKeysApart = partitioned ? mostKeysApart(transactions, query, keyType, limit) : 0;
+      return new QueryShape(keyType, binaryValues, mostKeysApart);
     }
   }
 
-  private static KeyType keyType(Transactions transactions, String query)
+  private static KeyType keyType(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
     String name = "tailblame_" + UUID.randomUUID().toString().replace("-", "");
     String sql = KEY_TYPE.formatted(name, replaceParameter(query, " $1 "));
-    try (PreparedStatement statement = transactions.prepare(sql)) {
-      transactions.run(statement, TIMEOUT_MILLIS);
-      ResultSet element = Transactions.nextResult(statement);
+    try (Transaction asked = transactions.run(sql, List.of(), limit)) {
+      ResultSet element = asked.results().next();
       if (!element.next()) {
         throw new Refusal(ADVICE);
       }
@@ -57,14 +78,39 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
     }
   }
 
+  /** Sees how much one key prunes. If the query rejects that key, it is taken to prune all. */
+  private static int mostKeysApart(
+      Transactions transactions, String query, KeyType keyType, TimeLimit limit)
+      throws SQLException, Refusal {
+    String oneKey = "(ARRAY['%s'::%s])".formatted(keyType.example(), keyType.sqlName());
+    try (Transaction plan = plan(transactions, query, oneKey, limit)) {
+      plan.results().next();
+      ResultSet members = plan.results().nextRow();
+      return (members.getInt(1) - 1) / Math.max(1, members.getInt(2));
+    } catch (SQLException e) {
+      if (transactions.survives(e) && !Database.isOverload(e)) {
+        return Integer.MAX_VALUE;
+      }
+      throw e;
+    }
+  }
+
+  private static Transaction plan(
+      Transactions transactions, String query, String keys, TimeLimit limit)
+      throws SQLException, Refusal {
+    return transactions.run(
+        PLAN.formatted(replaceParameter(query, keys), LOCKED), List.of(), limit);
+  }
+
   /** Returns the query with an expression in place of its one parameter. */
   static String replaceParameter(String sql, String expression) {
     if (parameterCount(sql) == 1) {
       // A question mark in a string or a comment, or a doubled one, is no parameter.
       for (int at = sql.indexOf('?'); at >= 0; at = sql.indexOf('?', at + 1)) {
-        String replaced = sql.substring(0, at) + expression + sql.substring(at + 1);
-        if (parameterCount(replaced) == 0) {
-          return replaced;
+        String before = sql.substring(0, at);
+        String after = sql.substring(at + 1);
+        if (parameterCount(before + "(NULL)" + after) == 0) {
+          return before + expression + after;
         }
       }
     }

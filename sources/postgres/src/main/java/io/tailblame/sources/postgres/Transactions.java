@@ -1,42 +1,30 @@
 package io.tailblame.sources.postgres;
 
 import io.tailblame.source.Position;
+import io.tailblame.sources.postgres.FetchConnection.Outdated;
 import io.tailblame.sources.support.Refusal;
 import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Runs read-only transactions in a {@link Session}. Each takes one round trip, so no lock is held
- * while this process is paused. For one thread at a time.
+ * Runs read-only transactions as a new session of the user would, and connects again when its own
+ * is outdated. Each takes one round trip, so no lock is held while this process is paused. For one
+ * thread at a time.
  *
- * <p>A session of our own is set up once. A pooler may put each transaction on another, so there
- * each sets all that it needs and is rolled back: other clients neither affect it nor notice it.
+ * <p>None of the user's SQL is kept prepared. A plan would keep what its names meant, the time that
+ * {@code 'now'} was, and the results of functions that only claim to be immutable.
  */
-final class Transactions {
-  /** Lets the server's own timeout arrive first, which keeps the connection. */
-  private static final int GRACE_MILLIS = 1000;
+final class Transactions implements AutoCloseable {
+  /** Every session of a pooler may be outdated, and each try replaces one. */
+  private static final int MAX_TRIES = 100;
 
-  /** No statement times out while it waits to send, as to a paused process, so TCP must. */
-  private static final String FIRST =
-      """
-      SELECT %s, pg_is_in_recovery(),
-        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active)
-      FROM (SELECT %s set_config('statement_timeout', ?, true),
-        set_config('tcp_user_timeout', ?, true) OFFSET 0) pinned;
-      """;
+  private static final String UNSETTLED = "the user's default settings keep changing";
 
-  /** Another client's temporary table would hide a real one, unless its schema comes last. */
-  private static final String POOLED_PINS =
-      Session.PINS.formatted(true)
-          + ", set_config('search_path',"
-          + " concat(coalesce(?, current_setting('search_path')), ', pg_temp'), true),";
+  /** How long the database may still work. */
+  interface TimeLimit {
+    int remainingMillis() throws Refusal;
+  }
 
   /** Where a transaction ran: its {@link Session#STATE}, and our slots that were being read. */
   record Server(String state, List<Slot> activeSlots) {
@@ -45,77 +33,78 @@ final class Transactions {
     }
   }
 
-  private final Connection connection;
+  /** One that has ended, with the results of the caller's statements. */
+  record Transaction(Server server, Results results) implements AutoCloseable {
+    @Override
+    public void close() throws SQLException {
+      results.close();
+    }
+  }
+
+  private final Database database;
   private final Session session;
-  private final boolean pooled;
+  private FetchConnection connection;
 
-  Transactions(Connection connection, Session session) throws SQLException {
-    this.connection = connection;
+  Transactions(Database database, Session session) throws SQLException, Refusal {
+    this.database = database;
     this.session = session;
-    pooled = !Database.isDirect(connection);
-    if (!pooled) {
-      session.pin(connection);
-      Database.execute(connection, "SET default_transaction_read_only = on");
-    }
+    connection = connect(database, session);
   }
 
-  boolean pooled() {
-    return pooled;
-  }
-
-  PreparedStatement prepare(String statements) throws SQLException {
-    return connection.prepareStatement(
-        pooled
-            ? "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY; RESET ALL;"
-                + FIRST.formatted(Session.STATE, POOLED_PINS)
-                + statements
-                + ";ROLLBACK"
-            : FIRST.formatted(Session.STATE, "") + statements);
-  }
-
-  /**
-   * Runs what was prepared here, whose results are then read with {@link #nextResult}. After an
-   * error from the server, the connection is ready for the next.
-   */
-  Server run(PreparedStatement transaction, int timeoutMillis, Object... parameters)
+  private static FetchConnection connect(Database database, Session session)
       throws SQLException, Refusal {
-    connection.setNetworkTimeout(Runnable::run, timeoutMillis + GRACE_MILLIS);
-    int serverMillis = timeoutMillis - timeoutMillis / 10;
-    List<@Nullable Object> all = new ArrayList<>();
-    if (pooled) {
-      all.addAll(Arrays.asList(session.timeZone(), session.role(), session.searchPath()));
-    }
-    all.add(Integer.toString(serverMillis));
-    all.add(Integer.toString(Math.max(GRACE_MILLIS, serverMillis)));
-    all.addAll(List.of(parameters));
-    for (int i = 0; i < all.size(); i++) {
-      transaction.setObject(i + 1, all.get(i));
-    }
-    try {
-      transaction.execute();
-    } catch (SQLException e) {
-      if (pooled && !connection.isClosed()) {
-        Database.execute(connection, "ROLLBACK");
+    for (int tries = 0; tries < MAX_TRIES; tries++) {
+      Connection opened = database.connect();
+      try {
+        FetchConnection ready = new FetchConnection(opened, session);
+        opened = null;
+        return ready;
+      } catch (Outdated e) {
+        // The next may be given a newer session.
+      } finally {
+        Database.closeQuietly(opened);
       }
-      throw e;
     }
-    ResultSet server = pooled ? nextResult(transaction) : transaction.getResultSet();
-    server.next();
-    if (server.getBoolean(2)) {
-      throw new Refusal(Database.STANDBY);
-    }
-    Stream<String> slots = Stream.of(String.valueOf(server.getString(3)).split(" "));
-    return new Server(
-        server.getString(1), slots.flatMap(name -> Slot.parse(name).stream()).toList());
+    throw new Refusal(UNSETTLED);
   }
 
-  /** Skips the statements that return no rows. */
-  static ResultSet nextResult(PreparedStatement transaction) throws SQLException {
-    while (!transaction.getMoreResults()) {
-      if (transaction.getUpdateCount() == -1) {
-        throw new SQLException("a transaction returned too few results");
+  Transaction run(String statements, List<Object> parameters, TimeLimit limit)
+      throws SQLException, Refusal {
+    for (int tries = 0; tries < MAX_TRIES; tries++) {
+      try {
+        return connection.run(statements, parameters, limit.remainingMillis());
+      } catch (Outdated e) {
+        connection.close();
+        reconnect();
       }
     }
-    return transaction.getResultSet();
+    throw new Refusal(UNSETTLED);
+  }
+
+  /** Nothing is at work by now, so a failure is a definite one. */
+  private void reconnect() throws Refusal {
+    try {
+      connection = connect(database, session);
+    } catch (SQLException e) {
+      throw new Refusal(Database.reasonFor(e));
+    }
+  }
+
+  /** Returns whether this is the server's word on a statement, and the connection can go on. */
+  boolean survives(SQLException error) throws SQLException {
+    return Database.isFromServer(error) && isOpen();
+  }
+
+  boolean isOpen() throws SQLException {
+    return !connection.isClosed();
+  }
+
+  boolean alive() {
+    return connection.alive();
+  }
+
+  @Override
+  public void close() {
+    connection.close();
   }
 }

@@ -41,7 +41,7 @@ class CatalogTest extends EachVersion {
       db.sql(change);
       assertThat(reader.catchUp()).contains(EVERYTHING);
       Position position = requireNonNull(reader.position());
-      for (int fetch = 0; fetch < 2; fetch++) { // The second is by the prepared statement.
+      for (int fetch = 0; fetch < 2; fetch++) {
         assertThat(Outcomes.of("1").after(position).from(source).get(0)).contains(after);
       }
     }

@@ -1,0 +1,140 @@
+package io.tailblame.sources.postgres;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPgBouncer;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A fetch gives what a new session of the user would, however old its own session is. */
+class DefaultsTest extends EachVersion {
+  private static final String DAY = "SELECT id, '01/02/2027'::date FROM p WHERE id = ANY(?)";
+
+  @BeforeEach
+  void makeTheTables() {
+    db.sql("ALTER DATABASE postgres RESET ALL");
+    Store.reset(db);
+    db.sql("CREATE SCHEMA live; CREATE TABLE live.p AS SELECT 1 id, 'new' v");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          v | SELECT 1 | old | ALTER ROLE postgres SET search_path = live | new
+          v | SELECT 1 | old | ALTER DATABASE postgres SET search_path = live | new
+          v | ALTER ROLE postgres SET search_path = live | new | ALTER ROLE postgres RESET ALL | old
+          v | SELECT 1 | old | ALTER ROLE postgres SET search_path = live; DROP TABLE p | new
+          v | ALTER DATABASE postgres SET search_path = live | new | ALTER ROLE postgres SET search_path = public | old
+          current_user | SELECT 1 | postgres | ALTER ROLE postgres SET role = reader | reader
+          current_setting('shop.tier') | ALTER ROLE postgres SET shop.tier = a | a | ALTER ROLE postgres SET shop.tier = b | b
+          '01/02/2027'::date | SELECT 1 | 2027-01-02 | ALTER ROLE postgres SET DateStyle = German | 2027-02-01
+          """)
+  void theFirstFetchAfterAChangeFollowsIt(
+      String value, String setUp, String before, String change, String after) throws IOException {
+    db.sql(setUp);
+    String query = "SELECT id, " + value + " FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource direct = at(db.url(), query).openSource();
+        OpenSource pooled = at(pooler.url(), query).openSource()) {
+      assertThat(List.of(fetch(direct), fetch(pooled))).containsOnly(before);
+      db.sql(change);
+      assertThat(List.of(fetch(direct), fetch(pooled))).containsOnly(after);
+    } finally {
+      db.sql("SET ROLE NONE; ALTER ROLE postgres RESET ALL");
+    }
+  }
+
+  @Test
+  void aPooledSessionThatIsOlderThanTheSourceLosesARemovedDefaultToo() throws IOException {
+    db.sql("ALTER ROLE postgres SET search_path = live");
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {
+      assertThat(fetch(at(pooler.url(), Shop.QUERY))).isEqualTo("new");
+      db.sql("ALTER ROLE postgres RESET ALL");
+      assertThat(fetch(at(pooler.url(), Shop.QUERY))).isEqualTo("old");
+    }
+  }
+
+  @Test
+  void theDatabasesOrderOfDatesHoldsOnEveryPathAndIsRenewed() throws IOException {
+    db.sql("ALTER DATABASE postgres SET DateStyle = 'ISO, DMY'");
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenFeed feed = at(db.url(), DAY).openFeed();
+        OpenSource direct = at(db.url(), DAY).openSource();
+        OpenSource pooled = at(pooler.url(), DAY).openSource()) {
+      Position position = requireNonNull(FeedReader.caughtUp(feed).position());
+      assertThat(Outcomes.of("1").after(position).from(direct)).containsExactly("2027-02-01");
+      assertThat(Outcomes.of("1").after(position).from(pooled)).containsExactly("2027-02-01");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the driver fixes a connection's order of dates as it logs in")
+  void aReloadedOrderOfDatesReachesAnOpenConnection() {
+    try (OpenSource direct = at(db.url(), DAY).openSource()) {
+      fetch(direct);
+      reload("ALTER SYSTEM SET DateStyle = 'ISO, DMY'", "ISO, DMY");
+      assertThat(fetch(direct)).isEqualTo("2027-02-01");
+    } finally {
+      reload("ALTER SYSTEM RESET DateStyle", "ISO, MDY");
+    }
+  }
+
+  @Test
+  void theUrlsOptionsOutrankTheDefaults() {
+    db.sql(
+        """
+        ALTER ROLE postgres SET search_path = public; ALTER ROLE postgres SET shop.tier = a;
+        ALTER ROLE postgres SET DateStyle = MDY
+        """);
+    String url = db.url() + "?options=-csearch_path%3Dlive%20-cshop.tier%3Db%20-cDateStyle%3DDMY";
+    String query =
+        "SELECT id, concat_ws(' ', v, current_setting('shop.tier'), '01/02/2027'::date)"
+            + " FROM p WHERE id = ANY(?)";
+    assertThat(fetch(at(url, query))).isEqualTo("new b 2027-02-01");
+  }
+
+  @Test
+  void aDefaultThatOnlyASuperuserMaySetIsLeftAlone() {
+    db.sql("ALTER ROLE reader SET log_statement = ddl; ALTER ROLE reader SET lc_messages = 'C'");
+    assertThat(fetch(at(db.url(), Shop.QUERY).user("reader"))).isEqualTo("old");
+  }
+
+  private void reload(String change, String dateStyle) {
+    db.sql(change);
+    db.sql("SELECT pg_reload_conf()");
+    TestCache.eventually().until(() -> db.sql("SHOW DateStyle"), dateStyle::equals);
+  }
+
+  private static PostgresBackend at(String url, String query) {
+    return PostgresBackend.at(url)
+        .user(ScratchPostgres.USER)
+        .query(query)
+        .watch("p", "id")
+        .connections(1);
+  }
+
+  private static String fetch(PostgresBackend backend) {
+    try (OpenSource source = backend.openSource()) {
+      return fetch(source);
+    }
+  }
+
+  private static String fetch(OpenSource source) {
+    return Outcomes.of("1").from(source).get(0);
+  }
+}

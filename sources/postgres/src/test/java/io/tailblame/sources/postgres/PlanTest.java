@@ -1,0 +1,113 @@
+package io.tailblame.sources.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A fetch reads what the query would for its keys, and nothing from an earlier plan. */
+class PlanTest extends EachVersion {
+  @BeforeEach
+  void makeTheTables() {
+    Store.reset(db);
+  }
+
+  @Test
+  void aFunctionThatIsFalselyImmutableIsCalledAfresh() {
+    try (OpenSource source = open("SELECT id, lying(0) FROM p WHERE id = ANY(?)")) {
+      for (int write = 0; write < 20; write++) {
+        db.sql("UPDATE cats SET name = 'name " + write + "'");
+        assertThat(Outcomes.of("1").from(source)).containsExactly("name " + write);
+      }
+    }
+  }
+
+  @Test
+  void aTableThatTakesOverANameShowsAtOnce() {
+    db.sql("CREATE SCHEMA postgres"); // It comes first in the search path.
+    try (OpenSource source = open(Shop.QUERY)) {
+      for (int round = 0; round < 5; round++) {
+        assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+        assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+        db.sql("CREATE TABLE postgres.p AS SELECT 1 id, 'new' v");
+        assertThat(Outcomes.of("1").from(source)).containsExactly("new");
+        db.sql("DROP TABLE postgres.p");
+      }
+    }
+  }
+
+  /** Row 0 fails any plan that works out more than the keys' own rows. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, sum(6 / id) FROM wide GROUP BY id",
+        "SELECT DISTINCT ON (id) id, 6 / id FROM wide",
+        "SELECT id, sum(6 / id) OVER (PARTITION BY id) FROM wide",
+        "SELECT id, 6 / id FROM wide UNION SELECT id, 6 / id FROM wide"
+      })
+  void aViewIsWorkedOutOnlyForTheKeys(String view) {
+    db.sql(
+        "CREATE TABLE wide (id int PRIMARY KEY); INSERT INTO wide SELECT generate_series(0, 999);"
+            + "CREATE VIEW whole(id, v) AS "
+            + view);
+    try (OpenSource source = open("SELECT id, v FROM whole WHERE id = ANY(?)")) {
+      assertThat(Outcomes.of("2", "3").from(source)).containsExactly("3", "2");
+    }
+  }
+
+  @Test
+  void onlyTheKeysPartitionsAreLocked() throws SQLException {
+    db.sql("CREATE TABLE orders (id int PRIMARY KEY, v text) PARTITION BY RANGE (id)");
+    for (int id = 0; id < 20; id++) {
+      db.sql(
+          "CREATE TABLE o%d PARTITION OF orders FOR VALUES FROM (%<d) TO (%<d + 1)".formatted(id));
+    }
+    db.sql("INSERT INTO orders SELECT i, i FROM generate_series(0, 19) i");
+    try (Connection other = db.connect()) {
+      Database.execute(other, "BEGIN; LOCK o9");
+      try (OpenSource source = open("SELECT id, v FROM orders WHERE id = ANY(?)")) {
+        assertThat(Outcomes.of("2", "17", "50").lasting(Duration.ofSeconds(10)).from(source))
+            .containsExactly("2", "17", Outcomes.NOT_FOUND);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "stringtype=unspecified",
+        "preferQueryMode=simple",
+        "prepareThreshold=-1",
+        "autosave=always&binaryTransfer=true"
+      })
+  void noOptionOfTheDriverLosesTheTimeout(String option) {
+    try (OpenSource source =
+        open(db.url() + "?" + option, "SELECT k, pg_sleep(k)::text FROM unnest(?::int[]) k")) {
+      for (int fetch = 0; fetch < 3; fetch++) {
+        assertThat(Outcomes.of("0").from(source)).containsExactly("");
+      }
+      assertThat(Outcomes.of("30").lasting(Duration.ofSeconds(1)).from(source).get(0))
+          .contains("PostgreSQL error 57014");
+    }
+  }
+
+  private OpenSource open(String query) {
+    return open(db.url(), query);
+  }
+
+  private static OpenSource open(String url, String query) {
+    return PostgresBackend.at(url)
+        .user(ScratchPostgres.USER)
+        .query(query)
+        .connections(1)
+        .openSource();
+  }
+}
