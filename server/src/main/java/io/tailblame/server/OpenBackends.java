@@ -1,5 +1,7 @@
 package io.tailblame.server;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
@@ -15,8 +17,18 @@ import org.slf4j.LoggerFactory;
 final class OpenBackends implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(OpenBackends.class);
 
+  private static final long NEW_NANOS = MINUTES.toNanos(1);
+
   /** A backend of the file, checked in full. */
-  record Plan(BackendConfig config, Connector connector, FeedRoute route) {}
+  record Plan(BackendConfig config, Connector connector, FeedRoute route) {
+    boolean opensLike(Plan other) {
+      return route == other.route && config.hasSourceOf(other.config);
+    }
+
+    boolean readsLike(Plan other) {
+      return route == other.route && connector.dataset().equals(other.connector.dataset());
+    }
+  }
 
   /** Puts a backend to use, and gives the wiring whatever undoes that. */
   @FunctionalInterface
@@ -24,7 +36,7 @@ final class OpenBackends implements AutoCloseable {
     void open(Plan plan, Wiring wiring);
   }
 
-  private record Open(Plan plan, Resources resources) {}
+  private record Open(Plan plan, Resources resources, long sinceNanos) {}
 
   private final Node node;
   private final Opener opener;
@@ -52,19 +64,31 @@ final class OpenBackends implements AutoCloseable {
    */
   synchronized void match(Map<String, Plan> plans) {
     for (Open each : List.copyOf(open.values())) {
-      BackendConfig was = each.plan().config();
-      Plan plan = plans.get(was.name());
-      if (plan == null) {
-        open.remove(was.name());
+      String name = each.plan().config().name();
+      Plan plan = plans.get(name);
+      if (plan != null && plan.opensLike(each.plan())) {
+        continue;
+      }
+      if (plan == null || wasHalfWritten(each, plan)) {
+        open.remove(name);
         each.resources().close();
-        LOG.info("Closed backend {}", was.name());
-      } else if (plan.route() != each.plan().route() || !plan.config().hasSourceOf(was)) {
-        LOG.warn("The new source or feed of {} takes effect at the next restart", was.name());
+        LOG.info("Closed backend {}{}", name, plan == null ? "" : ", whose text was unfinished");
+      } else {
+        LOG.warn("The new source or feed of {} takes effect at the next restart", name);
       }
     }
     plans.values().stream()
         .filter(plan -> !open.containsKey(plan.config().name()))
         .forEach(this::open);
+  }
+
+  /**
+   * A file whose writer stalled can be valid, with its last backend cut short. That looks just like
+   * an edit at the file's end, so an older backend that reads the right data keeps its entries.
+   */
+  private boolean wasHalfWritten(Open was, Plan now) {
+    boolean isNew = node.scheduler().nanos() - was.sinceNanos() < NEW_NANOS;
+    return now.config().continues(was.plan().config()) && (isNew || !now.readsLike(was.plan()));
   }
 
   private void open(Plan plan) {
@@ -76,7 +100,7 @@ final class OpenBackends implements AutoCloseable {
       resources.close();
       throw e;
     }
-    open.put(name, new Open(plan, resources));
+    open.put(name, new Open(plan, resources, node.scheduler().nanos()));
   }
 
   @Override

@@ -31,6 +31,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
 /** The operator's commands, started from a file and flags as a shell would, on real sockets. */
@@ -143,6 +145,25 @@ class OperationsTest {
     write(edited + ", deadline: 20ms, max_fetches: 7}");
     eventually(() -> String.valueOf(client.call("GET", "a:2")).endsWith("deadline of 20 ms"));
     assertThat(shelf.fetches).hasValue(fetches);
+    assertThat(client.call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackendFromAHalfWrittenFileIsOpenedAgainOnceItIsWhole(boolean atTheStart) throws Exception {
+    ShelfType.shelf(directory + "b").put("1", "another app's");
+    ShelfType.shelf(directory + "b2").put("1", "right");
+    String half =
+        backend("a", "") + "- name: b\n  type: shelf\n  source:\n    label: " + directory + "b";
+    write(atTheStart ? half : backend("a", ""));
+    RawClient client = running.own(new RawClient(start(new ServerCommand(), "").address().port()));
+    write(half);
+    eventually(() -> "another app's".equals(client.call("GET", "b:1")));
+    eventually(() -> "a1".equals(client.call("GET", "a:1")));
+
+    write("# The second try.\n" + half + "2\n");
+
+    eventually(() -> "right".equals(client.call("GET", "b:1")));
     assertThat(client.call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
   }
 

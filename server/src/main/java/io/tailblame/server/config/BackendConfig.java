@@ -20,6 +20,16 @@ public final class BackendConfig {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,4})?) *%");
 
+  /** Found once, since finding them opens the jars by their paths, which an upgrade may remove. */
+  private static final class Types {
+    static final Map<String, SourceType> BY_NAME = new TreeMap<>();
+
+    static {
+      ServiceLoader.load(SourceType.class, SourceType.class.getClassLoader())
+          .forEach(type -> BY_NAME.put(type.name(), type));
+    }
+  }
+
   private final Field item;
   private final String name;
   private final long deadlineNanos;
@@ -54,12 +64,13 @@ public final class BackendConfig {
 
   /** Checks the {@code type} and {@code source} fields, and returns what they describe. */
   public Connector connector() {
-    Map<String, SourceType> types = new TreeMap<>();
-    ServiceLoader.load(SourceType.class).forEach(type -> types.put(type.name(), type));
     List<String> suggested =
-        types.values().stream().filter(SourceType::suggested).map(SourceType::name).toList();
-    String chosen = item.get("type").choice(types.keySet(), suggested);
-    SourceType type = Objects.requireNonNull(types.get(chosen));
+        Types.BY_NAME.values().stream()
+            .filter(SourceType::suggested)
+            .map(SourceType::name)
+            .toList();
+    String chosen = item.get("type").choice(Types.BY_NAME.keySet(), suggested);
+    SourceType type = Objects.requireNonNull(Types.BY_NAME.get(chosen));
     return item.get("source").required().read(type::configure);
   }
 
@@ -100,6 +111,11 @@ public final class BackendConfig {
   public boolean hasSourceOf(BackendConfig other) {
     return Stream.of("type", "source")
         .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
+  }
+
+  /** Returns whether the other's file ended part of the way through this backend's text. */
+  public boolean continues(BackendConfig other) {
+    return item.restOfFile().startsWith(other.item.restOfFile());
   }
 
   static long deadlineNanos(Field field) {

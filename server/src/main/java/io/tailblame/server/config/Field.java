@@ -34,7 +34,11 @@ public final class Field {
   /** What Java puts in place of the bytes of a variable that it cannot decode. */
   private static final char UNDECODED = '\ufffd';
 
-  record Origin(String file, @Nullable Map<String, String> environment) {
+  private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}\\p{N}_.-]+");
+  private static final String SLIP =
+      ". Or put a space after each colon, and quotes round a value that holds a comma";
+
+  record Origin(String file, String text, @Nullable Map<String, String> environment) {
     ConfigException error(int line, String path, String problem) {
       return new ConfigException(
           file + ":" + line + ": " + (path.isEmpty() ? "" : path + ": ") + problem);
@@ -66,7 +70,7 @@ public final class Field {
     asked.add(fold(field));
     Field found = fields().get(fold(field));
     if (found != null) {
-      return found;
+      return found.present() ? found : new Field(origin, childPath(path, field), found.line, null);
     }
     Field absent = new Field(origin, childPath(path, field), line, null);
     for (Field other : fields().values()) {
@@ -114,7 +118,8 @@ public final class Field {
   /** Returns the fields of a mapping whose names are the user's own, or none if it is absent. */
   public Map<String, Field> entries() {
     Map<String, Field> entries = new LinkedHashMap<>();
-    fields().values().forEach(field -> entries.put(field.name, get(field.name)));
+    fields().values().forEach(field -> entries.put(field.name, field));
+    asked.addAll(fields().keySet());
     return entries;
   }
 
@@ -236,7 +241,7 @@ public final class Field {
 
   /** Returns an error, to throw, that names this place. Say what is wrong, and then the fix. */
   public ConfigException error(String problem) {
-    return origin.error(line, path, problem);
+    return origin.error(line, path, path.endsWith(")") ? problem + SLIP : problem);
   }
 
   /** Runs {@code reader}, then refuses any field in or under this one that it did not ask for. */
@@ -265,6 +270,12 @@ public final class Field {
     return String.valueOf(content);
   }
 
+  /** Returns the file's text, from this field's line to the end. */
+  String restOfFile() {
+    String[] parts = origin.text().split("\n", line);
+    return parts[parts.length - 1];
+  }
+
   Field named(String typedName) {
     name = typedName;
     return this;
@@ -276,6 +287,15 @@ public final class Field {
 
   static String childPath(String path, String name) {
     return path.isEmpty() ? name : path + "." + name;
+  }
+
+  /**
+   * Returns the path of a field that the file gives. YAML reads {@code password:x}, and the end of
+   * {@code password: x,y}, as a name with no value, so an odd name is known only by its column.
+   */
+  static String childPath(String path, String name, boolean hasValue, int column) {
+    boolean plain = hasValue && PLAIN_NAME.matcher(name).matches();
+    return childPath(path, plain ? name : "(the name at column " + column + ")");
   }
 
   private void refuseUnknown() {

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.dataformat.yaml.YAMLParser;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.StringWriter;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -36,6 +37,9 @@ public final class Yaml {
 
   /** Word processors and chat programs put these in place of quotes, which YAML does not know. */
   private static final Pattern CURLY_QUOTE = Pattern.compile("[\u2018-\u201f\u00ab\u00bb]");
+
+  private static final Pattern QUOTATION =
+      Pattern.compile("(?<=tag handle).*|, but found: .*", Pattern.DOTALL);
 
   private static final YAMLFactory FACTORY = new YAMLFactory();
 
@@ -72,9 +76,12 @@ public final class Yaml {
     if (content.length > MAX_FILE_BYTES) {
       throw new ConfigException(name + ": the file is over the limit of 1MB");
     }
-    try (YAMLParser parser =
-        FACTORY.createParser(new UnicodeReader(new ByteArrayInputStream(content)))) {
-      return new Yaml(new Field.Origin(name, environment), parser).document();
+    try {
+      StringWriter text = new StringWriter();
+      new UnicodeReader(new ByteArrayInputStream(content)).transferTo(text);
+      try (YAMLParser parser = FACTORY.createParser(text.toString())) {
+        return new Yaml(new Field.Origin(name, text.toString(), environment), parser).document();
+      }
     } catch (IOException e) {
       boolean pasted = new String(content, UTF_8).contains("\u00a0");
       throw new ConfigException(
@@ -82,12 +89,13 @@ public final class Yaml {
     }
   }
 
-  /** Leaves out the parser's quotation of the line, which could hold a secret. */
+  /** Leaves out the parser's quotations of the file, which could hold a secret. */
   private static String explain(IOException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof MarkedYAMLException marked) {
         int line = marked.getProblemMark().getLine() + 1;
-        return ":" + line + ": this is not valid YAML: " + marked.getProblem() + fixFor(marked);
+        String problem = QUOTATION.matcher(String.valueOf(marked.getProblem())).replaceAll("");
+        return ":" + line + ": this is not valid YAML: " + problem + fixFor(problem);
       }
       if (cause instanceof CharacterCodingException) {
         return ": the file is not valid UTF-8; save it as UTF-8";
@@ -99,8 +107,7 @@ public final class Yaml {
   }
 
   /** The usual cause is a value with a character that means something to YAML. */
-  private static String fixFor(MarkedYAMLException failure) {
-    String problem = String.valueOf(failure.getProblem());
+  private static String fixFor(String problem) {
     if (problem.contains("(TAB)")) {
       return "; indent with spaces";
     }
@@ -110,7 +117,7 @@ public final class Yaml {
     return problem.startsWith("mapping values are not allowed")
         ? "; put quotes round a value that ends with ':' or holds ': ', as in prefix: \"stock:\", or"
             + " else line this field up with its neighbours"
-        : "; check its indentation, and put quotes round any value with : { } [ ] , * & @ or %";
+        : "; check its indentation, and put quotes round any value with : { } [ ] , * & ! @ or %";
   }
 
   private Field document() throws IOException {
@@ -154,10 +161,12 @@ public final class Yaml {
     while (parser.nextToken() == JsonToken.FIELD_NAME) {
       int line = line();
       String name = scalar(path, line);
-      String childPath = Field.childPath(path, name);
-      parser.nextToken();
-      if (fields.put(Field.fold(name), value(childPath, line, depth + 1).named(name)) != null) {
-        throw origin.error(line, childPath, "given twice; keep one");
+      int column = parser.currentTokenLocation().getColumnNr();
+      boolean hasValue = parser.nextToken() != JsonToken.VALUE_NULL;
+      String childPath = Field.childPath(path, name, hasValue, column);
+      Field field = value(childPath, line, depth + 1).named(name);
+      if (fields.put(Field.fold(name), field) != null) {
+        throw field.error("given twice; keep one");
       }
     }
     return new Field.Mapping(fields);
