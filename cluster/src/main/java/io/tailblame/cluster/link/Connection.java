@@ -15,6 +15,7 @@ import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.io.IOException;
 import java.security.cert.CertificateEncodingException;
 import java.util.List;
@@ -147,10 +148,7 @@ final class Connection extends ByteToMessageDecoder implements Link {
   public void channelActive(ChannelHandlerContext context) {
     // All of a process's links beat together, so that its threads wake once for them.
     long firstMillis = BEAT_MILLIS - NANOSECONDS.toMillis(Clock.SYSTEM.nanos()) % BEAT_MILLIS;
-    beats =
-        context
-            .executor()
-            .scheduleWithFixedDelay(this::beat, firstMillis, BEAT_MILLIS, MILLISECONDS);
+    beats = Tasks.repeat(context.executor(), firstMillis, BEAT_MILLIS, MILLISECONDS, this::beat);
     handshake.start(dialling ? channel.remoteAddress() : channel.localAddress());
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.cluster.link;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.EventLoop;
+import io.tailblame.time.Tasks;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
@@ -49,7 +50,7 @@ final class Resolver {
     CompletableFuture.supplyAsync(this::lookUpAll, hasNames ? blocking : Runnable::run)
         .thenAcceptAsync(
             machines -> {
-              onAnswer.accept(machines);
+              Tasks.runLogged(() -> onAnswer.accept(machines));
               if (hasNames) {
                 loop.schedule(() -> follow(loop, wanted, onAnswer), EVERY_SECONDS, SECONDS);
               }
@@ -66,7 +67,7 @@ final class Resolver {
           found.add(new InetSocketAddress(machine, address.port()));
         }
         known.put(address, found.stream().limit(MAX_MACHINES_A_NAME).toList());
-      } catch (UnknownHostException e) {
+      } catch (UnknownHostException | RuntimeException | Error e) {
         if (known.putIfAbsent(address, List.of()) == null) {
           LOG.warn("Cannot resolve {} yet: {}", address, e.getMessage());
         }

@@ -152,6 +152,23 @@ class LinkTest {
   }
 
   @Test
+  void aLookupThatThrowsIsTriedAgain() {
+    AtomicInteger lookups = new AtomicInteger();
+    Network.Dns dns =
+        host -> {
+          if (lookups.getAndIncrement() == 0) {
+            throw new InternalError("the resolver is broken");
+          }
+          return new InetAddress[] {InetAddress.getLoopbackAddress()};
+        };
+    try (Network named = new Network(Security.NONE, 1, dns)) {
+      Address name = new Address("fleet.test", listener.address().port());
+      named.dial(List.of(name), PROTOCOL, "a", dialling);
+      assertThat(dialling.awaitLink(0).remoteName()).isEqualTo("b");
+    }
+  }
+
+  @Test
   void namesAPortThatIsTaken() {
     assertThatThrownBy(() -> network.listen(listener.address(), PROTOCOL, "c", listening))
         .isInstanceOf(UncheckedIOException.class)

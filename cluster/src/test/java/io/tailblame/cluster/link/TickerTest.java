@@ -3,6 +3,7 @@ package io.tailblame.cluster.link;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -57,5 +58,16 @@ class TickerTest {
     }
 
     assertThat(System.nanoTime() - startNanos).isGreaterThan(10 * TICK_NANOS);
+  }
+
+  @Test
+  void aTaskThatThrowsStrandsNoOther() {
+    ticker.loop().submit(() -> ticker.tickEvery(TICK_NANOS)).syncUninterruptibly();
+    ticker.atEndOfTurn(
+        () -> {
+          throw new InternalError("a broken task");
+        });
+
+    assertThat(CompletableFuture.runAsync(this::endOfTurn)).succeedsWithin(Duration.ofSeconds(50));
   }
 }

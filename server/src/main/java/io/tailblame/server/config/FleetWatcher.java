@@ -3,6 +3,7 @@ package io.tailblame.server.config;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.time.Tasks;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
@@ -48,9 +49,9 @@ public final class FleetWatcher implements AutoCloseable {
   }
 
   /** Gives each edit to {@code apply}, which may refuse it with a {@link ConfigException}. */
-  @SuppressWarnings("FutureReturnValueIgnored") // A poll lets no exception out.
+  @SuppressWarnings("FutureReturnValueIgnored") // Closing stops the thread.
   public void watch(Consumer<Fleet> apply) {
-    thread.scheduleWithFixedDelay(() -> poll(apply), POLL_MILLIS, POLL_MILLIS, MILLISECONDS);
+    Tasks.repeat(thread, POLL_MILLIS, POLL_MILLIS, MILLISECONDS, () -> poll(apply));
   }
 
   void poll(Consumer<Fleet> apply) {
@@ -67,7 +68,7 @@ public final class FleetWatcher implements AutoCloseable {
           LOG.warn("The change to '{}' takes effect at the next restart", field);
         }
       }
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       String message = e instanceof ConfigException ? String.valueOf(e.getMessage()) : e.toString();
       if (!message.equals(problem)) {
         LOG.error("Ignored an edit, and kept the settings in force: {}", message);

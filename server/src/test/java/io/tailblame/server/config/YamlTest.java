@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class YamlTest {
   private static final String SECRET = "correct horse: [battery] $1";
@@ -115,6 +116,25 @@ class YamlTest {
   void aFileInAnotherEncodingIsRefusedByName() {
     assertThatThrownBy(() -> read(("# caf\u00e9\n" + FILE).getBytes(ISO_8859_1)))
         .hasMessageContaining("save it as UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{label: a, password:hunter2}",
+        "{label: a, password hunter2}",
+        "{label: a, password:hunter2: x}",
+        "{label: first,hunter2}",
+        "{label: a,hunter2,hunter2}",
+        "{label: !hunter2!x }",
+        "{label: \"\\Uhunter2x\"}"
+      })
+  void aSlipOfTheKeyboardPutsNoPasswordInTheMessage(String source) {
+    assertThatThrownBy(() -> read(FILE.replace("{label: '010'}", source).getBytes(UTF_8)))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith("f.yaml:8: ")
+        .hasMessageContaining("quotes round")
+        .hasMessageNotContaining("hunter2");
   }
 
   @Test
