@@ -4,25 +4,28 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A source that the app wrote, called off the engine's threads. */
-record AppSource(Source inner, AppCalls calls) implements Source {
+record AppSource(Source inner, AppCalls calls, SettlingKeys settling) implements Source {
   @Override
   public void fetch(Batch batch) {
     CompletableFuture<Runnable> sourcesCancel = new CompletableFuture<>();
+    Batch lent = new Lent(batch, sourcesCancel, settling.among(batch.keys()));
     Runnable cancel =
         calls.<Batch>start(
             () -> {
-              inner.fetch(new Lent(batch, sourcesCancel));
+              inner.fetch(lent);
               return completedFuture(batch);
             },
             fetched -> {},
@@ -55,11 +58,12 @@ record AppSource(Source inner, AppCalls calls) implements Source {
 
   @Override
   public ChangeFeed follow(ChangeFeed feed) {
-    return inner.follow(feed);
+    return settling.watch(inner.follow(feed));
   }
 
   /** The batch as the source sees it, which keeps the source's own cancel from the engine. */
-  private record Lent(Batch batch, CompletableFuture<Runnable> cancel) implements Batch {
+  private record Lent(Batch batch, CompletableFuture<Runnable> cancel, BitSet unsettled)
+      implements Batch {
     @Override
     public void onExpiry(Runnable task) {
       cancel.obtrudeValue(task);
@@ -82,12 +86,12 @@ record AppSource(Source inner, AppCalls calls) implements Source {
 
     @Override
     public void answer(int index, Value value) {
-      batch.answer(index, value);
+      answerExpiring(index, value, Lease.FOREVER);
     }
 
     @Override
     public void answerExpiring(int index, Value value, long validForNanos) {
-      batch.answerExpiring(index, value, validForNanos);
+      batch.answerExpiring(index, value, unsettled.get(index) ? 0 : validForNanos);
     }
 
     @Override

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Describes a backend. Set what differs from the defaults, then call one of the {@code build}
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param <V> the type of its values
  */
 public final class BackendBuilder<V> {
+  private static final Logger LOG = LoggerFactory.getLogger(BackendBuilder.class);
   private static final int MAX_BLOCKING_LOADS = 64;
 
   /** Leaves room beside those for loads that were cancelled, and have yet to return. */
@@ -73,7 +76,10 @@ public final class BackendBuilder<V> {
     return this;
   }
 
-  /** Sets whether the backend's keys and values may go to other servers. By default they may. */
+  /**
+   * Sets whether the backend's keys and values may go to other servers. By default they may, but a
+   * loader's only if it has a {@link #version}.
+   */
   public BackendBuilder<V> pooled(boolean pooled) {
     settings = settings.withPooled(pooled);
     return this;
@@ -82,7 +88,7 @@ public final class BackendBuilder<V> {
   /**
    * Names the form of the values. Change it whenever the loader or the codec starts to give other
    * bytes for the same data: servers with different versions do not read from each other. A
-   * loader's entries outlive a restart of the server only if it has a version, and it is unchanged.
+   * loader's entries are pooled, and outlive a restart of the server, only if it has a version.
    */
   public BackendBuilder<V> version(String version) {
     this.version = version;
@@ -91,7 +97,9 @@ public final class BackendBuilder<V> {
 
   /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
   public BackendCache<V> buildOn(Source source) {
-    return add(calls -> source instanceof NonBlocking ? source : new AppSource(source, calls));
+    return add(
+        calls ->
+            source instanceof NonBlocking ? source : new AppSource(source, calls, newSettling()));
   }
 
   /** Adds the backend, read one key to a call, with up to 64 calls at once. */
@@ -119,7 +127,11 @@ public final class BackendBuilder<V> {
   }
 
   private BackendCache<V> addLoader(LoaderSource.Load<V> load, Concurrency concurrency) {
-    return add(calls -> new LoaderSource<>(calls, load, codec, concurrency));
+    return add(calls -> new LoaderSource<>(calls, newSettling(), load, codec, concurrency));
+  }
+
+  private SettlingKeys newSettling() {
+    return new SettlingKeys(cache.engine().scheduler());
   }
 
   private BackendCache<V> add(Function<AppCalls, Source> sourceOn) {
@@ -129,8 +141,15 @@ public final class BackendBuilder<V> {
     AppCalls polls = cache.newCalls(MAX_FEED_THREADS);
     Source source = sourceOn.apply(fetches);
     ChangeFeed feed = settings.feed();
+    // Nothing else would show that a peer runs another release of the app's code.
+    boolean identified = !version.isEmpty() || !source.dataset().isEmpty();
+    if (settings.pooled() && !identified) {
+      LOG.info(
+          "Backend {} has no version, so it will not pool with other servers", settings.name());
+    }
     BackendSettings isolated =
         settings
+            .withPooled(settings.pooled() && identified)
             .withSource(version.isEmpty() ? source : source.withDatasetPart(version))
             .withFeed(
                 feed == null || feed instanceof NonBlocking ? feed : new AppFeed(feed, polls));

@@ -2,7 +2,9 @@ package io.tailblame;
 
 import io.tailblame.LoaderThread.NestedLookupException;
 import io.tailblame.data.Value;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
@@ -10,6 +12,7 @@ import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -31,12 +34,19 @@ final class LoaderSource<V> implements Source {
   private static final int MAX_CAUSES = 16;
 
   private final AppCalls calls;
+  private final SettlingKeys settling;
   private final Load<V> load;
   private final Codec<V> codec;
   private final Concurrency concurrency;
 
-  LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, Concurrency concurrency) {
+  LoaderSource(
+      AppCalls calls,
+      SettlingKeys settling,
+      Load<V> load,
+      Codec<V> codec,
+      Concurrency concurrency) {
     this.calls = calls;
+    this.settling = settling;
     this.load = load;
     this.codec = codec;
     this.concurrency = concurrency;
@@ -45,6 +55,11 @@ final class LoaderSource<V> implements Source {
   @Override
   public Concurrency concurrency() {
     return concurrency;
+  }
+
+  @Override
+  public ChangeFeed follow(ChangeFeed feed) {
+    return settling.watch(Source.super.follow(feed));
   }
 
   @Override
@@ -64,13 +79,15 @@ final class LoaderSource<V> implements Source {
   }
 
   private Runnable start(Batch batch, Map<String, Integer> indexes) {
+    BitSet unsettled = settling.among(batch.keys());
     return calls.<Map<String, ? extends V>>start(
         () -> load.start(Collections.unmodifiableSet(indexes.keySet())),
-        values -> indexes.forEach((key, index) -> answer(batch, index, key, values)),
+        values -> indexes.forEach((key, index) -> answer(batch, index, key, values, unsettled)),
         cause -> indexes.values().forEach(index -> fail(batch, index, "the loader failed", cause)));
   }
 
-  private void answer(Batch batch, int index, String key, Map<String, ? extends V> values) {
+  private void answer(
+      Batch batch, int index, String key, Map<String, ? extends V> values, BitSet unsettled) {
     Value encoded;
     try {
       V value = values.get(key);
@@ -81,7 +98,7 @@ final class LoaderSource<V> implements Source {
       fail(batch, index, "the loader's answer could not be encoded", cause);
       return;
     }
-    batch.answer(index, encoded);
+    batch.answerExpiring(index, encoded, unsettled.get(index) ? 0 : Lease.FOREVER);
   }
 
   /** The app's own messages may hold values, so only ours goes in the reason. */

@@ -1,6 +1,7 @@
 package io.tailblame.source;
 
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Tells which of a backend's keys have changed. A change is published only once reads see it. */
@@ -29,5 +30,16 @@ public interface ChangeFeed {
     } catch (Throwable e) {
       return CompletableFuture.failedFuture(e);
     }
+  }
+
+  /**
+   * Asks, and passes the answer through {@code step}. Cancelling the result cancels the request.
+   */
+  static CompletableFuture<Changes> askThen(
+      ChangeFeed feed, @Nullable Position since, UnaryOperator<Changes> step) {
+    CompletableFuture<Changes> asked = ask(feed, since);
+    CompletableFuture<Changes> result = asked.thenApply(step);
+    var unused = result.whenComplete((changes, failure) -> asked.cancel(false));
+    return result;
   }
 }

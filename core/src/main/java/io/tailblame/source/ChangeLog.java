@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeLog implements ChangeFeed, NonBlocking {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
+  private static final int REPEATS = 10;
   private static final int RECENT_SLOTS = 1 << 14;
 
   /**
@@ -59,7 +60,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** The latest entry for each hash. A collision only lets a repeat through. */
   private final @Nullable Entry[] recent = new Entry[RECENT_SLOTS];
 
-  private final List<Repeats> repeats;
+  private final Repeats repeats;
 
   private long heldBytes;
   private @Nullable Position head;
@@ -74,10 +75,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     this.window = window;
     this.mirrorClock = mirrorClock;
     this.capacityBytes = capacityBytes;
-    this.repeats =
-        List.of(
-            new Repeats(SECONDS.toNanos(1), capacityBytes),
-            new Repeats(SECONDS.toNanos(10), capacityBytes));
+    this.repeats = new Repeats(SECONDS.toNanos(1), REPEATS, capacityBytes);
   }
 
   /** Returns a log for an app that makes every write itself, in one process. It keeps 8 MB. */
@@ -149,7 +147,8 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
    *
    * <p>If the write has yet to commit, caches fetch the old value again. So the change is added
    * again when one of the {@link Transactions} that the cache knows of ends, such as Spring's. For
-   * the sake of any other, it is also added again after 1 s and after 10 s.
+   * the sake of any other, it is also added again every second for 10 s. A loader's value for a key
+   * that was named in the last 2 s is not renewed, so until then no old value stays.
    */
   public Position append(Key key) {
     return announce(0, List.of(key));
@@ -184,15 +183,14 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     Transactions.afterAny(() -> addAtLeastAt(0, keys));
     synchronized (lock) {
       long nowNanos = Clock.SYSTEM.nanos();
-      repeats.forEach(each -> keys.forEach(key -> each.add(key, nowNanos)));
+      keys.forEach(key -> repeats.add(key, nowNanos));
       addDueRepeats();
       return addAtLeastAt(leastOffset, keys);
     }
   }
 
   private void addDueRepeats() {
-    long nowNanos = Clock.SYSTEM.nanos();
-    repeats.forEach(each -> each.release(nowNanos, this::appendCommitted));
+    repeats.release(Clock.SYSTEM.nanos(), this::appendCommitted);
   }
 
   private Position addAtLeastAt(long leastOffset, List<Key> keys) {

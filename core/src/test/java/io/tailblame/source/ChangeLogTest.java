@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -44,7 +45,7 @@ class ChangeLogTest {
 
   @Test
   void aKeyIsRepeatedOnceAfterItsLatestChangeAndEarlyOnlyIfItDoesNotFit() {
-    Repeats repeats = new Repeats(10, 2 * CHANGE_BYTES);
+    Repeats repeats = new Repeats(10, 1, 2 * CHANGE_BYTES);
     List<Key> announced = new ArrayList<>();
     repeats.add(A, 0);
     repeats.add(B, 1);
@@ -57,6 +58,16 @@ class ChangeLogTest {
     assertThat(announced).containsExactly(B);
     repeats.release(12, announced::add);
     assertThat(announced).containsExactly(B, A);
+  }
+
+  @Test
+  void aKeyIsRepeatedAtEachIntervalUntilItsLastTime() {
+    Repeats repeats = new Repeats(10, 3, CHANGE_BYTES);
+    List<Long> announcedNanos = new ArrayList<>();
+    repeats.add(A, 0);
+    LongStream.range(0, 100).forEach(now -> repeats.release(now, key -> announcedNanos.add(now)));
+
+    assertThat(announcedNanos).containsExactly(10L, 20L, 30L);
   }
 
   @Test

@@ -87,13 +87,9 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
    * Gives the log's own answer, unless the upstream resets the reader. The upstream's answer would
    * keep the reader ahead, and so keep it asking the backend.
    */
-  @SuppressWarnings("FutureReturnValueIgnored")
   private CompletableFuture<Changes> ifUpstreamKnows(Position since, Changes own) {
-    CompletableFuture<Changes> asked = ChangeFeed.ask(upstream, since);
-    CompletableFuture<Changes> answer =
-        asked.thenApply(theirs -> since.equals(theirs.from()) ? own : theirs);
-    answer.whenComplete((changes, failure) -> asked.cancel(false));
-    return answer;
+    return ChangeFeed.askThen(
+        upstream, since, theirs -> since.equals(theirs.from()) ? own : theirs);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")

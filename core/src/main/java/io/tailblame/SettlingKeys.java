@@ -1,0 +1,69 @@
+package io.tailblame;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+
+/**
+ * The keys that a backend's feed has named in the last 2 s. Any thread may call it.
+ *
+ * <p>What the app's own code loads for one of these may still be the old value: the write may have
+ * yet to commit, or the code may read a cache through another thread. So it is served, but the feed
+ * does not renew it.
+ */
+final class SettlingKeys {
+  /** The keys of one answer, as sorted hashes. */
+  @SuppressWarnings("ArrayRecordComponent") // Answers are never compared or changed.
+  private record Named(long[] hashes, long nanos) {}
+
+  private final Clock clock;
+  private final Deque<Named> oldestFirst = new ArrayDeque<>();
+
+  SettlingKeys(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Returns a feed whose answers are noted here before the caller sees them. */
+  ChangeFeed watch(ChangeFeed feed) {
+    return since -> ChangeFeed.askThen(feed, since, this::note);
+  }
+
+  private Changes note(Changes changes) {
+    long[] hashes = changes.keys().stream().mapToLong(Key::hash).sorted().toArray();
+    synchronized (this) {
+      forgetSettled();
+      if (hashes.length > 0) {
+        oldestFirst.add(new Named(hashes, clock.nanos()));
+      }
+    }
+    return changes;
+  }
+
+  /** Returns the indexes of the keys that are settling. Call it as their fetch begins. */
+  synchronized BitSet among(List<Key> keys) {
+    forgetSettled();
+    BitSet settling = new BitSet(0);
+    for (Named named : oldestFirst) {
+      for (int index = 0; index < keys.size(); index++) {
+        if (Arrays.binarySearch(named.hashes(), keys.get(index).hash()) >= 0) {
+          settling.set(index);
+        }
+      }
+    }
+    return settling;
+  }
+
+  private void forgetSettled() {
+    long settledNanos = clock.nanos() - Lease.NANOS;
+    while (!oldestFirst.isEmpty() && oldestFirst.element().nanos() < settledNanos) {
+      oldestFirst.remove();
+    }
+  }
+}

@@ -1,0 +1,106 @@
+package io.tailblame;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeLog;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Loaders that give the old value for a while after the feed has named its key. */
+@Timeout(60)
+class UnsettledValuesTest {
+  private static final Key KEY = Key.of("k");
+
+  private final Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
+  private final ChangeLog changes = ChangeLog.origin();
+  private final AtomicReference<String> committed = new AtomicReference<>("old");
+  private final BackendCache<String> prices = backend("prices").build(key -> committed.get());
+
+  @AfterEach
+  void close() {
+    cache.close();
+  }
+
+  private BackendBuilder<String> backend(String name) {
+    return cache.backend(name, Codec.utf8()).feed(changes);
+  }
+
+  /** An entry is renewed only if the feed had begun before it was fetched. */
+  private void awaitFeeds() throws InterruptedException {
+    SECONDS.sleep(1);
+  }
+
+  private void commitAfter(Duration open) throws InterruptedException {
+    awaitFeeds();
+    changes.append(KEY);
+    long commitNanos = System.nanoTime() + open.toNanos();
+    while (System.nanoTime() < commitNanos) {
+      prices.getAsync("k").exceptionally(busyMachine -> null).join();
+      MILLISECONDS.sleep(100);
+    }
+    committed.set("new");
+    SECONDS.sleep(2);
+  }
+
+  @Test
+  void aCommitThatComesSecondsAfterItsAnnouncementIsSeenInTime() throws InterruptedException {
+    commitAfter(Duration.ofMillis(2500));
+
+    assertThat(prices.get("k")).contains("new");
+  }
+
+  @Test
+  @ExpectedToFail("a commit that the cache cannot see is missed if it comes after the last repeat")
+  void soIsOneThatComesAfterTheLastRepeat() throws InterruptedException {
+    commitAfter(Duration.ofSeconds(18));
+
+    assertThat(prices.get("k")).contains("new");
+  }
+
+  @Test
+  void aValueBuiltFromACachedOneOnAnotherThreadIsNotRenewed() throws InterruptedException {
+    BackendCache<String> cards =
+        backend("cards")
+            .build(key -> CompletableFuture.supplyAsync(() -> prices.get(key)).get().orElseThrow());
+    awaitFeeds();
+    prices.get("k");
+    committed.set("new");
+    changes.appendCommitted(KEY);
+    MILLISECONDS.sleep(600); // The feed has named it, and the old price may still be served.
+    cards.get("k");
+    SECONDS.sleep(4);
+
+    assertThat(cards.get("k")).contains("new");
+  }
+
+  @Test
+  @ExpectedToFail("a value built from a cached one on another thread may be old for up to 4 s")
+  void norIsItServedPastTheBound() throws InterruptedException {
+    AtomicReference<String> cachedPrice = new AtomicReference<>("old");
+    BackendCache<String> cards = backend("cards").build(key -> cachedPrice.get());
+    awaitFeeds();
+    changes.appendCommitted(KEY);
+    MILLISECONDS.sleep(1900); // A lookup that began just in time may end with the old price now.
+    cards.get("k");
+    cachedPrice.set("new");
+    MILLISECONDS.sleep(150);
+
+    assertThat(cards.get("k")).contains("new");
+  }
+
+  @Test
+  void aLoaderPoolsOnlyIfItHasAVersion() {
+    backend("named").version("1").build(key -> key);
+
+    assertThat(cache.engine().backend("prices").settings().pooled()).isFalse();
+    assertThat(cache.engine().backend("named").settings().pooled()).isTrue();
+  }
+}
