@@ -23,6 +23,15 @@ public interface ChangeFeed {
     return this;
   }
 
+  /**
+   * Returns whether it leaves some changes, such as expiries, for its backend's own source to find.
+   * A relay then serves it only to a reader that names that source's dataset. A feed that wraps
+   * another for a relay must pass the call on.
+   */
+  default boolean needsItsSource() {
+    return false;
+  }
+
   /** Calls {@link #changesSince}, and returns whatever that throws as a failed future. */
   static CompletableFuture<Changes> ask(ChangeFeed feed, @Nullable Position since) {
     try {

@@ -51,6 +51,9 @@ public final class FeedServer implements AutoCloseable {
   private static final String OTHER_DATASET =
       "the relay follows another source for %s than this server reads. Give both the same URL,"
           + " query and other source settings, and restart the one that has the old ones";
+  private static final String NEEDS_ITS_SOURCE =
+      "the feed of %s names an expired key late, which a loader cannot make up for. Build that"
+          + " backend on its own source, such as a RedisBackend's openSource()";
 
   private record Offer(Topic topic, ChangeFeed feed, Semaphore room) {}
 
@@ -189,6 +192,10 @@ public final class FeedServer implements AutoCloseable {
       if (offer == null || offer.topic().conflictsWith(poll.topic())) {
         String reason = offer == null ? NOT_OFFERED : OTHER_DATASET;
         reply(Answer.failed(poll.id(), reason.formatted(backend)));
+        return;
+      }
+      if (poll.topic().dataset() == 0 && offer.feed().needsItsSource()) {
+        reply(Answer.failed(poll.id(), NEEDS_ITS_SOURCE.formatted(backend)));
         return;
       }
       CompletableFuture<Changes> asked = ChangeFeed.ask(offer.feed(), poll.since());

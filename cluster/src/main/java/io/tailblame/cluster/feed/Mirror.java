@@ -154,6 +154,11 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
   }
 
   @Override
+  public boolean needsItsSource() {
+    return upstream.needsItsSource();
+  }
+
+  @Override
   public void close() {
     closed = true;
   }
