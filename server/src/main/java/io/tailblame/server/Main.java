@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import io.tailblame.cluster.link.Address;
 import io.tailblame.server.config.ConfigException;
+import java.security.Security;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -22,6 +23,8 @@ public final class Main {
    * exit code. A {@link ConfigException} is printed as one line, and gives 2.
    */
   public static int run(CommandLine commands, String... args) {
+    // The JVM would remember a failed lookup for 10 s, and no system property can change that.
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
     return withCommands(commands).execute(args);
   }
 
