@@ -89,7 +89,7 @@ final class BatchReader {
       try {
         body.expect(valueBytesLeft);
       } catch (Refusal e) {
-        item.fail(Refusal.reasonFor(e));
+        item.fail(e);
         head = new Head(status, null);
       }
     }
@@ -111,7 +111,7 @@ final class BatchReader {
     } else if (head.status() == 404) {
       item.answer(Value.NOT_FOUND, renewable);
     } else {
-      item.fail("the service answered with status " + head.status());
+      item.fail(Exchange.unexpected(head.status()));
     }
   }
 

@@ -33,6 +33,11 @@ final class Client implements AutoCloseable {
         Origin.of(url), origin -> new Pool(dialer, origin, headers, connections, lifetime));
   }
 
+  /** Returns the most connections to one origin. */
+  int connections() {
+    return connections;
+  }
+
   Allowance allowance() {
     return allowance;
   }

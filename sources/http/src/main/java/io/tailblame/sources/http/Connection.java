@@ -174,13 +174,17 @@ final class Connection extends ChannelInboundHandlerAdapter {
     Exchange done = exchange;
     if (done != null && stage == Stage.READ) {
       exchange = null;
-      if (reusable && channel.isActive() && Clock.SYSTEM.nanos() < retirementNanos) {
+      if (reusable && channel.isActive() && !isRetired()) {
         serve();
       } else {
         end(new ClosedChannelException());
       }
       done.finish();
     }
+  }
+
+  private boolean isRetired() {
+    return Clock.SYSTEM.nanos() >= retirementNanos || pool.hasLeft(channel.remoteAddress());
   }
 
   @Override

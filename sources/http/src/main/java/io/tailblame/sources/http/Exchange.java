@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.ssl.NotSslRecordException;
+import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.ConnectException;
@@ -61,7 +62,7 @@ abstract class Exchange {
 
   abstract void onEnd() throws Refusal;
 
-  abstract void onFailure(String reason, boolean lost);
+  abstract void onFailure(Refusal refusal, boolean lost);
 
   /** Gives back the memory that the response took. It may be called more than once. */
   abstract void release();
@@ -121,7 +122,9 @@ abstract class Exchange {
     if (!ended) {
       ended = true;
       release();
-      onFailure(reasonFor(failure), sent && (gatewayGaveUp || !(failure instanceof Refusal)));
+      Refusal refusal =
+          failure instanceof Refusal own ? own : new Refusal(Fault.UNREACHED, reasonFor(failure));
+      onFailure(refusal, sent && (gatewayGaveUp || !(failure instanceof Refusal)));
     }
   }
 
@@ -135,13 +138,19 @@ abstract class Exchange {
     Proxies.requireUncached(response.headers(), Clock.SYSTEM.nanos() - sentNanos);
   }
 
-  static Refusal unexpected(HttpResponse response) {
-    return new Refusal("the service answered with status " + response.status().code());
+  static Refusal unexpected(int status) {
+    Fault fault =
+        switch (status) {
+          case 408, 429, 502, 503, 504 -> Fault.OVERLOAD;
+          case 401, 407 -> Fault.UNREACHED;
+          default -> Fault.KEY;
+        };
+    return new Refusal(fault, "the service answered with status " + status);
   }
 
   /** Netty's own messages can quote the bytes received, so only their kind is told. */
   private static String reasonFor(Throwable failure) {
-    if (failure instanceof Refusal || failure instanceof SSLHandshakeException) {
+    if (failure instanceof SSLHandshakeException) {
       return Refusal.reasonFor(failure);
     }
     if (failure instanceof TimeoutException) {

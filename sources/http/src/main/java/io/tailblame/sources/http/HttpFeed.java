@@ -64,7 +64,7 @@ final class HttpFeed implements OpenFeed {
     void onHeaders(HttpResponse response) throws Refusal {
       checkWanted();
       if (response.status().code() != 200) {
-        throw unexpected(response);
+        throw unexpected(response.status().code());
       }
       requireUncached(response);
       Codings.NONE.require(response);
@@ -102,8 +102,8 @@ final class HttpFeed implements OpenFeed {
     }
 
     @Override
-    void onFailure(String reason, boolean lost) {
-      answer.completeExceptionally(new Refusal(reason));
+    void onFailure(Refusal refusal, boolean lost) {
+      answer.completeExceptionally(refusal);
     }
   }
 }

@@ -10,6 +10,7 @@ import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Concurrency;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
@@ -102,7 +103,7 @@ final class HttpSource implements OpenSource {
           together.put(key, item);
         }
       } catch (Refusal e) {
-        item.fail(Refusal.reasonFor(e));
+        item.fail(e);
       }
     }
     if (batches != null && !together.isEmpty()) {
@@ -124,6 +125,12 @@ final class HttpSource implements OpenSource {
       throw new Refusal("the answer has two " + name + " headers that differ; send one");
     }
     return lines.isEmpty() ? null : lines.get(0);
+  }
+
+  @Override
+  public Concurrency concurrency() {
+    int connections = client.connections();
+    return batches == null ? Concurrency.ofKeys(connections) : Concurrency.ofBatches(connections);
   }
 
   @Override
@@ -227,7 +234,7 @@ final class HttpSource implements OpenSource {
           && Proxies.mayCache(response.headers());
     }
 
-    abstract void failUnanswered(String reason);
+    abstract void failUnanswered(Refusal refusal);
 
     @Override
     void onTurn(HttpHeaders headers) throws Refusal {
@@ -238,11 +245,11 @@ final class HttpSource implements OpenSource {
     }
 
     @Override
-    void onFailure(String reason, boolean lost) {
+    void onFailure(Refusal refusal, boolean lost) {
       if (lost) {
-        fetch.loss = reason;
+        fetch.loss = refusal.getMessage();
       } else {
-        failUnanswered(reason);
+        failUnanswered(refusal);
       }
       fetch.requestEnded();
     }
@@ -286,7 +293,7 @@ final class HttpSource implements OpenSource {
       boolean hasValue = status == 200 || status == 204;
       requireNonceTaken(status);
       if (!hasValue && status != 404) {
-        throw unexpected(response);
+        throw unexpected(response.status().code());
       }
       if (needsNonce(response)) {
         next = hasValue ? Attempt.CONFIRMING : Attempt.WITH_NONCE;
@@ -340,8 +347,8 @@ final class HttpSource implements OpenSource {
     }
 
     @Override
-    void failUnanswered(String reason) {
-      item.fail(reason);
+    void failUnanswered(Refusal refusal) {
+      item.fail(refusal);
     }
   }
 
@@ -367,7 +374,7 @@ final class HttpSource implements OpenSource {
     void onHeaders(HttpResponse response) throws Refusal {
       requireNonceTaken(response.status().code());
       if (response.status().code() != 200) {
-        throw unexpected(response);
+        throw unexpected(response.status().code());
       }
       if (needsNonce(response)) {
         next = Attempt.CONFIRMING;
@@ -392,7 +399,8 @@ final class HttpSource implements OpenSource {
     @Override
     void onEnd() {
       if (next == null) {
-        failUnanswered("the batch endpoint left this key out, or spells it another way");
+        failUnanswered(
+            new Refusal("the batch endpoint left this key out, or spells it another way"));
       } else {
         fetch.send(endpoint.pool(), new Post(fetch, endpoint, items, next));
       }
@@ -400,8 +408,8 @@ final class HttpSource implements OpenSource {
     }
 
     @Override
-    void failUnanswered(String reason) {
-      fetch.batch.failAll(reason);
+    void failUnanswered(Refusal refusal) {
+      fetch.job.failAll(refusal);
     }
   }
 }

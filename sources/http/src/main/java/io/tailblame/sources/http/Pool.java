@@ -10,8 +10,12 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.Future;
+import io.tailblame.source.Fault;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
+import java.net.InetSocketAddress;
+import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -35,11 +39,12 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // A listener hears how each dial ends.
 final class Pool implements AutoCloseable {
   private static final int MAX_WAITING_REQUESTS = 4096;
+  private static final String CLOSED = "the source is closed";
   private static final long BUSY_NANOS = MILLISECONDS.toNanos(50);
 
   private static final long LIFETIME_NANOS = SECONDS.toNanos(10);
 
-  /** How long a connection is reused. None lasts, so that requests follow a name that moves. */
+  /** How long a connection is reused. None lasts, so that requests follow a balancer's changes. */
   enum Lifetime {
     FULL,
 
@@ -54,6 +59,7 @@ final class Pool implements AutoCloseable {
 
   private final Dialer dialer;
   private final Origin origin;
+  private final NameWatch name;
   private final HttpHeaders headers = new DefaultHttpHeaders();
   private final int maxConnections;
   private final Lifetime lifetime;
@@ -77,6 +83,7 @@ final class Pool implements AutoCloseable {
     this.lifetime = lifetime;
     this.dialer = dialer;
     this.origin = origin;
+    this.name = new NameWatch(origin.host());
     this.maxConnections = maxConnections;
     headers.set("Host", AsciiString.of(origin.authority()));
     headers.set(HttpHeaderNames.USER_AGENT, AsciiString.of("tailblame"));
@@ -99,22 +106,27 @@ final class Pool implements AutoCloseable {
     return nowNanos + (long) (part * Math.min(mostNanos, LIFETIME_NANOS));
   }
 
+  /** Returns whether the origin's name has moved away from where a connection leads. */
+  boolean hasLeft(SocketAddress remote) {
+    return remote instanceof InetSocketAddress at && name.hasLost(at.getAddress());
+  }
+
   void send(Exchange exchange) {
     Idle spare = null;
-    String refusal = null;
+    Refusal refusal = null;
     synchronized (this) {
       if (closed) {
-        refusal = "the source is closed";
+        refusal = new Refusal(Fault.UNREACHED, CLOSED);
       } else if (!idle.isEmpty()) {
         spare = takeIdle();
       } else if (waiting.size() < MAX_WAITING_REQUESTS) {
         waiting.add(exchange);
       } else {
-        refusal = "too many fetches are waiting for a connection";
+        refusal = new Refusal(Fault.OVERLOAD, "too many fetches are waiting for a connection");
       }
     }
     if (refusal != null) {
-      exchange.fail(new Refusal(refusal));
+      exchange.fail(refusal);
     } else if (spare == null) {
       dialFor(0);
     } else {
@@ -220,7 +232,7 @@ final class Pool implements AutoCloseable {
       unsent = takeWaiting();
       connections = List.copyOf(open);
     }
-    unsent.forEach(exchange -> exchange.fail(new Refusal("the source is closed")));
+    unsent.forEach(exchange -> exchange.fail(new Refusal(Fault.UNREACHED, CLOSED)));
     connections.forEach(Connection::close);
   }
 }

@@ -3,19 +3,21 @@ package io.tailblame.sources.redis;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.time.Clock;
 import java.net.URI;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.Protocol;
-import redis.clients.jedis.SslOptions;
 import redis.clients.jedis.util.JedisURIHelper;
 
 /**
@@ -34,25 +36,26 @@ public final class RedisBackend {
       Pattern.compile("rediss?://([\\w.-]+|\\[[0-9a-fA-F:.]+])(:\\d{1,5})?(/\\d{0,9})?");
 
   private final URI url;
+  private final Authority authority;
   private @Nullable String user;
   private @Nullable String password;
   private String prefix = "";
   private int connections = 4;
 
-  private RedisBackend(URI url) {
+  private RedisBackend(URI url, Authority authority) {
     this.url = url;
+    this.authority = authority;
   }
 
   /** Takes {@code redis://host:port/database}, or {@code rediss://} for TLS. */
   public static RedisBackend at(String url) {
-    if (!URL.matcher(url).matches() || URI.create(url).getHost() == null) {
+    Authority authority =
+        URL.matcher(url).matches() ? Authority.of(URI.create(url), Protocol.DEFAULT_PORT) : null;
+    if (authority == null) {
       throw new IllegalArgumentException(
           "write redis://host:port/database, and give any user and password separately");
     }
-    if (URI.create(url).getPort() > 65_535) {
-      throw new IllegalArgumentException("write a port up to 65535");
-    }
-    return new RedisBackend(URI.create(url));
+    return new RedisBackend(URI.create(url), authority);
   }
 
   public RedisBackend user(String user) {
@@ -83,15 +86,9 @@ public final class RedisBackend {
   }
 
   OpenSource openSource(Allowance allowance) {
-    JedisClientConfig config = config();
-    byte[] keyPrefix = prefix.getBytes(UTF_8);
-    NameWatch name = new NameWatch(url.getHost());
-    var threads =
-        new FetchThreads(
-            "tailblame-redis",
-            dataset(),
-            connections,
-            name.links(() -> new RedisLink(address(), config, keyPrefix, allowance)));
+    var links = RedisLink.opener(primary(), prefix.getBytes(UTF_8), allowance);
+    NameWatch name = new NameWatch(authority.host());
+    var threads = new FetchThreads("tailblame-redis", dataset(), connections, name.links(links));
     threads.warmUp();
     return new RedisSource(threads, feedDataset());
   }
@@ -106,20 +103,25 @@ public final class RedisBackend {
     return url + " " + prefix;
   }
 
-  /** Returns a feed that connects in the background, and again whenever it must. */
+  /**
+   * Returns a feed that connects in the background, and again whenever it must. It renews only what
+   * {@link #openSource} has read, since only that knows when a key expires.
+   */
   public OpenFeed openFeed() {
-    JedisClientConfig config = config();
+    Primary primary = primary();
     byte[] keyPrefix = prefix.getBytes(UTF_8);
-    NameWatch name = new NameWatch(url.getHost());
-    return Follower.start(
-        url.toString(), name.sessions(log -> new Tracking(address(), config, keyPrefix, log)));
+    Allowance allowance = new Allowance();
+    Follower.Sessions sessions =
+        log -> new Tracking(primary, keyPrefix, log, allowance, Clock.SYSTEM);
+    NameWatch name = new NameWatch(authority.host());
+    return new RedisFeed(Follower.start(url.toString(), name.sessions(sessions)), feedDataset());
   }
 
-  private HostAndPort address() {
-    return new HostAndPort(
-        url.getHost(), url.getPort() < 0 ? Protocol.DEFAULT_PORT : url.getPort());
+  private Primary primary() {
+    return new Primary(new HostAndPort(authority.host(), authority.port()), config());
   }
 
+  @SuppressWarnings("deprecation") // Jedis's SslOptions would ignore the JVM's key store.
   private JedisClientConfig config() {
     DefaultJedisClientConfig.Builder config =
         DefaultJedisClientConfig.builder()
@@ -127,10 +129,13 @@ public final class RedisBackend {
             .clientName("tailblame")
             .timeoutMillis(TIMEOUT_MILLIS)
             .user(user)
-            .password(password)
+            // With no password Jedis would not log in at all. A user that has none takes any.
+            .password(user != null && password == null ? "" : password)
             .database(JedisURIHelper.getDBIndex(url));
     if (JedisURIHelper.isRedisSSLScheme(url)) {
-      config.sslOptions(SslOptions.builder().build());
+      SSLParameters checkName = new SSLParameters();
+      checkName.setEndpointIdentificationAlgorithm("HTTPS");
+      config.ssl(true).sslParameters(checkName);
     }
     return config.build();
   }

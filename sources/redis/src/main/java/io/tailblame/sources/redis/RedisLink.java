@@ -1,7 +1,5 @@
 package io.tailblame.sources.redis;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
@@ -11,14 +9,15 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.ServerRun;
+import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
-import redis.clients.jedis.HostAndPort;
-import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.PushConsumerChain;
@@ -32,35 +31,74 @@ import redis.clients.jedis.util.RedisInputStream;
  *
  * <p>One round trip carries {@code HELLO}, since a primary can be demoted under an open connection;
  * a {@code PTTL} for each key, since Redis may announce an expiry long after it happened; and the
- * {@code MGET}. We read that reply ourselves, to pass over a value that there is no room for.
+ * {@code MGET}. We read that reply ourselves, to pass over a value that there is no room for. At
+ * one that is too large we hang up, and the rest of the keys go to another connection.
  */
 final class RedisLink extends Connection implements FetchThreads.Link {
   private static final Object NO_EXPIRY = -1L;
 
-  private final byte[] prefix;
-  private final Allowance allowance;
-  private final ServerRun run;
-  private boolean expectingValues;
-
-  RedisLink(HostAndPort address, JedisClientConfig config, byte[] prefix, Allowance allowance) {
-    super(address, config);
-    this.prefix = prefix;
-    this.allowance = allowance;
-    try {
-      sendCommand(Command.INFO, "server");
-      run = RunId.in(getMany(1).get(0)).run(); // A user that only fetches may be refused.
-    } catch (JedisException e) {
-      close();
-      throw e;
+  /** Ends the reading of a reply, at a value that would take too long to pass over. */
+  private static final class TooLarge extends JedisConnectionException {
+    TooLarge() {
+      super(Job.TOO_LARGE);
     }
   }
 
-  @Override
-  public void fetch(Job job) throws Refusal, IOException {
-    fetch(job, job.items());
+  private final Primary primary;
+  private final byte[] prefix;
+  private final Allowance allowance;
+  private final Oversized oversized;
+  private final RunId id;
+  private final ServerRun run;
+  private boolean expectingValues;
+
+  private RedisLink(
+      Primary primary, byte[] prefix, Allowance allowance, Oversized oversized, long beganNanos)
+      throws Refusal {
+    super(primary.address, primary.config);
+    this.primary = primary;
+    this.prefix = prefix;
+    this.allowance = allowance;
+    this.oversized = oversized;
+    try {
+      id = primary.identify(this, beganNanos);
+    } catch (Refusal | JedisException e) {
+      close();
+      throw e;
+    }
+    run = id.run();
   }
 
-  private void fetch(Job job, List<Item> items) throws Refusal, IOException {
+  /** Returns what opens one source's links. */
+  static Callable<FetchThreads.Link> opener(Primary primary, byte[] prefix, Allowance allowance) {
+    Oversized oversized = new Oversized();
+    return () -> new RedisLink(primary, prefix, allowance, oversized, Clock.SYSTEM.nanos());
+  }
+
+  @Override
+  public void fetch(Job job) throws Refusal, IOException, Job.Unfinished {
+    List<Item> wanted = new ArrayList<>();
+    for (Item item : job.items()) {
+      if (oversized.contains(item.key())) {
+        item.fail(Job.TOO_LARGE);
+      } else {
+        wanted.add(item);
+      }
+    }
+    if (!wanted.isEmpty() && !tryFetch(job, wanted, wanted.size())) {
+      for (int done = 0; done < wanted.size(); done++) {
+        tryFetch(job, wanted.subList(done, wanted.size()), 1);
+      }
+    }
+  }
+
+  /**
+   * Fetches the first {@code count} of the keys that are left. Returns false, with none of them
+   * ended, if there are several and the user may not read one.
+   */
+  private boolean tryFetch(Job job, List<Item> left, int count)
+      throws Refusal, IOException, Job.Unfinished {
+    List<Item> items = left.subList(0, count);
     setSoTimeout(job.remainingMillis());
     byte[][] names = items.stream().map(item -> name(item.key())).toArray(byte[][]::new);
     // Only a feed can keep a value past its expiry.
@@ -79,33 +117,35 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       in = openValues();
     } catch (JedisDataException e) {
       boolean aboutOneKey = String.valueOf(e.getMessage()).matches("NOPERM .*\\bkeys?\\b.*");
-      for (Item item : items) {
-        if (aboutOneKey && items.size() > 1) {
-          fetch(job, List.of(item));
-        } else {
-          item.fail("Redis answered: " + e.getMessage());
-        }
+      if (aboutOneKey && count > 1) {
+        return false;
       }
-      return;
+      items.forEach(item -> item.fail(Errors.refusalFor(e)));
+      return true;
     }
-    for (int i = 0; i < items.size(); i++) {
+    for (int i = 0; i < count; i++) {
       Item item = items.get(i);
       Object ttlReply = renewable ? replies.get(1 + i) : NO_EXPIRY;
       try {
         readValue(in, allowance, value -> answer(item, value, ttlReply));
       } catch (Refusal e) {
-        item.fail(Refusal.reasonFor(e));
+        item.fail(e);
+      } catch (TooLarge e) {
+        oversized.add(item.key());
+        item.fail(Job.TOO_LARGE);
+        throw new Job.Unfinished(job, left.subList(i + 1, left.size()));
       }
     }
+    return true;
   }
 
   private void answer(Item item, Value value, Object ttlReply) {
     if (ttlReply instanceof JedisDataException error) {
-      item.fail("Redis answered: " + error.getMessage());
+      item.fail(Errors.refusalFor(error));
     } else if (straysFrom(item.batch().notBefore())) {
       item.answer(value, false);
     } else if (ttlReply instanceof Long millis && millis >= 0) {
-      item.batch().answerExpiring(item.index(), value, MILLISECONDS.toNanos(millis));
+      item.batch().answerExpiring(item.index(), value, WallClock.surelyLastsNanos(millis));
     } else {
       item.answer(value);
     }
@@ -139,42 +179,35 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   /** Hands over the next value, or else reads past it and refuses it. */
   static void readValue(RedisInputStream in, Allowance allowance, Consumer<Value> taker)
       throws IOException, Refusal {
-    byte type = in.readByte();
-    if (type == Protocol.UNDERSCORE_BYTE) {
+    if (in.peek(Protocol.UNDERSCORE_BYTE)) {
+      in.readByte();
       in.readNullCrLf();
       taker.accept(Value.NOT_FOUND);
       return;
     }
-    if (type != Protocol.DOLLAR_BYTE) {
-      throw new JedisConnectionException("the reply to MGET holds something other than strings");
+    long length = BulkStrings.readLength(in);
+    if (length > Value.MAX_BYTES) {
+      throw new TooLarge();
     }
-    long length = in.readLongCrLf();
-    if (length < 0) {
-      throw new JedisConnectionException("the reply to MGET holds a negative length");
-    }
-    if (length > Value.MAX_BYTES || !allowance.tryTake(length)) {
-      read(in, length, new byte[Allowance.SMALL_BYTES]);
-      throw new Refusal(length > Value.MAX_BYTES ? Job.TOO_LARGE : Allowance.NO_ROOM);
+    if (!allowance.tryTake(length)) {
+      BulkStrings.skip(in, length);
+      throw new Refusal(Allowance.NO_ROOM);
     }
     try {
-      taker.accept(Value.wrap(read(in, length, new byte[(int) length])));
+      taker.accept(Value.wrap(BulkStrings.read(in, (int) length)));
     } finally {
       allowance.giveBack(length);
     }
   }
 
-  /** Reads a string and its line end. A buffer that is too short is written over and over. */
-  private static byte[] read(RedisInputStream in, long length, byte[] buffer) throws IOException {
-    for (long left = length; left > 0; ) {
-      left -= in.readNBytes(buffer, 0, (int) Math.min(left, buffer.length));
-    }
-    in.readNullCrLf();
-    return buffer;
-  }
-
   @Override
   public boolean straysFrom(@Nullable Position feed) {
     return run.isForeign(feed);
+  }
+
+  @Override
+  public boolean isLeftBehind() {
+    return primary.hasMovedFrom(id);
   }
 
   @Override
@@ -189,15 +222,6 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public void close() {
-    closeQuietly(this);
-  }
-
-  /** Closes the socket without the flush that could block or throw. */
-  static void closeQuietly(Connection connection) {
-    try {
-      connection.forceDisconnect();
-    } catch (IOException e) {
-      // The socket is gone either way.
-    }
+    Primary.closeQuietly(this);
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.sources.redis;
 
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Concurrency;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.ServerRun;
@@ -19,6 +20,11 @@ final class RedisSource implements OpenSource {
   @Override
   public void fetch(Batch batch) {
     threads.fetch(batch);
+  }
+
+  @Override
+  public Concurrency concurrency() {
+    return threads.concurrency();
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.tailblame.sources.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Refusal;
 import java.util.HashMap;
 import java.util.List;
@@ -13,7 +14,7 @@ final class Role {
 
   static void requirePrimary(Object helloReply) throws Refusal {
     if (helloReply instanceof RuntimeException error) {
-      throw new Refusal("Redis answered: " + error.getMessage());
+      throw Errors.refusalFor(error);
     }
     Map<String, String> fields = new HashMap<>();
     for (Object item : (List<?>) helloReply) {
@@ -22,10 +23,12 @@ final class Role {
       }
     }
     if (!"standalone".equals(fields.get("mode"))) {
-      throw new Refusal("this Redis is in " + fields.get("mode") + " mode; use a standalone one");
+      throw new Refusal(
+          Fault.UNREACHED,
+          "this Redis is in " + fields.get("mode") + " mode; use a standalone one");
     }
     if (!"master".equals(fields.get("role"))) {
-      throw new Refusal("this Redis is a replica, which may lag; use the primary");
+      throw new Refusal(Fault.UNREACHED, "this Redis is a replica, which may lag; use the primary");
     }
   }
 }

@@ -8,13 +8,15 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Which Redis process a connection has reached. */
-record RunId(String text) {
+record RunId(String text, boolean known) {
   private static final Pattern FIELD = Pattern.compile("run_id:(\\w+)");
 
   /** Takes the reply to {@code INFO server}. A process that will not say is like no other. */
   static RunId in(Object reply) {
     Matcher field = FIELD.matcher(reply instanceof byte[] info ? new String(info, UTF_8) : "");
-    return new RunId(field.find() ? field.group(1) : UUID.randomUUID().toString());
+    return field.find()
+        ? new RunId(field.group(1), true)
+        : new RunId(UUID.randomUUID().toString(), false);
   }
 
   ServerRun run() {

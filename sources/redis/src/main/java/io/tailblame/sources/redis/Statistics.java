@@ -1,52 +1,99 @@
 package io.tailblame.sources.redis;
 
 import io.tailblame.sources.support.Refusal;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.TreeMap;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What {@code INFO} says of the commands that Redis has run.
+ * What {@code INFO} says of Redis's clock, and of the commands that it has run.
  *
  * @param commands how many in all, before this one
- * @param silentWrites the count of each that can change what a key reads as, with no invalidation
- * @param wasReset whether {@code CONFIG RESETSTAT} has ever taken the counts back to zero
  */
-record Statistics(long commands, Map<String, String> silentWrites, boolean wasReset) {
-  /** {@code BITFIELD} makes or lengthens its string even if every operation then overflows. */
-  private static final Pattern SILENT_WRITES =
-      Pattern.compile(
-          "cmdstat_(swapdb|replicaof|slaveof|failover|debug|pfdebug|bitfield"
-              + "|acl\\|(?:setuser|deluser|load)):calls=([1-9]\\d*)");
+record Statistics(long timeMicros, long commands, Map<String, Count> counts) {
+  /** How often one command has run, and how long that took in all. */
+  record Count(long calls, long micros) {}
 
+  /**
+   * These can change what a key reads as, with no invalidation. {@code BITFIELD} makes or lengthens
+   * its string even if every operation then overflows.
+   */
+  private static final List<String> SILENT_WRITES =
+      List.of(
+          "swapdb",
+          "replicaof",
+          "slaveof",
+          "failover",
+          "debug",
+          "pfdebug",
+          "bitfield",
+          "acl|setuser",
+          "acl|deluser",
+          "acl|load");
+
+  private static final String RESET = "config|resetstat";
+  private static final Count NONE = new Count(0, 0);
+  private static final Pattern TIME = Pattern.compile("server_time_usec:(\\d{1,18})");
   private static final Pattern COMMANDS = Pattern.compile("total_commands_processed:(\\d{1,16})");
-  private static final Pattern RESET = Pattern.compile("cmdstat_config\\|resetstat:calls=[1-9]");
+  private static final Pattern COUNT =
+      Pattern.compile("cmdstat_([^:]+):calls=(\\d{1,18}),usec=(\\d{1,18})");
 
-  /** Takes the reply to {@code INFO stats commandstats}. */
+  /** Takes the reply to {@code INFO server stats commandstats}. */
   static Statistics in(String info) throws Refusal {
+    Map<String, Count> counts = new HashMap<>();
+    COUNT
+        .matcher(info)
+        .results()
+        .forEach(line -> counts.put(line.group(1), new Count(number(line, 2), number(line, 3))));
     Matcher total = COMMANDS.matcher(info);
-    if (!total.find() || !info.contains("cmdstat_")) {
+    if (!total.find() || counts.isEmpty()) {
       throw new Refusal("this Redis does not count its commands, so a SWAPDB would go unseen");
     }
-    Map<String, String> silent = new TreeMap<>();
-    SILENT_WRITES.matcher(info).results().forEach(line -> silent.put(line.group(1), line.group(2)));
-    return new Statistics(Long.parseLong(total.group(1)), silent, RESET.matcher(info).find());
+    Matcher time = TIME.matcher(info);
+    if (!time.find()) {
+      throw new Refusal("this Redis does not tell its time; use version 7 or later");
+    }
+    return new Statistics(number(time, 1), number(total, 1), counts);
   }
 
-  /** Returns whether the counts have been reset since the earlier ones. */
+  private static long number(MatchResult line, int group) {
+    return Long.parseLong(line.group(group));
+  }
+
+  /** Returns whether {@code CONFIG RESETSTAT} has ever taken the counts back to zero. */
+  boolean wasReset() {
+    return calls(RESET) > 0;
+  }
+
+  /**
+   * Returns whether the counts have been reset since the earlier ones. A second reset counts itself
+   * as the first did, and the total soon grows back. But no command's count can fall otherwise, and
+   * that of {@code INFO} has since gained the call that read the earlier ones.
+   */
   boolean resetSince(Statistics earlier) {
-    return commands <= earlier.commands || wasReset != earlier.wasReset;
+    return commands <= earlier.commands
+        || calls("info") <= earlier.calls("info")
+        || (wasReset() && !count(RESET).equals(earlier.count(RESET)))
+        || earlier.counts.keySet().stream().anyMatch(name -> calls(name) < earlier.calls(name));
   }
 
   /** Returns the name of a silent write that has run since the earlier counts, or null. */
   @Nullable String silentWriteSince(Statistics earlier) {
-    return Stream.concat(silentWrites.keySet().stream(), earlier.silentWrites.keySet().stream())
-        .filter(name -> !Objects.equals(silentWrites.get(name), earlier.silentWrites.get(name)))
+    return SILENT_WRITES.stream()
+        .filter(name -> calls(name) != earlier.calls(name))
         .findFirst()
         .orElse(null);
+  }
+
+  private long calls(String command) {
+    return count(command).calls();
+  }
+
+  private Count count(String command) {
+    return counts.getOrDefault(command, NONE);
   }
 }

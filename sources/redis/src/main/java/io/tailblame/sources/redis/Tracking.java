@@ -4,22 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.security.SecureRandom;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import redis.clients.jedis.CommandArguments;
-import redis.clients.jedis.Connection;
-import redis.clients.jedis.HostAndPort;
-import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.Protocol.Command;
-import redis.clients.jedis.PushConsumerContext;
 
 /**
  * One connection's reading of Redis's broadcast invalidations.
@@ -37,66 +30,75 @@ import redis.clients.jedis.PushConsumerContext;
  */
 final class Tracking implements Follower.Session {
   private static final SecureRandom RANDOM = new SecureRandom();
-  private static final byte[] INVALIDATE = "invalidate".getBytes(UTF_8);
 
-  /** The invalidations that have come since the count was last read. */
-  private static final class Heard {
-    final Set<Key> keys = new HashSet<>();
-    boolean flush;
-  }
-
-  private final HostAndPort address;
-  private final JedisClientConfig config;
+  private final Primary primary;
   private final byte[] prefix;
   private final ChangeLog log;
-  private @Nullable Connection connection;
+  private final Allowance allowance;
+  private final Clock clock;
+  private final WallClock redisClock = new WallClock();
+  private @Nullable Subscriber connection;
   private @Nullable RunId runId;
   private @Nullable Statistics last;
   private long history;
-  private Heard heard = new Heard();
 
-  Tracking(HostAndPort address, JedisClientConfig config, byte[] prefix, ChangeLog log) {
-    this.address = address;
-    this.config = config;
+  /** The invalidations that have come since the count was last read. */
+  private Heard heard;
+
+  Tracking(Primary primary, byte[] prefix, ChangeLog log, Allowance allowance, Clock clock) {
+    this.primary = primary;
     this.prefix = prefix;
     this.log = log;
+    this.allowance = allowance;
+    this.clock = clock;
+    heard = new Heard(allowance);
   }
 
   @Override
-  public void start() throws Refusal {
-    connection =
-        new Connection(address, config) {
-          {
-            addPushConsumer(Tracking.this::onPush);
-          }
-        };
-    runId = RunId.in(send(Command.INFO, "server"));
+  public void start() throws Refusal, InterruptedException {
+    long beganNanos = Clock.SYSTEM.nanos();
+    connection = new Subscriber(primary, prefix);
+    runId = primary.identify(connection, beganNanos);
+    if (!runId.known()) {
+      throw new Refusal("Redis does not answer INFO for this user; allow it +info");
+    }
     history = Key.of(runId.text()).hash();
-    // Redis limits its buffer for a subscriber, but would let an ordinary client's grow for as
-    // long as this process were paused. Nothing is published on the channel.
-    send(Command.SUBSCRIBE, "tailblame:feed");
-    connection.executeCommand(
-        new CommandArguments(Command.CLIENT)
-            .addObjects("TRACKING", "ON", "BCAST", "PREFIX")
-            .add(prefix));
+    connection.listen(() -> heard);
     catchUp();
   }
 
   @Override
-  public void catchUp() throws Refusal {
-    Statistics now =
-        Statistics.in(new String((byte[]) send(Command.INFO, "stats", "commandstats"), UTF_8));
+  public void catchUp() throws Refusal, InterruptedException {
+    Subscriber redis = requireNonNull(connection);
+    if (primary.hasMovedFrom(requireNonNull(runId))) {
+      throw new Refusal("its address now leads to another primary");
+    }
+    long sentNanos = clock.nanos();
+    byte[] info = (byte[]) redis.send(Command.INFO, "server", "stats", "commandstats");
+    long answeredNanos = clock.nanos();
+    Statistics now = Statistics.in(new String(info, UTF_8));
     Heard earlier = heard;
-    heard = new Heard();
-    Role.requirePrimary(send(Command.HELLO));
+    heard = new Heard(allowance);
+    try {
+      Role.requirePrimary(redis.send(Command.HELLO));
+      if (redisClock.hasJumped(now.timeMicros(), sentNanos, answeredNanos)) {
+        earlier.addEverything("Redis's clock jumped ahead, so keys may have expired unnamed");
+      }
+      publish(now, earlier);
+    } finally {
+      earlier.release();
+    }
+  }
+
+  private void publish(Statistics now, Heard earlier) {
     if (last == null ? now.wasReset() : now.resetSince(last)) {
       history = RANDOM.nextLong();
     }
     Position end = requireNonNull(runId).run().position(history, now.commands());
-    String gap = gapBefore(now, earlier.flush || heard.flush);
+    String gap = gapBefore(now, earlier);
     if (gap == null) {
-      earlier.keys.addAll(heard.keys);
-      log.append(end.offset(), earlier.keys);
+      earlier.keys().addAll(heard.keys());
+      log.append(end.offset(), earlier.keys());
     } else {
       log.restartAt(end, gap);
     }
@@ -104,7 +106,7 @@ final class Tracking implements Follower.Session {
   }
 
   /** Returns why any key may have changed since the last round, or null if all were named. */
-  private @Nullable String gapBefore(Statistics now, boolean flushed) {
+  private @Nullable String gapBefore(Statistics now, Heard earlier) {
     if (last == null) {
       return "it had to connect again, and Redis keeps no history. Run two relays, and restart one"
           + " at a time";
@@ -112,41 +114,24 @@ final class Tracking implements Follower.Session {
     if (now.resetSince(last)) {
       return "CONFIG RESETSTAT could have hidden a command that names no keys";
     }
-    String silent = flushed ? "flushall or flushdb" : now.silentWriteSince(last);
-    return silent == null
-        ? null
-        : "Redis ran "
-            + silent
-            + ", which can change a key without naming it. If that is common,"
-            + " run it on another Redis";
+    String silent = now.silentWriteSince(last);
+    if (silent != null) {
+      return ranSilently(silent);
+    }
+    return earlier.gap() == null ? heard.gap() : earlier.gap();
   }
 
-  private Object send(Command command, String... arguments) {
-    return requireNonNull(connection)
-        .executeCommand(new CommandArguments(command).addObjects((Object[]) arguments));
-  }
-
-  private PushConsumerContext onPush(PushConsumerContext push) {
-    if (!Arrays.equals(push.getMessage().getType(), INVALIDATE)) {
-      return push;
-    }
-    if (push.getMessage().getContent().get(1) instanceof List<?> names) {
-      for (Object name : names) {
-        byte[] bytes = (byte[]) name;
-        if (bytes.length - prefix.length <= Key.MAX_BYTES) {
-          heard.keys.add(Key.wrap(Arrays.copyOfRange(bytes, prefix.length, bytes.length)));
-        }
-      }
-    } else {
-      heard.flush = true; // FLUSHALL and FLUSHDB name no keys.
-    }
-    return push;
+  static String ranSilently(String command) {
+    return "Redis ran "
+        + command
+        + ", which can change a key without naming it. If that is common, run it on another Redis";
   }
 
   @Override
   public void close() {
+    heard.release();
     if (connection != null) {
-      RedisLink.closeQuietly(connection);
+      connection.close();
     }
   }
 }

@@ -43,9 +43,10 @@ class FailoverTest {
 
   @Test
   void theNewPrimarysFeedRenewsNothingFromTheOldOne() {
-    // The name has moved for the feed alone, as it may for a relay.
+    // The name has moved for the feed alone, as it may for a relay. It is given to the cache
+    // without its own URL, which would not match the source's.
     try (OpenFeed feed = RedisBackend.at(promoted.url()).openFeed();
-        TestCache cache = new TestCache(source, feed)) {
+        TestCache cache = new TestCache(source, since -> feed.changesSince(since))) {
       cache.awaitCached(Map.of());
       assertThat(List.of(cache.get("a"), cache.get("expiring"))).containsOnly("old");
       name.moveTo(promoted);
@@ -64,6 +65,23 @@ class FailoverTest {
       Position position = requireNonNull(FeedReader.caughtUp(feed).position());
       eventually()
           .until(() -> Outcomes.of("a").after(position).from(source), List.of("new")::equals);
+    }
+  }
+
+  @Test
+  void withNoFeedFetchesFollowAProxyThatLeavesOldConnectionsOpen() {
+    assertThat(Outcomes.of("a").from(source)).containsExactly("old");
+    name.moveTo(promoted);
+    eventually().until(() -> Outcomes.of("a").from(source), List.of("new")::equals);
+  }
+
+  @Test
+  void soDoesTheFeed() {
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      cache.awaitCached(Map.of("a", "old"));
+      name.moveTo(promoted);
+      cache.awaitCached(Map.of("a", "new"));
     }
   }
 

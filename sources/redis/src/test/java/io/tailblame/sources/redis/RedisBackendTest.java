@@ -245,7 +245,8 @@ class RedisBackendTest {
   }
 
   private Tracking tracking(ChangeLog log) {
-    return new Tracking(address, config, new byte[0], log);
+    return new Tracking(
+        new Primary(address, config), new byte[0], log, new Allowance(), Clock.SYSTEM);
   }
 
   @Test

@@ -1,69 +1,76 @@
 package io.tailblame.sources.support;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.source.Batch;
+import io.tailblame.source.Concurrency;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a source of a blocking client. Any thread may call it.
  *
- * <p>Each backend has its own few threads and connections, so one that hangs holds up no other.
- * Batches that arrive while every connection is busy go out together in the next request, so the
- * cost of a key falls as the load rises. Nothing is sent twice: a request whose fate is unknown is
- * reported as lost, and its connection is closed.
+ * <p>Each backend has its own few threads and connections, so one that hangs holds up no other. The
+ * cache sends a batch for each connection, and no more. If the backend allows fewer connections
+ * than that, the batches share those that are open, and go out together. Nothing is sent twice: a
+ * request whose fate is unknown is reported as lost, and its connection is closed.
  */
 public final class FetchThreads implements OpenSource {
   private static final int MAX_WAITING_BATCHES = 4096;
   private static final int ENOUGH_KEYS = 128;
-  private static final long TRUSTED_IDLE_NANOS = MILLISECONDS.toNanos(500);
-
-  /** A feed may be the one that is behind, for long, so a link that strays is given this time. */
-  private static final long LEAST_LINK_LIFE_NANOS = MILLISECONDS.toNanos(5000);
-
-  private static final long UNTRIED = Long.MIN_VALUE;
+  private static final String CLOSED = "the source is closed";
 
   /** One connection, used by one thread at a time. */
   public interface Link extends AutoCloseable {
     /**
      * Answers or fails every key. Throws a {@link Refusal} if the backend is known not to be at
-     * work on the rest. After any exception the link is closed.
+     * work on the rest, or {@link Job.Unfinished} to have some fetched on another link. After any
+     * exception the link is closed.
      */
     void fetch(Job job) throws Exception;
 
     /** Returns whether this feed follows another process, and so cannot renew what is read here. */
     boolean straysFrom(@Nullable Position feed);
 
+    /** Returns whether a new connection would reach another place, as after a failover. */
+    default boolean isLeftBehind() {
+      return false;
+    }
+
     /** Asks whether the backend is still there, and waits a bounded time. */
     boolean alive();
+
+    /** Closes the socket under a {@link #fetch} that is stuck. Another thread calls this. */
+    default void abort() {
+      close();
+    }
 
     @Override
     void close();
   }
 
-  private record Waiting(Batch batch, long sinceNanos) {}
-
-  private record Idle(Link link, long openedNanos, long sinceNanos) {}
-
   private final String dataset;
-  private final Callable<Link> connector;
   private final int maxLinks;
+  private final LinkPool links;
+  private final ThreadFactory factory;
   private final ThreadPoolExecutor threads;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private final Deque<Idle> idle = new ArrayDeque<>();
+  private final Deque<Job> waiting = new ArrayDeque<>();
+
+  /** The threads that will look at {@link #waiting} again before they rest. */
   private int working;
+
   private boolean closed;
-  private volatile long lastBreakNanos = -1;
   private volatile @Nullable Position feed;
 
   /** Connects only as needed, so a backend that is down does not stop a server from starting. */
@@ -72,8 +79,9 @@ public final class FetchThreads implements OpenSource {
       throw new IllegalArgumentException("a source needs at least one connection");
     }
     this.dataset = dataset;
-    this.connector = connector;
     this.maxLinks = maxLinks;
+    links = new LinkPool(connector);
+    factory = Tasks.daemons(threadName);
     threads =
         new ThreadPoolExecutor(
             maxLinks,
@@ -81,7 +89,7 @@ public final class FetchThreads implements OpenSource {
             0,
             MILLISECONDS,
             new LinkedBlockingQueue<>(maxLinks),
-            Tasks.daemons(threadName),
+            factory,
             // Work is refused only after close, which has failed its batch.
             new ThreadPoolExecutor.DiscardPolicy());
   }
@@ -97,10 +105,7 @@ public final class FetchThreads implements OpenSource {
     threads.execute(
         () -> {
           try {
-            Idle spare = connect();
-            if (!keep(spare)) {
-              spare.link().close();
-            }
+            links.connectSpare();
           } catch (Exception ignored) {
             // The first fetch will meet the same failure, and report it.
           } finally {
@@ -112,14 +117,15 @@ public final class FetchThreads implements OpenSource {
   @Override
   public void fetch(Batch batch) {
     feed = batch.notBefore();
-    String refusal = null;
+    Job job = Job.of(batch);
+    Refusal refusal = null;
     synchronized (this) {
       if (closed) {
-        refusal = "the source is closed";
-      } else if (waiting.size() == MAX_WAITING_BATCHES) {
-        refusal = "too many fetches are waiting for a connection";
+        refusal = new Refusal(Fault.UNREACHED, CLOSED);
+      } else if (waiting.size() >= MAX_WAITING_BATCHES) {
+        refusal = new Refusal(Fault.OVERLOAD, "too many fetches are waiting for a connection");
       } else {
-        waiting.add(new Waiting(batch, Clock.SYSTEM.nanos()));
+        waiting.add(job);
         if (working == maxLinks) {
           return;
         }
@@ -129,8 +135,13 @@ public final class FetchThreads implements OpenSource {
     if (refusal == null) {
       threads.execute(this::work); // Waking a thread is slow, so it is done outside the lock.
     } else {
-      batch.failAll(refusal);
+      job.failAll(refusal);
     }
+  }
+
+  @Override
+  public Concurrency concurrency() {
+    return new Concurrency(maxLinks, ENOUGH_KEYS);
   }
 
   @Override
@@ -139,51 +150,79 @@ public final class FetchThreads implements OpenSource {
   }
 
   private void work() {
-    try {
-      while (goesOn()) {
-        serve();
-      }
-    } catch (RuntimeException | Error e) {
-      synchronized (this) {
-        working--;
-      }
-      throw e;
+    while (goesOn()) {
+      Tasks.runLogged(this::serve);
     }
   }
 
-  /** Ends this thread's turn if nothing is waiting. */
+  /**
+   * Ends this thread's turn if nothing is waiting, or if it can have no connection and another
+   * thread will see to what is.
+   */
   private synchronized boolean goesOn() {
-    if (waiting.isEmpty()) {
+    if (waiting.isEmpty() || (working > 1 && !links.hasOneMore())) {
       working--;
+      return false;
     }
-    return !waiting.isEmpty();
+    return true;
   }
 
   /** Gets a connection before it takes a job, which an open one may serve in the meantime. */
   private void serve() {
-    Idle borrowed;
+    LinkPool.Loan loan = links.takeIdle(feed);
     try {
-      borrowed = borrow();
-    } catch (Exception e) {
-      nextJob().failAll(Refusal.reasonFor(e));
+      if (loan == null && links.hasOneMore()) {
+        loan = links.connect();
+      }
+    } catch (Throwable e) {
+      Refusal refusal = new Refusal(Fault.UNREACHED, Refusal.reasonFor(e));
+      takeIfStranded().forEach(job -> job.failAll(refusal));
       return;
     }
-    Link link = borrowed.link();
-    Job job = nextJob();
+    if (loan == null) {
+      awaitDial();
+    } else {
+      run(nextJob(), loan);
+    }
+  }
+
+  /** A refused connection fails nothing while another is open, or may be about to be. */
+  private synchronized List<Job> takeIfStranded() {
+    return working > 1 || links.hasAnyOpen() ? List.of() : takeWaiting();
+  }
+
+  private synchronized void awaitDial() {
+    try {
+      if (working == 1) {
+        NANOSECONDS.timedWait(this, links.nanosUntilDial());
+      }
+    } catch (InterruptedException e) {
+      // Nothing of ours interrupts these threads, and the caller looks again.
+    }
+  }
+
+  private void run(Job job, LinkPool.Loan loan) {
+    Watchdog watchdog = new Watchdog(factory, loan.link()::abort);
     boolean reusable = false;
     try {
       if (!job.items().isEmpty()) {
-        link.fetch(job);
+        job.onExpiry(watchdog::arm);
+        loan.link().fetch(job);
       }
       reusable = true;
     } catch (Refusal e) {
-      job.failAll(Refusal.reasonFor(e));
-    } catch (Exception e) {
+      job.failAll(e);
+    } catch (Job.Unfinished e) {
+      synchronized (this) {
+        waiting.addFirst(e.rest());
+      }
+    } catch (Throwable e) {
       job.lose(Refusal.reasonFor(e));
     } finally {
-      if (!reusable || !keep(new Idle(link, borrowed.openedNanos(), Clock.SYSTEM.nanos()))) {
-        lastBreakNanos = Clock.SYSTEM.nanos();
-        link.close();
+      if (watchdog.tryDisarm() && reusable) {
+        links.giveBack(loan);
+      } else {
+        links.discard(loan);
       }
     }
   }
@@ -193,49 +232,21 @@ public final class FetchThreads implements OpenSource {
     Job job = new Job();
     Job late = new Job();
     synchronized (this) {
-      long now = Clock.SYSTEM.nanos();
+      long nowNanos = Clock.SYSTEM.nanos();
       while (!waiting.isEmpty() && job.items().size() < ENOUGH_KEYS) {
-        Waiting next = waiting.remove();
+        Job next = waiting.remove();
         // A request gets the shortest lifetime in it, so a nearly spent batch would doom the rest.
-        boolean spent = now - next.sinceNanos() > next.batch().lifetimeNanos() / 2;
-        (spent ? late : job).add(next.batch(), next.sinceNanos());
+        (next.isHalfSpent(nowNanos) ? late : job).add(next);
       }
     }
-    late.failAll("the fetch waited too long for a connection");
+    late.failAll(new Refusal(Fault.OVERLOAD, "the fetch waited too long for a connection"));
     return job;
   }
 
-  /**
-   * A fetch sent on a dead connection counts as lost, so one in doubt is tested first. One that
-   * strays from the feed may have been left on an old primary, and is replaced.
-   */
-  private Idle borrow() throws Exception {
-    for (Idle spare = takeIdle(); spare != null; spare = takeIdle()) {
-      long now = Clock.SYSTEM.nanos();
-      long trustedSince = Math.max(lastBreakNanos, now - TRUSTED_IDLE_NANOS);
-      boolean leftBehind =
-          spare.link().straysFrom(feed) && now - spare.openedNanos() > LEAST_LINK_LIFE_NANOS;
-      if (!leftBehind && (spare.sinceNanos() > trustedSince || spare.link().alive())) {
-        return spare;
-      }
-      spare.link().close();
-    }
-    return connect();
-  }
-
-  private Idle connect() throws Exception {
-    return new Idle(connector.call(), Clock.SYSTEM.nanos(), UNTRIED);
-  }
-
-  private synchronized @Nullable Idle takeIdle() {
-    return idle.poll();
-  }
-
-  private synchronized boolean keep(Idle spare) {
-    if (!closed) {
-      idle.push(spare);
-    }
-    return !closed;
+  private List<Job> takeWaiting() {
+    List<Job> taken = List.copyOf(waiting);
+    waiting.clear();
+    return taken;
   }
 
   /**
@@ -243,16 +254,13 @@ public final class FetchThreads implements OpenSource {
    */
   @Override
   public void close() {
-    List<Waiting> unsent;
+    List<Job> unsent;
     synchronized (this) {
       closed = true;
-      unsent = new ArrayList<>(waiting);
-      waiting.clear();
+      unsent = takeWaiting();
       threads.shutdown();
     }
-    unsent.forEach(next -> next.batch().failAll("the source is closed"));
-    for (Idle spare = takeIdle(); spare != null; spare = takeIdle()) {
-      spare.link().close();
-    }
+    unsent.forEach(job -> job.failAll(new Refusal(Fault.UNREACHED, CLOSED)));
+    links.close();
   }
 }

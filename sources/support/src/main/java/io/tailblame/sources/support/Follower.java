@@ -52,6 +52,9 @@ public final class Follower implements OpenFeed {
   private volatile @Nullable String problem = "the feed is starting";
   private volatile boolean closed;
 
+  /** Only the follower's thread touches it. */
+  private long retryMillis;
+
   private Follower(String backend, Sessions sessions) {
     this.backend = backend;
     this.sessions = sessions;
@@ -74,31 +77,42 @@ public final class Follower implements OpenFeed {
   }
 
   private void follow() {
-    long retryMillis = 0;
     while (!closed) {
+      Tasks.runLogged(this::runSession);
+    }
+  }
+
+  private void runSession() {
+    try {
+      log.trim();
+      Thread.sleep(retryMillis);
       try (Session session = sessions.create(log)) {
-        Thread.sleep(retryMillis);
         session.start();
         while (!closed) {
-          long beganNanos = Clock.SYSTEM.nanos();
-          session.catchUp();
-          log.confirm(beganNanos);
-          if (problem != null) {
-            LOG.info("Following the changes of {}", backend);
-            problem = null;
-            retryMillis = 0;
-          }
-          NANOSECONDS.sleep(beganNanos + ROUND_NANOS - Clock.SYSTEM.nanos());
+          runRound(session);
         }
-      } catch (Exception e) {
-        String reason = Refusal.reasonFor(e);
-        if (!closed && !reason.equals(problem)) {
-          LOG.warn("Cannot follow the changes of {}, and will keep trying: {}", backend, reason);
-        }
-        problem = reason;
-        retryMillis = Math.min(2 * retryMillis + 50, LONGEST_RETRY_MILLIS);
+      }
+    } catch (Throwable e) {
+      String earlier = problem;
+      String reason = Refusal.reasonFor(e);
+      problem = reason;
+      retryMillis = Math.min(2 * retryMillis + 50, LONGEST_RETRY_MILLIS);
+      if (!closed && !reason.equals(earlier)) {
+        LOG.warn("Cannot follow the changes of {}, and will keep trying: {}", backend, reason);
       }
     }
+  }
+
+  private void runRound(Session session) throws Exception {
+    long beganNanos = Clock.SYSTEM.nanos();
+    session.catchUp();
+    log.confirm(beganNanos);
+    if (problem != null) {
+      problem = null;
+      retryMillis = 0;
+      LOG.info("Following the changes of {}", backend);
+    }
+    NANOSECONDS.sleep(beganNanos + ROUND_NANOS - Clock.SYSTEM.nanos());
   }
 
   /** Does not wait: the thread closes its connections when its current request ends. */

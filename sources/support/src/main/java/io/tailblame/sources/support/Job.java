@@ -3,6 +3,7 @@ package io.tailblame.sources.support;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Fault;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +36,31 @@ public final class Job {
     public void fail(String reason) {
       batch.fail(index, reason);
     }
+
+    public void fail(Refusal refusal) {
+      batch.fail(index, refusal.fault(), Refusal.reasonFor(refusal), null);
+    }
+  }
+
+  /** Says that a link can go no further, and that the backend is not at work on the rest. */
+  public static final class Unfinished extends Exception {
+    private final Job rest = new Job();
+
+    public Unfinished(Job job, List<Item> unanswered) {
+      super(null, null, false, false);
+      rest.add(job);
+      rest.items.clear();
+      rest.items.addAll(unanswered);
+    }
+
+    Job rest() {
+      return rest;
+    }
   }
 
   private final List<Batch> batches = new ArrayList<>();
   private final List<Item> items = new ArrayList<>();
+  private long halfSpentNanos = Long.MAX_VALUE;
   private long endsNanos = Long.MAX_VALUE;
 
   Job() {}
@@ -46,16 +68,25 @@ public final class Job {
   /** Returns a job for a batch whose lifetime starts now. */
   public static Job of(Batch batch) {
     Job job = new Job();
-    job.add(batch, Clock.SYSTEM.nanos());
+    job.batches.add(batch);
+    for (int index = 0; index < batch.keys().size(); index++) {
+      job.items.add(new Item(batch, index));
+    }
+    long nowNanos = Clock.SYSTEM.nanos();
+    job.halfSpentNanos = nowNanos + batch.lifetimeNanos() / 2;
+    job.endsNanos = nowNanos + batch.lifetimeNanos();
     return job;
   }
 
-  void add(Batch batch, long startedNanos) {
-    batches.add(batch);
-    for (int index = 0; index < batch.keys().size(); index++) {
-      items.add(new Item(batch, index));
-    }
-    endsNanos = Math.min(endsNanos, startedNanos + batch.lifetimeNanos());
+  void add(Job other) {
+    batches.addAll(other.batches);
+    items.addAll(other.items);
+    halfSpentNanos = Math.min(halfSpentNanos, other.halfSpentNanos);
+    endsNanos = Math.min(endsNanos, other.endsNanos);
+  }
+
+  boolean isHalfSpent(long nowNanos) {
+    return nowNanos > halfSpentNanos;
   }
 
   public List<Item> items() {
@@ -69,13 +100,18 @@ public final class Job {
   public int remainingMillis() throws Refusal {
     long millis = TimeUnit.NANOSECONDS.toMillis(endsNanos - Clock.SYSTEM.nanos());
     if (millis < 1) {
-      throw new Refusal("the fetch's lifetime ended before it was sent");
+      throw new Refusal(Fault.OVERLOAD, "the fetch's lifetime ended before it was sent");
     }
     return (int) Math.min(millis, Integer.MAX_VALUE / 2);
   }
 
-  void failAll(String reason) {
-    batches.forEach(batch -> batch.failAll(reason));
+  /** Fails every key that has no answer yet. */
+  public void failAll(Refusal refusal) {
+    items.forEach(item -> item.fail(refusal));
+  }
+
+  void onExpiry(Runnable cancel) {
+    batches.forEach(batch -> batch.onExpiry(cancel));
   }
 
   void lose(String reason) {

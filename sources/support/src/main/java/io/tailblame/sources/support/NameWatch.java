@@ -1,37 +1,53 @@
 package io.tailblame.sources.support;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
-import io.tailblame.time.Tasks;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Ends long-lived connections once their host's name has lost an address that it had as they
- * opened. Any thread may call it. Later lookups run in the background, and one that fails changes
- * nothing.
+ * opened. Any thread may call it. A lookup that fails changes nothing.
  */
 public final class NameWatch {
-  private static final long LOOK_EVERY_NANOS = SECONDS.toNanos(2);
-  private static final long LOOKING = Long.MAX_VALUE;
+  /** Most lookups are answered from the JVM's cache. */
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
 
+  /** Finds a name's addresses. */
+  @FunctionalInterface
+  interface Resolver {
+    InetAddress[] resolve(String host) throws UnknownHostException;
+  }
+
+  private final Resolver resolver;
   private final List<String> hosts;
-  private final Map<String, List<InetAddress>> latest = new ConcurrentHashMap<>();
-  private final AtomicLong nextLookNanos = new AtomicLong(Long.MIN_VALUE);
+  private final Map<String, List<InetAddress>> byHost = new ConcurrentHashMap<>();
+  private final Lookout<List<InetAddress>> addresses =
+      new Lookout<>(LOOK_EVERY_NANOS, this::resolveAll);
 
   public NameWatch(String... hosts) {
+    this(InetAddress::getAllByName, hosts);
+  }
+
+  NameWatch(Resolver resolver, String... hosts) {
+    this.resolver = resolver;
     this.hosts = List.of(hosts);
   }
 
-  /** Returns a connector whose links count as strays after a move, and so are replaced. */
+  /** Returns, at once, whether the name was last seen without this address. */
+  public boolean hasLost(InetAddress address) {
+    List<InetAddress> known = addresses.latest();
+    return known != null && !known.isEmpty() && !known.contains(address);
+  }
+
+  /** Returns a connector whose links are left behind by a move, and so are replaced. */
   public Callable<FetchThreads.Link> links(Callable<FetchThreads.Link> connector) {
     return () -> {
       List<InetAddress> then = lookUp();
@@ -44,12 +60,22 @@ public final class NameWatch {
 
         @Override
         public boolean straysFrom(@Nullable Position feed) {
-          return link.straysFrom(feed) || hasLostAny(then);
+          return link.straysFrom(feed);
+        }
+
+        @Override
+        public boolean isLeftBehind() {
+          return hasLostAny(then) || link.isLeftBehind();
         }
 
         @Override
         public boolean alive() {
           return link.alive();
+        }
+
+        @Override
+        public void abort() {
+          link.abort();
         }
 
         @Override
@@ -89,34 +115,26 @@ public final class NameWatch {
     };
   }
 
-  private boolean hasLostAny(List<InetAddress> addresses) {
-    long dueNanos = nextLookNanos.get();
-    if (Clock.SYSTEM.nanos() >= dueNanos && nextLookNanos.compareAndSet(dueNanos, LOOKING)) {
-      Tasks.daemons("tailblame-dns").newThread(this::lookAgain).start();
-    }
-    return !known().containsAll(addresses);
-  }
-
-  private void lookAgain() {
-    try {
-      lookUp();
-    } finally {
-      nextLookNanos.set(Clock.SYSTEM.nanos() + LOOK_EVERY_NANOS);
-    }
+  private boolean hasLostAny(List<InetAddress> then) {
+    List<InetAddress> known = addresses.awaitLatest();
+    return known != null && !known.containsAll(then);
   }
 
   private List<InetAddress> lookUp() {
-    for (String host : hosts) {
-      try {
-        latest.put(host, List.of(InetAddress.getAllByName(host)));
-      } catch (UnknownHostException e) {
-        // An open connection is better than none, and a new one reports this itself.
-      }
-    }
-    return known();
+    long beganNanos = Clock.SYSTEM.nanos();
+    List<InetAddress> found = resolveAll();
+    addresses.saw(found, beganNanos);
+    return found;
   }
 
-  private List<InetAddress> known() {
-    return latest.values().stream().flatMap(List::stream).toList();
+  private List<InetAddress> resolveAll() {
+    for (String host : hosts) {
+      try {
+        byHost.put(host, List.of(resolver.resolve(host)));
+      } catch (UnknownHostException e) {
+        // The other hosts may have moved, and this one keeps the addresses that it had.
+      }
+    }
+    return byHost.values().stream().flatMap(List::stream).toList();
   }
 }

@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A loopback port that stands for a server's name. When it moves, open connections stay where they
@@ -12,6 +14,8 @@ import java.net.Socket;
  */
 public final class Forwarder implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+  private final AtomicInteger generation = new AtomicInteger();
+  private final CountDownLatch closed = new CountDownLatch(1);
   private volatile Child target;
 
   public Forwarder(Child target) throws IOException {
@@ -25,6 +29,11 @@ public final class Forwarder implements AutoCloseable {
 
   public void moveTo(Child newTarget) {
     target = newTarget;
+  }
+
+  /** Stops reading from the connections that are open, as when their packets are dropped. */
+  public void silenceOpenConnections() {
+    generation.incrementAndGet();
   }
 
   private void accept() {
@@ -48,11 +57,18 @@ public final class Forwarder implements AutoCloseable {
     }
   }
 
-  private static void copy(Socket from, Socket to) {
+  private void copy(Socket from, Socket to) {
     try (to) {
       to.setTcpNoDelay(true);
-      from.getInputStream().transferTo(to.getOutputStream());
-    } catch (IOException e) {
+      int born = generation.get();
+      byte[] buffer = new byte[8192];
+      for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
+        if (born != generation.get()) {
+          closed.await();
+        }
+        to.getOutputStream().write(buffer, 0, count);
+      }
+    } catch (IOException | InterruptedException e) {
       // One side has gone, and now so has the other.
     }
   }
@@ -63,6 +79,7 @@ public final class Forwarder implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
+    closed.countDown();
     listener.close();
   }
 }

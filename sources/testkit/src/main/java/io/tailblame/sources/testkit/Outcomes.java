@@ -7,11 +7,15 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +34,7 @@ public final class Outcomes implements Batch {
 
   private final List<Key> keys;
   private final List<CompletableFuture<Outcome>> outcomes;
+  private final SortedMap<Integer, Fault> faults = new ConcurrentSkipListMap<>();
   private Duration lifetime = Duration.ofSeconds(20);
   private @Nullable Position notBefore;
 
@@ -62,6 +67,15 @@ public final class Outcomes implements Batch {
     return outcomes.stream()
         .map(outcome -> outcome.orTimeout(60, SECONDS).join())
         .map(outcome -> outcome.words() + (outcome.value() == null ? "" : text(outcome.value())))
+        .toList();
+  }
+
+  /** Fetches the keys, and returns the fault of each that fails. */
+  public List<Fault> faultsFrom(Source source) {
+    List<String> words = from(source);
+    return faults.entrySet().stream()
+        .filter(fault -> words.get(fault.getKey()).startsWith("failed: "))
+        .map(Map.Entry::getValue)
         .toList();
   }
 
@@ -116,6 +130,12 @@ public final class Outcomes implements Batch {
 
   @Override
   public void fail(int index, String reason) {
+    fail(index, Fault.KEY, reason, null);
+  }
+
+  @Override
+  public void fail(int index, Fault fault, String reason, @Nullable Throwable cause) {
+    faults.putIfAbsent(index, fault);
     outcomes.get(index).complete(new Outcome("failed: " + reason, null));
   }
 

@@ -53,7 +53,7 @@ public final class SelfSigned {
     return context;
   }
 
-  void writePem(Path certificate, Path key) throws IOException, GeneralSecurityException {
+  public void writePem(Path certificate, Path key) throws IOException, GeneralSecurityException {
     writePem(certificate, "CERTIFICATE", store.getCertificate(ALIAS).getEncoded());
     writePem(key, "PRIVATE KEY", store.getKey(ALIAS, PASSWORD).getEncoded());
   }

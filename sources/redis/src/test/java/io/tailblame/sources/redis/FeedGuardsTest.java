@@ -1,0 +1,188 @@
+package io.tailblame.sources.redis;
+
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.source.Source;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
+import io.tailblame.sources.testkit.ScratchRedis;
+import io.tailblame.time.Clock;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
+import redis.clients.jedis.Jedis;
+import redis.clients.jedis.JedisClientConfig;
+
+/** What makes the feed drop every entry, and what must not. */
+class FeedGuardsTest {
+  private static final int BUDGET_BYTES = 4 << 20;
+
+  @AutoClose private final ScratchRedis server = new ScratchRedis();
+  private final HostAndPort address = new HostAndPort("127.0.0.1", server.port());
+  private final JedisClientConfig config =
+      DefaultJedisClientConfig.builder().resp3().timeoutMillis(60_000).build();
+  @AutoClose private final Jedis redis = new Jedis(address, config);
+  private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
+  private final ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 64 << 20);
+
+  /** How far the feed's clock has fallen behind Redis's. */
+  private final AtomicLong lagNanos = new AtomicLong();
+
+  @AutoClose
+  private final Tracking tracking =
+      new Tracking(
+          new Primary(address, config),
+          new byte[0],
+          log,
+          new Allowance(budget),
+          () -> DAYS.toNanos(1) + Clock.SYSTEM.nanos() - lagNanos.get());
+
+  @Test
+  void moreKeysThanFitResetTheFeedWhichThenGoesOn() throws Exception {
+    tracking.start();
+
+    Changes load = round(() -> redis.eval("for i = 1, 50000 do redis.call('set', i, 1) end"));
+    assertThat(load.from()).isNull();
+    assertThat(load.reason()).isEqualTo(Heard.TOO_MANY);
+    assertThat(budget.freeBytes()).isEqualTo(BUDGET_BYTES);
+
+    tracking.catchUp();
+    Changes fewer = round(() -> redis.eval("for i = 1, 5000 do redis.call('del', i) end"));
+    assertThat(fewer.keys()).hasSize(5000);
+    tracking.close();
+    assertThat(budget.freeBytes()).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  void aKeyTooLongToLookUpAndAStrayMessageArePassedOver() throws Exception {
+    tracking.start();
+
+    Changes changes =
+        round(
+            () -> {
+              redis.publish("tailblame:feed", "hello");
+              redis.mset("k".repeat(1 << 20), "v", "a", "v");
+            });
+
+    assertThat(changes.keys()).containsExactly(Key.of("a"));
+  }
+
+  @Test
+  void aSecondResetOfTheCountsHidesNoSwap() throws Exception {
+    redis.configResetStat();
+    tracking.start();
+    tracking.catchUp();
+
+    Changes changes =
+        round(
+            () -> {
+              redis.swapDB(0, 1);
+              redis.configResetStat();
+              redis.eval("for i = 1, 5000 do redis.call('ping') end");
+            });
+
+    assertThat(changes.reason()).contains("RESETSTAT");
+  }
+
+  @Test
+  void aStepOfRedissClockDropsEverythingOnce() throws Exception {
+    tracking.start();
+
+    assertThat(round(() -> lagNanos.addAndGet(SECONDS.toNanos(60))).reason()).contains("clock");
+    assertThat(round(() -> {}).from()).isNotNull();
+    assertThat(round(() -> lagNanos.addAndGet(-SECONDS.toNanos(60))).from()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 500, 1000, 1500, 80_000})
+  void howeverFastRedissClockRunsAKeyEndsHereOrTheFeedResetsBeforeItExpires(int partsPerMillion) {
+    long ttlMillis = 3_600_000;
+    WallClock clock = new WallClock();
+    long nanos = 0;
+    long redisNanos = 0;
+    boolean jumped = false;
+    while (!jumped && nanos < WallClock.surelyLastsNanos(ttlMillis)) {
+      assertThat(redisNanos).isLessThanOrEqualTo(MILLISECONDS.toNanos(ttlMillis));
+      jumped = clock.hasJumped(NANOSECONDS.toMicros(redisNanos), nanos, nanos);
+      nanos += MILLISECONDS.toNanos(100);
+      redisNanos = nanos + nanos / 1_000_000 * partsPerMillion;
+    }
+    assertThat(jumped).isEqualTo(partsPerMillion > 1000);
+  }
+
+  @Test
+  void aSlowAnswerIsNoStep() {
+    WallClock clock = new WallClock();
+    clock.hasJumped(0, 0, 0);
+
+    assertThat(clock.hasJumped(SECONDS.toMicros(9), 0, SECONDS.toNanos(9))).isFalse();
+    assertThat(clock.hasJumped(SECONDS.toMicros(9), SECONDS.toNanos(9), SECONDS.toNanos(18)))
+        .isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStallDropsNothing(boolean inAScript) throws InterruptedException {
+    redis.configSet("busy-reply-threshold", "100");
+    try (OpenFeed feed = RedisBackend.at(server.url()).openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      if (inAScript) {
+        redis.eval(
+            "local t = redis.call('time')[1] + 2 repeat until redis.call('time')[1] + 0 >= t");
+      } else {
+        server.pause();
+        Thread.sleep(2 * RedisBackend.TIMEOUT_MILLIS + 500);
+        server.resume();
+      }
+      redis.set("a", "v");
+      assertThat(reader.catchUp()).containsExactly("a");
+    }
+  }
+
+  @Test
+  void aConnectionThatIsSilentWhileRedisAnswersIsReplaced() throws IOException {
+    try (Forwarder path = new Forwarder(server);
+        OpenFeed feed = RedisBackend.at("redis://127.0.0.1:" + path.port()).openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      path.silenceOpenConnections();
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void theFeedRenewsNothingForALoaderWhichCannotTellAnExpiry() {
+    RedisBackend backend = RedisBackend.at(server.url());
+    Source loader = batch -> batch.failAll("unused");
+    try (OpenFeed feed = backend.openFeed();
+        OpenSource own = backend.openSource()) {
+      assertThat(FeedReader.verdict(own.follow(feed))).isEqualTo(FeedReader.FOLLOWED);
+      assertThat(FeedReader.verdict(loader.follow(feed))).contains("openSource()");
+      assertThat(feed.needsItsSource()).isTrue();
+    }
+  }
+
+  private Changes round(Runnable writes) throws Exception {
+    Position before = log.head();
+    writes.run();
+    tracking.catchUp();
+    return log.read(before);
+  }
+}

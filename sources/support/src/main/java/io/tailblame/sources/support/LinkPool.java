@@ -1,0 +1,156 @@
+package io.tailblame.sources.support;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.FetchThreads.Link;
+import io.tailblame.time.Clock;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections of one {@link FetchThreads}. Any thread may call it.
+ *
+ * <p>Once the backend has refused a connection, the next try waits: briefly if none is open, and
+ * longer if one is, since the backend is then probably full.
+ */
+final class LinkPool {
+  private static final long TRUSTED_IDLE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A feed may be the one that is behind, for long, so a link that strays is given this time. */
+  private static final long LEAST_LINK_LIFE_NANOS = MILLISECONDS.toNanos(5000);
+
+  private static final long REDIAL_NANOS = MILLISECONDS.toNanos(100);
+  private static final long GROW_AGAIN_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long NEVER = Long.MIN_VALUE;
+
+  /** An open link, which is to be given back or discarded. */
+  record Loan(Link link, long openedNanos) {}
+
+  private record Idle(Loan loan, long answeredNanos) {}
+
+  private final Callable<Link> connector;
+  private final Deque<Idle> idle = new ArrayDeque<>();
+  private int open;
+  private int dialling;
+  private long refusedNanos = NEVER;
+  private boolean closed;
+  private volatile long lastBreakNanos = NEVER;
+
+  LinkPool(Callable<Link> connector) {
+    this.connector = connector;
+  }
+
+  synchronized boolean hasAnyOpen() {
+    return open > 0;
+  }
+
+  /** Returns whether a link is idle, or a new one may be tried now. */
+  synchronized boolean hasOneMore() {
+    return !idle.isEmpty() || refusedNanos == NEVER || (dialling == 0 && nanosUntilDial() <= 0);
+  }
+
+  synchronized long nanosUntilDial() {
+    long pauseNanos = open > 0 ? GROW_AGAIN_NANOS : REDIAL_NANOS;
+    return refusedNanos == NEVER ? 0 : refusedNanos + pauseNanos - Clock.SYSTEM.nanos();
+  }
+
+  /** Returns an idle link that is fit for use, if there is one, and closes those that are not. */
+  @Nullable Loan takeIdle(@Nullable Position feed) {
+    for (Idle spare = poll(); spare != null; spare = poll()) {
+      boolean fit = false;
+      try {
+        fit = isFit(spare, feed);
+      } finally {
+        if (!fit) {
+          drop(spare.loan());
+        }
+      }
+      if (fit) {
+        return spare.loan();
+      }
+    }
+    return null;
+  }
+
+  /**
+   * A fetch sent on a dead connection counts as lost, so one in doubt is tested first. One that
+   * strays from the feed may have been left on an old primary.
+   */
+  private boolean isFit(Idle spare, @Nullable Position feed) {
+    Link link = spare.loan().link();
+    long nowNanos = Clock.SYSTEM.nanos();
+    boolean stray =
+        link.straysFrom(feed) && nowNanos - spare.loan().openedNanos() > LEAST_LINK_LIFE_NANOS;
+    boolean trusted =
+        spare.answeredNanos() > Math.max(lastBreakNanos, nowNanos - TRUSTED_IDLE_NANOS);
+    return !stray && !link.isLeftBehind() && (trusted || link.alive());
+  }
+
+  private synchronized @Nullable Idle poll() {
+    return idle.poll();
+  }
+
+  Loan connect() throws Exception {
+    synchronized (this) {
+      dialling++;
+    }
+    Link link = null;
+    try {
+      link = connector.call();
+      return new Loan(link, Clock.SYSTEM.nanos());
+    } finally {
+      noteDial(link != null);
+    }
+  }
+
+  private synchronized void noteDial(boolean opened) {
+    dialling--;
+    open += opened ? 1 : 0;
+    refusedNanos = opened ? NEVER : Clock.SYSTEM.nanos();
+  }
+
+  /** Opens a link for later, which is tested before its first use. */
+  void connectSpare() throws Exception {
+    keep(connect(), NEVER);
+  }
+
+  void giveBack(Loan loan) {
+    keep(loan, Clock.SYSTEM.nanos());
+  }
+
+  private void keep(Loan loan, long answeredNanos) {
+    synchronized (this) {
+      if (!closed) {
+        idle.push(new Idle(loan, answeredNanos));
+        return;
+      }
+    }
+    drop(loan);
+  }
+
+  /** Closes a link that has broken, which puts the idle ones in doubt. */
+  void discard(Loan loan) {
+    lastBreakNanos = Clock.SYSTEM.nanos();
+    drop(loan);
+  }
+
+  private void drop(Loan loan) {
+    synchronized (this) {
+      open--;
+    }
+    loan.link().close();
+  }
+
+  /** Closes the idle links now, and the others as they come back. */
+  void close() {
+    synchronized (this) {
+      closed = true;
+    }
+    for (Idle spare = poll(); spare != null; spare = poll()) {
+      drop(spare.loan());
+    }
+  }
+}

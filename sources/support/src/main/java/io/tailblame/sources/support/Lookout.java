@@ -1,0 +1,95 @@
+package io.tailblame.sources.support;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps up with where a new connection would go, for as long as anyone asks. Any thread may call
+ * it. It looks in the background, and a look that fails changes nothing.
+ *
+ * @param <T> what a look finds
+ */
+public final class Lookout<T> {
+  /** After a quiet spell what is known is old, so callers wait this long for the next look. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
+
+  /** Each lookout uses one of these threads at most. */
+  private static final Executor THREADS =
+      new ThreadPoolExecutor(
+          0,
+          Integer.MAX_VALUE,
+          2,
+          SECONDS,
+          new SynchronousQueue<>(),
+          Tasks.daemons("tailblame-look"));
+
+  private final long periodNanos;
+  private final Callable<T> look;
+  private @Nullable T latest;
+  private long latestNanos = Long.MIN_VALUE;
+  private long triedNanos = Long.MIN_VALUE / 2;
+  private long waitUntilNanos;
+  private boolean looking;
+
+  public Lookout(long periodNanos, Callable<T> look) {
+    this.periodNanos = periodNanos;
+    this.look = look;
+  }
+
+  /** Takes what a look found, or a connection that the caller began to open at that instant. */
+  public synchronized void saw(T found, long beganNanos) {
+    if (beganNanos >= latestNanos) {
+      latest = found;
+      latestNanos = beganNanos;
+      triedNanos = Math.max(triedNanos, beganNanos);
+    }
+  }
+
+  /** Returns the last thing found, at once, and starts a look if one is due. */
+  public synchronized @Nullable T latest() {
+    long nowNanos = Clock.SYSTEM.nanos();
+    long ageNanos = nowNanos - triedNanos;
+    if (!looking && ageNanos >= periodNanos) {
+      THREADS.execute(() -> look(nowNanos));
+      looking = true;
+      waitUntilNanos = ageNanos > periodNanos * 3 / 2 ? nowNanos + PATIENCE_NANOS : nowNanos;
+    }
+    return latest;
+  }
+
+  /** Does the same, but after a quiet spell it waits a moment for the look. */
+  public synchronized @Nullable T awaitLatest() {
+    var unused = latest();
+    try {
+      while (looking && Clock.SYSTEM.nanos() < waitUntilNanos) {
+        NANOSECONDS.timedWait(this, waitUntilNanos - Clock.SYSTEM.nanos());
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return latest;
+  }
+
+  private void look(long beganNanos) {
+    try {
+      saw(look.call(), beganNanos);
+    } catch (Exception e) {
+      // An open connection is better than none, and a new one reports this itself.
+    } finally {
+      synchronized (this) {
+        triedNanos = Clock.SYSTEM.nanos();
+        looking = false;
+        notifyAll();
+      }
+    }
+  }
+}
