@@ -21,6 +21,9 @@ final class Lifecycle {
   /** Half the usual grace period of systemd's and Kubernetes' stops, at the least. */
   private static final long MAX_HANDOVER_NANOS = SECONDS.toNanos(15);
 
+  /** A backend that is added later than this after the start is taken to be new to the cell. */
+  private static final long MAX_LATE_NANOS = SECONDS.toNanos(300);
+
   private static final long NOT_YET = Long.MAX_VALUE;
 
   final CompletableFuture<Void> serving = new CompletableFuture<>();
@@ -29,6 +32,10 @@ final class Lifecycle {
   private final Members members;
   private final Rebalancer rebalancer;
   private final boolean warm;
+
+  /** The backends that it had when it last showed its peers that it needed filling. */
+  private List<PooledBackend> offered = List.of();
+
   private int backendsSeen;
   private long enteredNanos;
   private long gatheringNanos = NOT_YET;
@@ -45,15 +52,31 @@ final class Lifecycle {
     long spentNanos = nowNanos - enteredNanos;
     Phase phase = members.self.phase;
     if (phase == Phase.STARTING && (gathered(backends, nowNanos) || spentNanos > MAX_START_NANOS)) {
+      offered = backends;
       enter(warm || owing() == 0 ? Phase.SERVING : Phase.FILLING, backends, nowNanos, dispatch);
     } else if (phase == Phase.FILLING && (owing() == 0 || spentNanos > MAX_FILL_NANOS)) {
       enter(Phase.SERVING, backends, nowNanos, dispatch);
+    } else if (phase == Phase.SERVING && spentNanos < MAX_LATE_NANOS) {
+      fillLateBackends(backends, nowNanos);
     } else if (phase == Phase.LEAVING
         && !handedOver.isDone()
         && (!rebalancer.busy()
             || members.receivers().isEmpty()
             || spentNanos > MAX_HANDOVER_NANOS)) {
       dispatch.later(() -> handedOver.complete(null));
+    }
+  }
+
+  /**
+   * An app adds its own backends once its server is open, and so after the fill. Peers take a new
+   * run for a server that is back with its memory, and offer it its keys again while it serves.
+   */
+  private void fillLateBackends(List<PooledBackend> backends, long nowNanos) {
+    boolean anyNew = backends.stream().anyMatch(each -> each.hasFeed && !offered.contains(each));
+    if (anyNew && gathered(backends, nowNanos)) {
+      offered = backends;
+      members.self.run++;
+      members.peers().forEach(members::tell);
     }
   }
 
