@@ -1,0 +1,15 @@
+# A change announced before an unseen commit overshot the bound
+
+**Found by** the project itself, as a known limit. An independent, model-run test of the Java API showed it on real processes.
+
+**Showed as** an old price served for 7.5 s after a commit that came 2.5 s after its announcement.
+
+**Cause.** The change was repeated after 1 s and 10 s. In between, the old value was fetched again and renewed.
+
+**Fix.** It is repeated every second for 10 s, and what the app's own code loads within 2 s of a key's naming is not renewed. So such a key lasts under 2 s at a time until the repeats end.
+
+**Open.** A commit that comes later still is missed, and no fix is possible. Take a write that committed before its announcement, and one that commits a minute after: if nothing reads the key in between, the cache sees the same calls and values in both, and could be right in the second only by never again renewing a key that was ever written. A cache that reads a `ChangeEndpoint` over HTTP gets the repeats but does renew between them, so a key that is seldom read may pass the bound by about 1 s.
+
+**Cost.** `write`, `append` and `ChangeEndpoint.changed` log a key 11 times where they logged it 3, and a hot key is fetched about as often. `appendCommitted` and `committed` log it once.
+
+**Test.** `UnsettledValuesTest.aCommitThatComesSecondsAfterItsAnnouncementIsSeenInTime`. `soIsOneThatComesAfterTheLastRepeat` is expected to fail.
