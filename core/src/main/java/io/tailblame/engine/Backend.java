@@ -10,6 +10,7 @@ import io.tailblame.internal.freshness.KeptEntries;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.lookup.CatchUp;
 import io.tailblame.internal.lookup.Refreshes;
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -18,6 +19,7 @@ import io.tailblame.internal.store.Store;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
+import io.tailblame.time.Tasks;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class Backend {
       BackendSettings settings,
       Store store,
       BackendRecorder recorder,
+      LogWindow recentChanges,
       Scheduler scheduler,
       long seed) {
     this.settings = settings;
@@ -61,6 +64,7 @@ public final class Backend {
             recorder,
             refetcher,
             checks,
+            recentChanges,
             scheduler);
     Source source = settings.source();
     this.pooled =
@@ -120,7 +124,7 @@ public final class Backend {
    * from before this call. Other servers catch up within 2 s, as always.
    */
   public void drop(Key key) {
-    freshness.drop(key);
+    pooled.drop(key);
   }
 
   /** Returns how long ago the feed last vouched for the entries, or -1 if there is no feed. */
@@ -135,27 +139,35 @@ public final class Backend {
     return fetcher.fetchesInFlight();
   }
 
+  /** The two halves run apart, so that trouble with the feed cannot keep fetches from expiring. */
   void tick() {
+    Tasks.runLogged(this::tickFeed);
+    Tasks.runLogged(this::tickFetches);
+  }
+
+  private void tickFeed() {
     if (follower != null) {
       catchUp.tick(scheduler.nanos());
       follower.noteAge(feedAgeNanos());
       follower.poll();
     }
-    Dispatch dispatch = new Dispatch();
-    refreshes.tick(scheduler.nanos());
-    refetcher.tick();
-    fetcher.tick(dispatch);
-    dispatch.run();
   }
 
-  void close() {
+  private void tickFetches() {
+    freshness.forgetOldDrops();
+    refreshes.tick(scheduler.nanos());
+    refetcher.tick();
+    Dispatch.after(fetcher::tick);
+  }
+
+  /** Leaves to the dispatch whatever may run a caller's code. */
+  void close(Dispatch dispatch) {
+    pooled.poolThrough(null);
     if (follower != null) {
-      follower.close();
+      dispatch.later(follower::close);
     }
-    Dispatch dispatch = new Dispatch();
     fetcher.close(dispatch);
-    dispatch.run();
-    catchUp.release();
+    dispatch.later(catchUp::release);
     partition.close();
     recorder.close();
   }

@@ -7,6 +7,7 @@ import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -38,6 +39,10 @@ public final class Engine implements AutoCloseable {
    */
   static final long TICK_NANOS = MILLISECONDS.toNanos(250);
 
+  /** How much of their feeds' last few seconds all the backends may remember between them. */
+  private static final long RECENT_CHANGES_BYTES = 32 << 20;
+
+  private final LogWindow recentChanges = new LogWindow(RECENT_CHANGES_BYTES);
   private final Store store;
   private final Scheduler scheduler;
   private final Recorder recorder;
@@ -77,7 +82,8 @@ public final class Engine implements AutoCloseable {
             closed ? "the cache is closed" : "there is already a backend named " + name);
       }
       BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
-      backend = new Backend(settings, store, counts, scheduler, seed + name.hashCode());
+      backend =
+          new Backend(settings, store, counts, recentChanges, scheduler, seed + name.hashCode());
       Map<String, Backend> next = new LinkedHashMap<>(backends);
       next.put(name, backend);
       publish(next);
@@ -104,12 +110,16 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Removes a backend, if there is one of that name. Its waiting lookups fail. */
-  public synchronized void removeBackend(String name) {
+  public void removeBackend(String name) {
+    Dispatch.after(dispatch -> removeBackend(name, dispatch));
+  }
+
+  private synchronized void removeBackend(String name, Dispatch dispatch) {
     Map<String, Backend> next = new LinkedHashMap<>(backends);
     Backend removed = next.remove(name);
     if (removed != null) {
       publish(next);
-      removed.close();
+      removed.close(dispatch);
     }
   }
 
@@ -212,13 +222,17 @@ public final class Engine implements AutoCloseable {
   }
 
   /** Makes every key at home here again. The engine may then join another cell. */
-  public synchronized void leaveCell() {
+  public void leaveCell() {
+    Dispatch.after(this::leaveCell);
+  }
+
+  private synchronized void leaveCell(Dispatch dispatch) {
     Pool left = pool;
     if (left != null) {
       pool = null;
       sendTimers = scheduler;
       publish(backends);
-      left.close();
+      left.close(dispatch);
     }
   }
 
@@ -255,10 +269,14 @@ public final class Engine implements AutoCloseable {
 
   /** Removes every backend and stops the timers. The store may keep their entries. */
   @Override
-  public synchronized void close() {
+  public void close() {
+    Dispatch.after(this::close);
+  }
+
+  private synchronized void close(Dispatch dispatch) {
     closed = true;
-    leaveCell();
+    leaveCell(dispatch);
     backends.values().forEach(backend -> backend.kept.keep());
-    backends.keySet().forEach(this::removeBackend);
+    backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

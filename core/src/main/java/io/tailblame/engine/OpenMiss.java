@@ -30,8 +30,8 @@ final class OpenMiss extends Search implements Miss {
 
   final Backend backend;
 
-  /** Whether it needs a newer value than any cache is likely to have. */
-  final boolean direct;
+  /** Whether it is a fresh read, or follows a drop. */
+  private final boolean direct;
 
   /** Whether the key has an entry that newer evidence from the feed would make a hit. */
   boolean revivable;
@@ -102,6 +102,11 @@ final class OpenMiss extends Search implements Miss {
   }
 
   @Override
+  public boolean skipsCaches() {
+    return direct;
+  }
+
+  @Override
   public boolean waiting(long nowNanos) {
     return state == OPEN && super.waiting(nowNanos);
   }
@@ -109,9 +114,7 @@ final class OpenMiss extends Search implements Miss {
   @Override
   protected Evidenced keep(Evidenced arrival) {
     boolean passedOver =
-        newCopy
-            && arrival.evidenceNanos() >= oldestNanos
-            && backend.freshness.passesOverCopy(key, arrival.value());
+        newCopy && takes(arrival) && backend.freshness.passesOverCopy(key, arrival.value());
     return passedOver ? arrival : super.keep(arrival);
   }
 

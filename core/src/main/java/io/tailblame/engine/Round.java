@@ -102,7 +102,10 @@ public final class Round {
     if (entry.present()) {
       backend.recorder.count(Counter.EXPIRED);
     }
-    OpenMiss miss = miss(backend, key, tier, backend.freshness.oldestAfterDrops(key, oldestNanos));
+    long leaseAgoNanos = beganNanos - Lease.NANOS;
+    long droppedNanos = backend.freshness.droppedAfter(key, leaseAgoNanos);
+    OpenMiss miss =
+        miss(backend, key, tier, Math.max(droppedNanos, oldestNanos), droppedNanos > leaseAgoNanos);
     miss.revivable = entry.renewed();
     miss.newCopy = tier == Tier.COPY && !entry.present();
     return miss;
@@ -112,17 +115,16 @@ public final class Round {
    * Looks up a key past every cache: the value reflects each write acknowledged before this call.
    */
   public Miss lookupFresh(Backend backend, Key key) {
-    return miss(backend, key, backend.pooled.tierOf(key), scheduler.nanos());
+    return miss(backend, key, backend.pooled.tierOf(key), scheduler.nanos(), true);
   }
 
-  private OpenMiss miss(Backend backend, Key key, Tier tier, long neededNanos) {
+  private OpenMiss miss(Backend backend, Key key, Tier tier, long neededNanos, boolean direct) {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
     long deadlineNanos = backend.settings.deadlineNanos();
     long marginNanos =
         Math.min(Math.max(deadlineNanos / DEADLINE_MARGIN_DIVISOR, stallNanos), deadlineNanos / 2);
     long expiresNanos = beganNanos - lostNanos + deadlineNanos - marginNanos;
-    OpenMiss miss =
-        new OpenMiss(this, backend, key, neededNanos, expiresNanos, neededNanos > oldestNanos);
+    OpenMiss miss = new OpenMiss(this, backend, key, neededNanos, expiresNanos, direct);
     misses.add(miss);
     return miss;
   }
@@ -151,14 +153,17 @@ public final class Round {
       this.allAnswered = allAnswered;
       unanswered.set(misses.size());
     }
-    for (int i = 0; i < misses.size(); i++) {
-      route(misses.get(i), router);
+    try {
+      for (int i = 0; i < misses.size(); i++) {
+        route(misses.get(i), router);
+      }
+      if (refreshes != null) {
+        refreshes.forEach(it -> it.backend().refreshes.start(it.key(), beganNanos, router));
+      }
+    } finally {
+      router.run();
+      scheduleDeadline();
     }
-    if (refreshes != null) {
-      refreshes.forEach(it -> it.backend().refreshes.start(it.key(), beganNanos, router));
-    }
-    router.run();
-    scheduleDeadline();
   }
 
   private void route(OpenMiss miss, MissRouter router) {
@@ -168,7 +173,7 @@ public final class Round {
     } else if (miss.expiresNanos <= beganNanos) {
       String reason = "this server is too far behind to fetch in time";
       router.dispatch().fail(miss, new Failure(Failure.Kind.OVERLOADED, reason));
-    } else if (miss.direct) {
+    } else if (miss.skipsCaches()) {
       miss.stuck = router.direct(miss.backend.pooled, miss);
     } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
       router.viaHome(miss.backend.pooled, miss);

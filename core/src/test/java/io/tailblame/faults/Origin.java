@@ -59,6 +59,11 @@ final class Origin {
     put(key, "v" + history(key).size());
   }
 
+  /** Writes as a hand at the database does, with no word to the feed. */
+  void writeUnannounced(String key) {
+    history(key).add(new Write(time.now(), "v" + history(key).size()));
+  }
+
   void delete(String key) {
     put(key, NOT_FOUND);
   }

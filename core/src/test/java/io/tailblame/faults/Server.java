@@ -149,6 +149,14 @@ final class Server {
     return reads;
   }
 
+  /** Sends a page of one lookup that skips every cache. */
+  Read sendFresh(Origin origin, String key) {
+    Read read = new Read(origin, key);
+    read.skipsCache = true;
+    send(List.of(read));
+    return read;
+  }
+
   /** Looks up one key, and lets time pass until it has ended. */
   Read read(Origin origin, String key) {
     Read read = send(origin, key).get(0);

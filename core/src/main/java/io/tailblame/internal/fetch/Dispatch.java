@@ -4,6 +4,7 @@ import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Work that was decided under a lock and must be done outside it. It also does the batching: one
@@ -16,6 +17,16 @@ public final class Dispatch {
   private final List<Runnable> callbacks = new ArrayList<>();
   private int groupsSent;
   private boolean running;
+
+  /** Lets a step fill a new dispatch, and then runs that, even if the step has failed part way. */
+  public static void after(Consumer<Dispatch> step) {
+    Dispatch dispatch = new Dispatch();
+    try {
+      step.accept(dispatch);
+    } finally {
+      dispatch.run();
+    }
+  }
 
   void fetch(Fetcher fetcher, Flight flight) {
     for (int i = groups.size() - 1; i >= groupsSent; i--) {
@@ -51,7 +62,7 @@ public final class Dispatch {
       // A source that answers at once adds groups, which go after its values are handed over.
       for (int end = groups.size(); groupsSent < end; ) {
         Group group = groups.get(groupsSent++);
-        group.fetcher().send(group.flights(), this);
+        Tasks.runLogged(() -> group.fetcher().send(group.flights(), this));
       }
       for (int i = 0; i < callbacks.size(); i++) {
         Tasks.runLogged(callbacks.get(i));

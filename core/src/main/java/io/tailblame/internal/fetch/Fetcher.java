@@ -14,12 +14,12 @@ import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +47,7 @@ public final class Fetcher {
   private final Refetcher refetcher;
   private final Map<Key, Flight> flights = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
-  private final Deque<SourceBatch> sent = new ArrayDeque<>();
+  private final Set<SourceBatch> sent = new LinkedHashSet<>();
   private final FetchLimiter limiter;
   private final RefillLimiter refill = new RefillLimiter();
   private volatile FetchLimits limits;
@@ -106,8 +106,7 @@ public final class Fetcher {
       dispatch.fail(waiter, new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
       return;
     }
-    boolean late =
-        flight.stage == Stage.QUEUED && flight.waiters.stream().anyMatch(waiter::repeats);
+    boolean late = flight.stage == Stage.QUEUED && waiter.repeats(flight.waiters);
     flight.waiters.add(waiter);
     if (late) {
       return; // Its page is slow already, so it must not take the turn of one that could be quick.
@@ -135,7 +134,8 @@ public final class Fetcher {
 
   /**
    * Returns whether the waiter would have to sit out a fetch that began too early for it, and may
-   * then have no time left for its own.
+   * then have no time left for its own. The margin is for a peer, which waits a fifth of the
+   * deadline before it asks and gives up a tenth early.
    */
   public synchronized boolean isStuck(Waiter waiter) {
     Flight flight = flights.get(waiter.key);
@@ -143,7 +143,23 @@ public final class Fetcher {
         && flight.stage == Stage.SENT
         && flight.sentNanos < waiter.oldestNanos
         && flight.sentNanos + 2 * reachability.expectedNanos()
-            > waiter.expiresNanos - limits.deadlineNanos() * 3 / 10;
+            > waiter.expiresNanos - limits.deadlineNanos() * 7 / 20;
+  }
+
+  /**
+   * Returns how long a stuck waiter should wait before it asks a peer for a second fetch. The first
+   * waits a fifth of the deadline and the rest go with it, since one fetch can serve them all.
+   */
+  public synchronized long nanosToSecondAsk(Key key) {
+    Flight flight = flights.get(key);
+    if (flight == null) {
+      return 0;
+    }
+    long nowNanos = clock.nanos();
+    if (flight.secondAskNanos <= nowNanos) {
+      flight.secondAskNanos = nowNanos + limits.deadlineNanos() / 5;
+    }
+    return flight.secondAskNanos - nowNanos;
   }
 
   /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
@@ -159,8 +175,10 @@ public final class Fetcher {
   /** Ends the batches and waiters that have had their time, and queued keys that nobody wants. */
   public synchronized void tick(Dispatch dispatch) {
     long nowNanos = clock.nanos();
-    while (!sent.isEmpty() && (sent.getFirst().ended() || sent.getFirst().overdue(nowNanos))) {
-      dispatch.later(sent.removeFirst()::expire);
+    for (SourceBatch batch : sent) {
+      if (batch.overdue(nowNanos)) {
+        dispatch.later(batch::expire);
+      }
     }
     if (!flights.isEmpty()) {
       for (Flight flight : List.copyOf(flights.values())) {
@@ -223,7 +241,7 @@ public final class Fetcher {
     noteAnswer(tookNanos);
     List<Waiter> waiters = flight.waiters;
     for (int i = waiters.size() - 1; i >= 0; i--) {
-      if (answer.evidenceNanos() >= waiters.get(i).oldestNanos) {
+      if (waiters.get(i).takes(answer)) {
         dispatch.answer(waiters.remove(i), answer, tookNanos);
       }
     }
@@ -271,8 +289,8 @@ public final class Fetcher {
       batch.open = false;
       openBatches--;
     }
-    while (!sent.isEmpty() && sent.getFirst().ended()) {
-      sent.removeFirst();
+    if (batch.ended()) {
+      sent.remove(batch);
     }
     drainQueue(dispatch);
   }
@@ -316,6 +334,7 @@ public final class Fetcher {
   private void start(Flight flight, Dispatch dispatch) {
     flight.stage = Stage.SENT;
     flight.sentNanos = clock.nanos();
+    flight.secondAskNanos = 0;
     countInFlight(1);
     dispatch.fetch(this, flight);
   }

@@ -25,6 +25,9 @@ final class Flight {
   /** When it was last sent, or just before. */
   long sentNanos;
 
+  /** When the waiters for which it began too early will ask a peer. */
+  long secondAskNanos;
+
   /** Until then it keeps its place in the queue, though nobody waits for it. */
   long wantedUntilNanos = Long.MIN_VALUE;
 

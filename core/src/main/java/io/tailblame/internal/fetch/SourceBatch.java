@@ -108,7 +108,7 @@ final class SourceBatch implements Batch {
     }
     Evidenced answer;
     try {
-      Evidenced arrival = new Evidenced(value, beganNanos, position);
+      Evidenced arrival = Evidenced.fetched(value, beganNanos, position);
       answer =
           fetcher.freshness.admit(
               flight.key, arrival, validForNanos, fetcher.homes.tierOf(flight.key));
@@ -185,7 +185,7 @@ final class SourceBatch implements Batch {
   void expire() {
     Runnable toCancel;
     synchronized (this) {
-      if (ended()) {
+      if (ended() || expired) {
         return;
       }
       expired = true;

@@ -2,6 +2,7 @@ package io.tailblame.internal.fetch;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Evidenced;
+import java.util.List;
 
 /** Someone who needs a key's value: a lookup on this server, or a peer. */
 public abstract class Waiter {
@@ -19,13 +20,23 @@ public abstract class Waiter {
     this.expiresNanos = expiresNanos;
   }
 
+  /** Returns whether it takes only a value whose fetch began at or after {@link #oldestNanos}. */
+  public boolean skipsCaches() {
+    return false;
+  }
+
+  /** Returns whether a value is new enough for it. */
+  public final boolean takes(Evidenced answer) {
+    return (skipsCaches() ? answer.fetchedNanos() : answer.evidenceNanos()) >= oldestNanos;
+  }
+
   /** Returns whether an answer would still be of use. */
   public boolean waiting(long nowNanos) {
     return expiresNanos > nowNanos;
   }
 
   /** Returns whether it may only be asking again for what an earlier waiter asked. */
-  public boolean repeats(Waiter earlier) {
+  public boolean repeats(List<Waiter> earlier) {
     return false;
   }
 

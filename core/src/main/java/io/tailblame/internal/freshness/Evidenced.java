@@ -7,11 +7,37 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value with what is known of its freshness.
  *
- * @param evidenceNanos it reflects every write acknowledged before this instant
+ * @param evidenceNanos it reflects every write acknowledged before this instant, which may be known
+ *     only on a feed's word
  * @param goodAt it reflects every change up to this feed position, if one is known
+ * @param fetchedNanos its fetch began no earlier than this, whatever any feed says
  */
-public record Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {
-  Evidenced noOlderThan(long nanos) {
-    return nanos > evidenceNanos ? new Evidenced(value, nanos, goodAt) : this;
+public record Evidenced(
+    Value value, long evidenceNanos, @Nullable Position goodAt, long fetchedNanos) {
+  private static final long UNKNOWN = Long.MIN_VALUE;
+
+  /** Describes a value from a cache, which may have been fetched at any time. */
+  public Evidenced(Value value, long evidenceNanos, @Nullable Position goodAt) {
+    this(value, evidenceNanos, goodAt, UNKNOWN);
+  }
+
+  /** Describes a value that has come straight from the backend. */
+  public static Evidenced fetched(Value value, long beganNanos, @Nullable Position goodAt) {
+    return new Evidenced(value, beganNanos, goodAt, beganNanos);
+  }
+
+  boolean isFromCache() {
+    return fetchedNanos == UNKNOWN;
+  }
+
+  /** Adds what a feed says of the same value. */
+  Evidenced with(Evidenced vouched) {
+    long bestNanos = Math.max(evidenceNanos, vouched.evidenceNanos);
+    return new Evidenced(value, bestNanos, vouched.goodAt, fetchedNanos);
+  }
+
+  /** Returns it as one that no feed may renew. */
+  Evidenced unrenewable() {
+    return new Evidenced(value, evidenceNanos, null, fetchedNanos);
   }
 }

@@ -7,6 +7,8 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
+import java.util.ArrayList;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,6 +37,10 @@ final class FeedJudge {
 
   private final String backend;
   private final BackendRecorder recorder;
+
+  /** A logger may block, and every arriving value needs the locks that are held here. */
+  private final List<Runnable> logLines = new ArrayList<>();
+
   private long omissions;
   private long cleanAtNanos;
   private long peersWordEndsNanos = Long.MIN_VALUE;
@@ -51,12 +57,15 @@ final class FeedJudge {
     cleanAtNanos = nowNanos + CLEAN_NANOS;
     recorder.count(Counter.OMITTED_CHANGES);
     if (omissions <= MAX_LOGGED_KEYS || Long.bitCount(omissions) == 1) {
-      LOG.warn(
-          "A spot check found that key \"{}\" of {} changed with no word from its feed, so old"
-              + " values may have been served. The entry has been replaced. Omissions of late: {}",
-          printable(key),
-          backend,
-          omissions);
+      long count = omissions;
+      logLines.add(
+          () ->
+              LOG.warn(
+                  "A spot check found that key \"{}\" of {} changed with no word from its feed, so old"
+                      + " values may have been served. The entry has been replaced. Omissions of late: {}",
+                  printable(key),
+                  backend,
+                  count));
     }
   }
 
@@ -96,12 +105,20 @@ final class FeedJudge {
   private void announce() {
     if (trust == Trust.BELIEVED) {
       recorder.end(Condition.FEED_NOT_BELIEVED);
-      LOG.info("The feed of {} is believed again", backend);
+      logLines.add(() -> LOG.info("The feed of {} is believed again", backend));
       return;
     }
     recorder.begin(Condition.FEED_NOT_BELIEVED, REASON);
     String onWhoseWord = trust == Trust.CAUGHT_HERE ? "" : ", on a peer's word";
-    LOG.error("The feed of {} is no longer believed{}: {}", backend, onWhoseWord, REASON);
+    logLines.add(
+        () ->
+            LOG.error("The feed of {} is no longer believed{}: {}", backend, onWhoseWord, REASON));
+  }
+
+  List<Runnable> takeLogLines() {
+    List<Runnable> taken = List.copyOf(logLines);
+    logLines.clear();
+    return taken;
   }
 
   /** A key is a client's text, and must not be able to forge a line of the log. */

@@ -4,6 +4,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
@@ -26,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * batch of changes is noted, and is then found by it, or after, and is then checked against it. The
  * slow part of a batch runs outside that lock, or a write storm would hold up every arriving value.
  *
- * <p>An entry's evidence never goes back: of two values for a key, the one with the later evidence
- * stays, whichever arrives last.
+ * <p>Of two values for a key, the one that was fetched later stays, whichever arrives last. That
+ * and drops are judged without the feed's word, since they are the cure for a change that it omits.
  *
  * <p>Readers take no lock. They read the feed's state first and the entry second, so whoever sees a
  * newer state also sees the entries that it changed. Any thread may call any method.
@@ -46,7 +47,7 @@ public final class Freshness {
   private final EntryListener listener;
   private final SpotChecks checks;
   private final Clock clock;
-  private final RecentChanges changes = new RecentChanges();
+  private final RecentChanges changes;
   private final RecentDrops drops = new RecentDrops();
   private final Refill refill;
 
@@ -59,7 +60,12 @@ public final class Freshness {
   private volatile FeedState feed = FeedState.NONE;
   private volatile boolean lostEntries;
 
-  /** Takes what to tell of keys that are about to be looked for in the partition. */
+  /**
+   * Starts with no feed position.
+   *
+   * @param warm is told of keys that are about to be looked for in the partition
+   * @param window bounds what all the server's backends remember of their feeds
+   */
   public Freshness(
       Source source,
       Partition partition,
@@ -67,7 +73,9 @@ public final class Freshness {
       BackendRecorder recorder,
       EntryListener listener,
       SpotChecks checks,
+      LogWindow window,
       Clock clock) {
+    this.changes = new RecentChanges(window);
     this.source = source;
     this.listener = listener;
     this.checks = checks;
@@ -112,13 +120,15 @@ public final class Freshness {
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
   public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
+    if (drops.bars(key, arrival)) {
+      return arrival.unrenewable();
+    }
     FeedState before = feed;
     boolean renewable = missedNoChange(key, arrival, before);
     long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
-    Evidenced best = before.vouchFor(arrival.value(), stamp).noOlderThan(arrival.evidenceNanos());
+    Evidenced best = arrival.with(before.vouchFor(arrival.value(), stamp));
     Reading held = new Reading(before, partition.stamp(key));
-    long evidenceNanos = best.evidenceNanos();
-    if (held.satisfies(evidenceNanos + 1) || drops.latest(key, evidenceNanos) > evidenceNanos) {
+    if (held.present() && outranks(key, held, arrival, best)) {
       return best;
     }
     spotCheck(key, arrival, held);
@@ -127,6 +137,20 @@ public final class Freshness {
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     return best;
+  }
+
+  /**
+   * An older arrival of the same value may take the entry's place, since it may change its tier.
+   */
+  private boolean outranks(Key key, Reading held, Evidenced arrival, Evidenced best) {
+    boolean vouchedForLonger = held.evidenceNanos() > best.evidenceNanos();
+    if (Lease.evidenceNanos(held.stamp()) <= arrival.evidenceNanos()) {
+      return vouchedForLonger && arrival.isFromCache();
+    }
+    HeapSink sink = new HeapSink();
+    return vouchedForLonger
+        || (partition.peek(key, sink) != Partition.ABSENT
+            && !SpotChecks.same(sink.value(), arrival.value()));
   }
 
   /**
@@ -284,23 +308,30 @@ public final class Freshness {
       refill.tick(nowNanos);
       trust = checks.tick(feed, this::changedAfter, nowNanos);
       lostEntries = refill.isUnderWay() || feed.isSilent(nowNanos) || trust != Trust.BELIEVED;
+      changes.trim(nowNanos);
     }
     if (trust != feed.trust()) {
       synchronized (applying) {
         feed = feed.trusted(trust, clock.nanos());
       }
     }
+    checks.takeLogLines().forEach(Runnable::run);
   }
 
-  /** Removes the key's entry, and bars any value whose evidence is from before now. */
+  /** Removes the key's entry, and bars any value that was fetched before now. */
   public synchronized void drop(Key key) {
     drops.add(key, clock.nanos());
     partition.remove(key);
     listener.settled(key);
   }
 
-  /** Raises the oldest evidence that a miss will take to when its key was last dropped. */
-  public long oldestAfterDrops(Key key, long oldestNanos) {
-    return drops.latest(key, oldestNanos);
+  /** Returns when the key was last dropped, or {@code nanos} if that is later. */
+  public long droppedAfter(Key key, long nanos) {
+    return drops.latest(key, nanos);
+  }
+
+  /** Lets go of the drops that no longer bear on any value. */
+  public void forgetOldDrops() {
+    drops.trim(clock.nanos());
   }
 }

@@ -1,6 +1,7 @@
 package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.LogWindow;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -56,32 +57,46 @@ final class RecentChanges {
     }
   }
 
-  private record Answer(KeySet keys, long offset, long notedNanos) {}
+  private record Answer(KeySet keys, long offset, long notedNanos, long windowStamp) {}
 
+  private final LogWindow window;
   private final Deque<Answer> newestFirst = new ArrayDeque<>();
   private int heldSlots;
 
   /** Any key may have changed up to here. */
-  private Answer forgotten = new Answer(new KeySet(List.of()), Long.MAX_VALUE, Long.MAX_VALUE);
+  private Answer forgotten = new Answer(new KeySet(List.of()), Long.MAX_VALUE, Long.MAX_VALUE, 0);
+
+  RecentChanges(LogWindow window) {
+    this.window = window;
+  }
 
   /** Forgets everything up to a position. */
   void restartAt(long offset, long nowNanos) {
     newestFirst.clear();
     heldSlots = 0;
-    forgotten = new Answer(forgotten.keys(), offset, nowNanos);
+    forgotten = new Answer(forgotten.keys(), offset, nowNanos, 0);
   }
 
   /** Notes the keys that changed after the last offset, up to this one. */
   void add(KeySet keys, long offset, long nowNanos) {
-    newestFirst.addFirst(new Answer(keys, offset, nowNanos));
+    long windowStamp = window.add((long) Integer.BYTES * keys.slots.length);
+    newestFirst.addFirst(new Answer(keys, offset, nowNanos, windowStamp));
     heldSlots += keys.slots.length;
+    trim(nowNanos);
+  }
+
+  /** Forgets what is old, or has been pushed out. Call it while the feed is quiet too. */
+  void trim(long nowNanos) {
     while (heldSlots > MAX_SLOTS
-        || (heldSlots > LEAST_SLOTS
-            && nowNanos - newestFirst.getLast().notedNanos() > KEEP_NANOS)) {
+        || (heldSlots > LEAST_SLOTS && isSpent(newestFirst.getLast(), nowNanos))) {
       Answer oldest = newestFirst.removeLast();
       heldSlots -= oldest.keys().slots.length;
-      forgotten = new Answer(forgotten.keys(), oldest.offset(), oldest.notedNanos());
+      forgotten = new Answer(forgotten.keys(), oldest.offset(), oldest.notedNanos(), 0);
     }
+  }
+
+  private boolean isSpent(Answer answer, long nowNanos) {
+    return nowNanos - answer.notedNanos() > KEEP_NANOS || window.hasPassed(answer.windowStamp());
   }
 
   boolean changedAfterOffset(Key key, long offset) {

@@ -1,7 +1,6 @@
 package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -12,8 +11,13 @@ import java.util.Map;
 final class RecentDrops {
   private static final int MAX_KEYS = 1 << 16;
 
+  /** The key's homes have been told of a drop by this much later. */
+  private static final long HEARD_NANOS = Lease.NANOS / 2;
+
+  private static final long KEEP_NANOS = Lease.NANOS + HEARD_NANOS;
+
   /** By the key's hash, oldest first. */
-  private final Map<Long, Long> droppedNanos = new LinkedHashMap<>();
+  private Map<Long, Long> droppedNanos = new LinkedHashMap<>();
 
   private long forgottenNanos = Long.MIN_VALUE;
   private volatile long latestNanos = Long.MIN_VALUE;
@@ -22,13 +26,30 @@ final class RecentDrops {
     latestNanos = nowNanos;
     droppedNanos.remove(key.hash());
     droppedNanos.put(key.hash(), nowNanos);
-    for (Iterator<Long> oldestFirst = droppedNanos.values().iterator(); ; oldestFirst.remove()) {
+    trim(nowNanos);
+  }
+
+  synchronized void trim(long nowNanos) {
+    if (droppedNanos.isEmpty()) {
+      return;
+    }
+    for (var oldestFirst = droppedNanos.values().iterator();
+        oldestFirst.hasNext();
+        oldestFirst.remove()) {
       long nanos = oldestFirst.next();
-      if (droppedNanos.size() <= MAX_KEYS && nowNanos - nanos <= Lease.NANOS) {
+      if (droppedNanos.size() <= MAX_KEYS && nowNanos - nanos <= KEEP_NANOS) {
         return;
       }
       forgottenNanos = nanos;
     }
+    droppedNanos = new LinkedHashMap<>(); // An emptied map would keep its table.
+  }
+
+  /** Returns whether the value may have been fetched before its key was last dropped. */
+  boolean bars(Key key, Evidenced arrival) {
+    long safeNanos =
+        arrival.isFromCache() ? arrival.evidenceNanos() - HEARD_NANOS : arrival.fetchedNanos();
+    return latest(key, safeNanos) > safeNanos;
   }
 
   /** Returns when the key was last dropped, or {@code nanos} if that is later. */

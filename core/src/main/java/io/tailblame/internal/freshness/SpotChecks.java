@@ -149,6 +149,11 @@ public final class SpotChecks {
     return judge.isSuspicious() || (next != null && next.awaitsSecondFetch());
   }
 
+  /** Returns what the caller should log, once it holds no lock. */
+  synchronized List<Runnable> takeLogLines() {
+    return judge.takeLogLines();
+  }
+
   boolean hasSuspects() {
     return suspectCount > 0;
   }
@@ -159,8 +164,7 @@ public final class SpotChecks {
 
   /** Compares an arrival with an entry that the feed says is unchanged up to a position. */
   synchronized void compare(Key key, Value held, Value arrival, Position upTo, long nowNanos) {
-    boolean same = held.found() == arrival.found() && Arrays.equals(held.bytes(), arrival.bytes());
-    if (!same && hasRoom()) {
+    if (!same(held, arrival) && hasRoom()) {
       boolean foundByCheck = key.equals(taken);
       suspects.add(
           new Suspect(Key.wrap(key.toBytes()), hash(arrival), nowNanos, foundByCheck, upTo));
@@ -275,6 +279,10 @@ public final class SpotChecks {
 
   private @Nullable Suspect suspect(Key key) {
     return suspects.stream().filter(each -> each.key.equals(key)).findAny().orElse(null);
+  }
+
+  static boolean same(Value one, Value other) {
+    return one.found() == other.found() && Arrays.equals(one.bytes(), other.bytes());
   }
 
   private static long hash(Value value) {

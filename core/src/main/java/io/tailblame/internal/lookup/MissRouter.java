@@ -5,6 +5,7 @@ import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.peer.Search;
+import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,7 @@ public final class MissRouter {
   }
 
   /**
-   * Routes a miss that needs a newer value than any cache is likely to have.
+   * Routes a miss that skips caches.
    *
    * @return whether it must sit out an earlier fetch here, so that a peer was asked as well
    */
@@ -51,8 +52,9 @@ public final class MissRouter {
   }
 
   public void run() {
-    if (pool != null) {
-      pool.ask(forHomes, dispatch);
+    Pool through = pool;
+    if (through != null) {
+      Tasks.runLogged(() -> through.ask(forHomes, dispatch));
     }
     dispatch.run();
   }

@@ -3,7 +3,9 @@ package io.tailblame.internal.peer;
 import io.tailblame.data.Value;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Searches that went to one peer together. Guarded by the pool's lock. */
@@ -89,6 +91,17 @@ final class Ask {
     return search;
   }
 
+  /** Returns the searches that it has not answered, and that still need an answer. */
+  List<Search> waiting(long nowNanos) {
+    List<Search> waiting = new ArrayList<>(unanswered);
+    for (Search search : searches) {
+      if (search != null && search.waiting(nowNanos)) {
+        waiting.add(search);
+      }
+    }
+    return waiting;
+  }
+
   /** Drops the searches that have ended, and returns whether any is left. */
   boolean stillWanted(long nowNanos) {
     for (int index = 0; index < size; index++) {
@@ -117,6 +130,9 @@ final class Ask {
   Evidenced arrival(Value value, Outcome outcome, long nowNanos) {
     long ageNanos = Math.max(Lease.NO_EVIDENCE, Math.min(outcome.ageNanos(), -Lease.NO_EVIDENCE));
     long evidenceNanos = sentNanos - ageNanos - Math.abs(ageNanos) / 100;
-    return new Evidenced(value, Math.min(nowNanos, evidenceNanos), outcome.goodAt());
+    long knownNanos = Math.min(nowNanos, evidenceNanos);
+    return kind == MessageKind.SECOND_ASK
+        ? Evidenced.fetched(value, knownNanos, outcome.goodAt())
+        : new Evidenced(value, knownNanos, outcome.goodAt());
   }
 }

@@ -186,6 +186,7 @@ final class Members {
 
   private void learn(Peer peer, PeerStatus status, long nowNanos) {
     boolean restarted = status.run() != peer.run;
+    peer.format = status.format();
     peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
     if (restarted || status.phase().compareTo(peer.phase) > 0) {
       peer.run = status.run();
@@ -196,7 +197,8 @@ final class Members {
   }
 
   private void send(String to, MessageKind kind, long token, long filled) {
-    PeerStatus status = new PeerStatus(self.run, self.phase, self.capacityBytes, filled);
+    PeerStatus status =
+        new PeerStatus(self.run, self.phase, self.capacityBytes, filled, PeerStatus.FORMAT);
     status.write(frame.begin(kind).putLong(token));
     network.send(to, frame);
   }

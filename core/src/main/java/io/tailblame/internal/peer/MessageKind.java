@@ -17,7 +17,10 @@ public enum MessageKind {
    */
   ASK,
 
-  /** An ask that is declined if the peer's own fetch of the key began too early. */
+  /**
+   * An ask that is never answered from memory, and whose ages count from when the fetch began. It
+   * is declined if the peer's own fetch of the key began too early. Format 1 answered from memory.
+   */
   SECOND_ASK,
 
   /** An ask for what a hint named. It is answered from memory only. */
@@ -45,7 +48,9 @@ public enum MessageKind {
   TRANSFER,
 
   /** Has a backend that the sender has spot-checked, and whether it has caught the feed (1). */
-  SPOT_CHECK;
+  SPOT_CHECK,
+  /** Has a backend, and a key that the sender has dropped. Since format 2. */
+  DROP;
 
   private static final MessageKind[] ALL = values();
 

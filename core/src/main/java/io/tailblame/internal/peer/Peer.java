@@ -12,6 +12,7 @@ final class Peer {
   long run;
   Phase phase = Phase.STARTING;
   long capacityBytes;
+  int format;
 
   /** Whether it has given this server every entry that it should. */
   boolean filledUs;
@@ -33,5 +34,10 @@ final class Peer {
 
   Peer(String name) {
     this.name = name;
+  }
+
+  /** Returns whether it takes a drop, and makes a real fetch for a second ask. */
+  boolean knowsDrops() {
+    return format >= 2;
   }
 }

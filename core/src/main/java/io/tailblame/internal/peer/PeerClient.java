@@ -69,7 +69,7 @@ final class PeerClient {
   /** Lines a search up for the next peer that it has not tried, beside the fetch that it awaits. */
   void askSecond(Search search, long nowNanos) {
     List<Peer> others = members.holders().homes(search.key, MAX_SECOND_ASKS + 1);
-    others.remove(members.self);
+    others.removeIf(peer -> peer == members.self || !peer.knowsDrops());
     if (search.waiting(nowNanos) && search.asks < Math.min(others.size(), MAX_SECOND_ASKS)) {
       ask(MessageKind.SECOND_ASK, others.get(search.asks), search, nowNanos);
     }
@@ -163,7 +163,7 @@ final class PeerClient {
       return false;
     }
     Evidenced answer = search.keep(ask.arrival(value, outcome, nowNanos));
-    if (answer.evidenceNanos() < search.oldestNanos) {
+    if (!search.takes(answer)) {
       return false;
     }
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
@@ -191,6 +191,16 @@ final class PeerClient {
     search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
     search.pooled.recorder.count(Counter.PEER_BYPASSES);
     search.fetchHere(dispatch);
+  }
+
+  /** Stops waiting for any peer. */
+  void bypassAll(long nowNanos, Dispatch dispatch) {
+    for (Ask ask : awaited) {
+      if (ask.awaited) {
+        ask.awaited = false;
+        ask.waiting(nowNanos).forEach(search -> bypass(ask, search, nowNanos, dispatch));
+      }
+    }
   }
 
   void tick(long nowNanos) {
@@ -243,11 +253,7 @@ final class PeerClient {
   /** Repeats an ask in case it or its answer was lost, or turns to the next home or the backend. */
   private void giveUp(Ask ask, boolean repeat, long nowNanos, Dispatch dispatch) {
     ask.awaited = false;
-    for (int index = 0; index < ask.size; index++) {
-      Search search = ask.searches[index];
-      if (search == null || !search.waiting(nowNanos)) {
-        continue;
-      }
+    for (Search search : ask.waiting(nowNanos)) {
       boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
       if (repeat || (early && !ask.peer.prompt)) {
         search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);

@@ -10,6 +10,7 @@ import io.tailblame.internal.freshness.Reading;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,7 +85,7 @@ final class PeerServer {
       Dispatch dispatch) {
     long nowNanos = request.arrivedNanos();
     Reading entry = backend.freshness.read(key, out);
-    if (entry.satisfies(oldestNanos)) {
+    if (request.kind() == MessageKind.ASK && entry.satisfies(oldestNanos)) {
       backend.recorder.peerLookup(key.hash(), out.sizeBytes());
       found(request, entry.evidenceNanos(), entry.goodAt());
       spares.used(backend, key, out.sizeBytes());
@@ -139,9 +140,18 @@ final class PeerServer {
       this.index = index;
     }
 
+    @Override
+    public boolean skipsCaches() {
+      return request.kind() == MessageKind.SECOND_ASK;
+    }
+
     /** A peer asks again after two fifths of the deadline. Anything much sooner is a new page. */
     @Override
-    public boolean repeats(Waiter earlier) {
+    public boolean repeats(List<Waiter> earlier) {
+      return earlier.stream().anyMatch(this::repeats);
+    }
+
+    private boolean repeats(Waiter earlier) {
       long deadlineNanos = expiresNanos - request.arrivedNanos();
       return earlier instanceof PeerWaiter other
           && other.request.from().equals(request.from())
@@ -153,7 +163,10 @@ final class PeerServer {
       synchronized (lock) {
         begin();
         out.put(answer.value());
-        found(request, answer.evidenceNanos(), answer.goodAt());
+        // With the fetch's own start, the peer can tell whether what it holds is newer.
+        long ownNanos = answer.fetchedNanos();
+        found(
+            request, ownNanos >= oldestNanos ? ownNanos : answer.evidenceNanos(), answer.goodAt());
         network.send(request.from(), frame);
       }
     }

@@ -5,11 +5,14 @@ import java.nio.ByteBuffer;
 /**
  * What a server says of itself in a ping or a pong.
  *
+ * @param format the newest form of messages that it knows. A status that ends before it means 1.
  * @param run differs each time that the server starts
  * @param filled the run of the receiver to which it has given every entry that it should, if any
  */
 @SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
-record PeerStatus(long run, Phase phase, long capacityBytes, long filled) {
+record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int format) {
+  static final int FORMAT = 2;
+
   static PeerStatus read(ByteBuffer in) {
     long run = in.getLong();
     int phase = in.get();
@@ -17,10 +20,13 @@ record PeerStatus(long run, Phase phase, long capacityBytes, long filled) {
     if (phase < 0 || phase >= Phase.values().length || capacityBytes < 0) {
       throw new IllegalArgumentException("a peer's status is damaged");
     }
-    return new PeerStatus(run, Phase.values()[phase], capacityBytes, in.getLong());
+    long filled = in.getLong();
+    int format = in.hasRemaining() ? in.get() : 1;
+    return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format);
   }
 
   void write(ByteBuffer out) {
     out.putLong(run).put((byte) phase.ordinal()).putLong(capacityBytes).putLong(filled);
+    out.put((byte) format);
   }
 }

@@ -38,6 +38,7 @@ public final class Pool {
   private final PeerServer server;
   private final Spares spares;
   private final SpotCheckNews news;
+  private final DropNews drops;
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
   private BackendTable backends = new BackendTable(List.of());
@@ -54,6 +55,7 @@ public final class Pool {
         new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, network, frame);
+    drops = new DropNews(members, network, frame);
     server = new PeerServer(lock, scheduler, network, frame, spares);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
@@ -114,10 +116,13 @@ public final class Pool {
    * waits a little for others, since one fetch can serve all that came before it began.
    */
   public void askSecond(Search search) {
-    long gapNanos = Math.max(1, search.pooled.deadlineNanos() / 5);
     scheduler.schedule(
-        gapNanos - scheduler.nanos() % gapNanos,
-        () -> owned((nowNanos, dispatch) -> client.askSecond(search, nowNanos)));
+        search.pooled.fetcher().nanosToSecondAsk(search.key),
+        () -> {
+          if (search.pooled.fetcher().isStuck(search)) {
+            owned((nowNanos, dispatch) -> client.askSecond(search, nowNanos));
+          }
+        });
   }
 
   /**
@@ -149,6 +154,7 @@ public final class Pool {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
+      case DROP -> DropNews.receive(in, backends, dispatch);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }
@@ -200,12 +206,20 @@ public final class Pool {
     return lifecycle.handedOver;
   }
 
-  /** Stops its timers. */
-  public void close() {
+  /** Stops its timers. Searches that were waiting for peers turn to their backends. */
+  public void close(Dispatch dispatch) {
     synchronized (lock) {
       closed = true;
+      client.bypassAll(scheduler.nanos(), dispatch);
     }
-    lifecycle.handedOver.complete(null);
+    dispatch.later(() -> lifecycle.handedOver.complete(null));
+  }
+
+  /** Tells the servers that this one may ask for a key that it has dropped the key. */
+  void dropped(PooledBackend backend, Key key) {
+    synchronized (lock) {
+      drops.send(backend, key);
+    }
   }
 
   void fetched(PooledBackend backend, Key key, int sizeBytes) {
@@ -258,12 +272,13 @@ public final class Pool {
 
   /** Does some work under the lock, and then what that decided. */
   private void owned(Work work) {
-    Dispatch dispatch = new Dispatch();
-    synchronized (lock) {
-      long nowNanos = scheduler.nanos();
-      work.run(nowNanos, dispatch);
-      client.send(nowNanos);
-    }
-    dispatch.run();
+    Dispatch.after(
+        dispatch -> {
+          synchronized (lock) {
+            long nowNanos = scheduler.nanos();
+            work.run(nowNanos, dispatch);
+            client.send(nowNanos);
+          }
+        });
   }
 }

@@ -23,7 +23,10 @@ public final class PooledBackend implements KeyHomes {
 
   final String name;
 
-  /** Is the same on two servers only if they mean the same by this backend. */
+  /**
+   * Is the same on two servers only if they mean the same by this backend, and both or neither rely
+   * on a feed.
+   */
   final long id;
 
   final boolean hasFeed;
@@ -42,7 +45,7 @@ public final class PooledBackend implements KeyHomes {
       BackendRecorder recorder,
       Function<KeyHomes, Fetcher> fetcher) {
     this.name = name;
-    this.id = Key.of(name + '\n' + dataset).hash();
+    this.id = Key.of(name + '\n' + dataset + (hasFeed ? "" : "\nno feed")).hash();
     this.hasFeed = hasFeed;
     this.freshness = freshness;
     this.recorder = recorder;
@@ -74,6 +77,15 @@ public final class PooledBackend implements KeyHomes {
     Pool current = pool;
     if (current != null && hasFeed) {
       current.fetched(this, key, sizeBytes);
+    }
+  }
+
+  /** Forgets a key here, and at the homes from which it could come back. */
+  public void drop(Key key) {
+    freshness.drop(key);
+    Pool current = pool;
+    if (current != null && key.length() <= Key.MAX_BYTES) {
+      current.dropped(this, key);
     }
   }
 

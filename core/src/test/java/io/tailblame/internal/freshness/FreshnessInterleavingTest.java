@@ -8,6 +8,7 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.store.Partition;
@@ -103,6 +104,7 @@ class FreshnessInterleavingTest {
             RECORDER,
             new EntryListener() {},
             new SpotChecks("stock", RECORDER, 1),
+            new LogWindow(1 << 20),
             () -> nowNanos);
 
     Cache() {

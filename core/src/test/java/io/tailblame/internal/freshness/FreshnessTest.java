@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.store.ArenaStore;
@@ -35,6 +36,7 @@ class FreshnessTest {
           recorder,
           new EntryListener() {},
           new SpotChecks("stock", recorder, 1),
+          new LogWindow(1 << 20),
           () -> 0);
 
   @Test

@@ -3,6 +3,7 @@ package io.tailblame.internal.freshness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.LogWindow;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.junit.jupiter.api.Test;
 class RecentChangesTest {
   private static final long STEP_NANOS = 250_000_000;
 
-  private final RecentChanges changes = new RecentChanges();
+  private final RecentChanges changes = new RecentChanges(new LogWindow(32 << 20));
 
   @Test
   void itIsExactOverTheLastSecondsAndNeverMissesAnOlderChange() {
@@ -41,13 +42,42 @@ class RecentChangesTest {
 
   @Test
   void whatAStormPushesOutCountsAsChanged() {
-    var storm =
-        new RecentChanges.KeySet(IntStream.range(0, 8192).mapToObj(i -> Key.of("k" + i)).toList());
+    var storm = bulkLoad();
     changes.restartAt(0, 0);
     IntStream.rangeClosed(1, 200).forEach(offset -> changes.add(storm, offset, offset));
 
     assertThat(changes.changedAfterOffset(Key.of("other"), 1)).isTrue();
     assertThat(changes.changedAfterOffset(Key.of("other"), 100)).isFalse();
+  }
+
+  @Test
+  void aQuietFeedLetsGoOfABulkLoad() {
+    changes.restartAt(0, 0);
+    changes.add(bulkLoad(), 1, 0);
+    changes.trim(STEP_NANOS);
+    assertThat(changes.changedAfterOffset(Key.of("other"), 0)).isFalse();
+
+    changes.trim(20 * STEP_NANOS);
+
+    assertThat(changes.changedAfterOffset(Key.of("other"), 0)).isTrue();
+  }
+
+  @Test
+  void bulkLoadsInOtherBackendsPushItOut() {
+    LogWindow window = new LogWindow(1 << 20);
+    RecentChanges first = new RecentChanges(window);
+    first.restartAt(0, 0);
+    first.add(bulkLoad(), 1, 0);
+
+    IntStream.range(0, 20).forEach(other -> new RecentChanges(window).add(bulkLoad(), 1, 0));
+    first.trim(0);
+
+    assertThat(first.changedAfterOffset(Key.of("other"), 0)).isTrue();
+  }
+
+  private static RecentChanges.KeySet bulkLoad() {
+    return new RecentChanges.KeySet(
+        IntStream.range(0, 8192).mapToObj(i -> Key.of("k" + i)).toList());
   }
 
   @Test
