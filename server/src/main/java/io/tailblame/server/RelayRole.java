@@ -1,5 +1,7 @@
 package io.tailblame.server;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.feed.Mirror;
 import io.tailblame.cluster.link.Address;
@@ -11,8 +13,11 @@ import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.server.status.RelayStatus;
 import io.tailblame.source.Changes;
+import io.tailblame.time.Scheduler;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -21,10 +26,19 @@ import org.slf4j.LoggerFactory;
 final class RelayRole implements Role {
   private static final Logger LOG = LoggerFactory.getLogger(RelayRole.class);
 
+  /** Long enough for every server to ask another relay, and so pass the start of these logs. */
+  private static final long HAND_OVER_NANOS = MILLISECONDS.toNanos(1500);
+
+  /** A backend that is down must not keep the others' feeds waiting. */
+  private static final long LONGEST_START_NANOS = MILLISECONDS.toNanos(5000);
+
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(50);
+
   private final Node node;
   private final FeedServer server;
   private final OpenBackends backends;
   private final Map<String, Mirror> mirrors = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
   RelayRole(Node node, Address listen) {
     if (node.fleet().relays().isEmpty()) {
@@ -37,6 +51,26 @@ final class RelayRole implements Role {
     this.server = node.own(new FeedServer(node.network(), listen));
     this.backends = node.own(new OpenBackends(node, this::open));
     backends.match(plans);
+    awaitFeeds(node.scheduler().nanos() + LONGEST_START_NANOS);
+  }
+
+  /**
+   * A new log does not reach back to where the servers are. If the relay that they read stopped
+   * before they had passed its start, they would drop every entry.
+   */
+  private void awaitFeeds(long giveUpNanos) {
+    Scheduler scheduler = node.scheduler();
+    if (scheduler.nanos() < giveUpNanos
+        && mirrors.values().stream().anyMatch(mirror -> ageNanos(mirror) == Changes.NO_EVIDENCE)) {
+      scheduler.schedule(LOOK_EVERY_NANOS, () -> awaitFeeds(giveUpNanos));
+    } else {
+      scheduler.schedule(HAND_OVER_NANOS, () -> ready.complete(null));
+    }
+  }
+
+  @Override
+  public CompletionStage<Void> ready() {
+    return ready;
   }
 
   private void open(Plan plan, Wiring wiring) {
