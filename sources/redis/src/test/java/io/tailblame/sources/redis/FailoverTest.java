@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
 
@@ -83,6 +84,12 @@ class FailoverTest {
       name.moveTo(promoted);
       cache.awaitCached(Map.of("a", "new"));
     }
+  }
+
+  @Test
+  @ExpectedToFail("an old primary cannot tell that it has been replaced")
+  void anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt() {
+    assertThat(Outcomes.of("a").from(source)).doesNotContain("old");
   }
 
   @Test

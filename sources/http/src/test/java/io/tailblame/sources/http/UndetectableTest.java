@@ -1,0 +1,99 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Outcomes;
+import io.tailblame.sources.testkit.ScratchNginx;
+import io.tailblame.sources.testkit.TestCache;
+import java.io.IOException;
+import java.net.URI;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Set-ups that break a promise, and send the same bytes as others that keep it. */
+class UndetectableTest {
+  @AutoClose private final Service service = new Service();
+
+  @Test
+  @ExpectedToFail("with the feed silent, a replica that has stopped looks like a quiet primary")
+  void aStoppedReplicaIsNotServedWhileTheFeedIsSilent() {
+    ChangeEndpoint primary = new ChangeEndpoint();
+    Map<String, String> replica = primary.headersFor("a");
+    String url =
+        service.on(
+            "/v/",
+            exchange -> {
+              replica.forEach(exchange.getResponseHeaders()::set);
+              reply(exchange, 200, "old");
+            });
+    try (OpenSource source = HttpBackend.at(url + "{key}").feedUrl(url).openSource()) {
+      primary.committed("a");
+      assertThat(Outcomes.of("a").from(source)).doesNotContain("old");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a cache that hides its hits and ignores the query looks like the service")
+  void aCacheThatKeysOnThePathAloneIsPassed() throws IOException {
+    AtomicReference<String> value = new AtomicReference<>("old");
+    String url = service.on("/v/", exchange -> reply(exchange, 200, value.get()));
+    String upstream = "server " + URI.create(url).getAuthority() + ";";
+    String caching = "proxy_cache answers; proxy_cache_valid 200 10m; proxy_cache_key $uri;";
+    try (ScratchNginx nginx = new ScratchNginx(upstream, caching);
+        OpenSource source = HttpBackend.at(nginx.url() + "/v/{key}").openSource()) {
+      Outcomes.of("a").from(source);
+      value.set("new");
+      assertThat(Outcomes.of("a").from(source)).doesNotContain("old");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a second log that this server is never sent to cannot be seen")
+  void aWriteThroughAnInstanceThatABalancerHidesIsNamed() {
+    ChangeEndpoint pinned = new ChangeEndpoint();
+    ChangeEndpoint hidden = new ChangeEndpoint();
+    String url =
+        service.on(
+            "/changes",
+            exchange -> {
+              String since = exchange.getRequestURI().getQuery().replaceAll("since=|&.*", "");
+              reply(exchange, 200, pinned.reply(since));
+            });
+    HttpBackend backend = HttpBackend.at(url + "/{key}").feedUrl(url);
+    try (OpenSource source = backend.openSource();
+        OpenFeed feed = backend.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(source.follow(feed));
+      hidden.committed("a");
+      assertThat(reader.catchUp()).containsAnyOf("a", FeedReader.EVERYTHING);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a service that works on past its timeout looks like a dead connection")
+  void aServiceThatIgnoresItsTimeoutGetsNoSecondFetchOfTheKey() {
+    CompletableFuture<String> done = new CompletableFuture<>();
+    String url = service.on("/v/", exchange -> reply(exchange, 200, done.join()));
+    try (OpenSource source = HttpBackend.at(url + "{key}").openSource();
+        TestCache cache = new TestCache(source, since -> new CompletableFuture<>())) {
+      long endNanos = System.nanoTime() + 20_000_000_000L;
+      eventually()
+          .until(
+              () -> {
+                cache.tryGet("a");
+                return service.requests.size() > 1 || System.nanoTime() > endNanos;
+              });
+      assertThat(service.requests).hasSize(1);
+    } finally {
+      done.complete("v");
+    }
+  }
+}
