@@ -8,7 +8,7 @@ import io.netty.channel.EventLoop;
 import io.tailblame.cluster.feed.FeedCodec.Answer;
 import io.tailblame.cluster.feed.FeedCodec.Poll;
 import io.tailblame.cluster.feed.Inquiry.Caller;
-import io.tailblame.cluster.feed.Inquiry.Reset;
+import io.tailblame.cluster.feed.Inquiry.Fallback;
 import io.tailblame.cluster.feed.Inquiry.Subject;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Dialer;
@@ -59,6 +59,12 @@ public final class FeedClient implements AutoCloseable {
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(350);
 
   private static final long OLD_EVIDENCE_NANOS = MILLISECONDS.toNanos(700);
+
+  /**
+   * With the longest deadline, older evidence runs out before the next poll. If it came with no
+   * keys, asking another server at once costs next to nothing.
+   */
+  private static final long SPARE_EVIDENCE_NANOS = MILLISECONDS.toNanos(240);
 
   /** Polls are gathered for this long, so that a round of them shares one frame. */
   private static final long GATHER_MILLIS = 1;
@@ -175,7 +181,7 @@ public final class FeedClient implements AutoCloseable {
     watch = null;
     long nowNanos = Clock.SYSTEM.nanos();
     for (Inquiry inquiry : List.copyOf(open.values())) {
-      if (inquiry.reset != null && nowNanos - inquiry.reset.nanos() > RESET_PATIENCE_NANOS) {
+      if (inquiry.reset != null && nowNanos - inquiry.reset.sentNanos() > RESET_PATIENCE_NANOS) {
         giveUp(inquiry, "");
         continue;
       }
@@ -183,6 +189,10 @@ public final class FeedClient implements AutoCloseable {
       long backoffNanos = SLOW_NANOS << Math.min(Math.max(0, polls - 1), MAX_DOUBLINGS);
       long patienceNanos = Math.max(backoffNanos, 2 * roundTripNanos);
       if (nowNanos - inquiry.activeNanos <= patienceNanos) {
+        continue;
+      }
+      if (inquiry.old != null && inquiry.reset == null) {
+        giveUp(inquiry, "");
         continue;
       }
       if (!inquiry.isWanted()) {
@@ -236,13 +246,18 @@ public final class FeedClient implements AutoCloseable {
     Position since = inquiry.subject.since();
     if (changes.from() == null && since != null && !since.isAfter(changes.to())) {
       if (inquiry.reset == null) {
-        inquiry.reset = new Reset(by.link, changes, Clock.SYSTEM.nanos());
+        inquiry.reset = new Fallback(by.link, changes, Clock.SYSTEM.nanos());
       }
       refused(by, inquiry, "");
     } else if (inquiry.reset != null
         && !changes.more()
         && changes.ageNanos() > RESET_PATIENCE_NANOS) {
       refused(by, inquiry, ""); // It is cut off from the backend, and has yet to hear of the gap.
+    } else if (isWorthASecondOpinion(inquiry, changes)) {
+      if (inquiry.old == null || changes.ageNanos() < inquiry.old.changes().ageNanos()) {
+        inquiry.old = new Fallback(by.link, changes, sent.nanos());
+      }
+      refused(by, inquiry, "");
     } else if (open.remove(inquiry.subject, inquiry)) {
       roundTripNanos = Math.min(Clock.SYSTEM.nanos() - sent.nanos(), SLOW_NANOS << MAX_DOUBLINGS);
       routes.put(inquiry.subject.topic(), by);
@@ -251,6 +266,14 @@ public final class FeedClient implements AutoCloseable {
       }
       inquiry.answer(changes, sent.nanos());
     }
+  }
+
+  private static boolean isWorthASecondOpinion(Inquiry inquiry, Changes changes) {
+    boolean anotherIsAsked = inquiry.polls - inquiry.refusals > 1;
+    return !anotherIsAsked
+        && !changes.more()
+        && changes.keys().isEmpty()
+        && changes.ageNanos() > SPARE_EVIDENCE_NANOS;
   }
 
   /** Tries the next server, unless one is being tried already or all have refused. */
@@ -273,18 +296,20 @@ public final class FeedClient implements AutoCloseable {
     }
   }
 
-  /** Passes on a reset if there was one, and stays with the server that gave it. */
+  /** Passes on the best answer if there was any, and stays with the server that gave it. */
   private void giveUp(Inquiry inquiry, String reason) {
     open.remove(inquiry.subject);
-    Reset reset = inquiry.reset;
-    if (reset == null) {
+    boolean oldWillDo =
+        inquiry.old != null && inquiry.old.changes().ageNanos() <= RESET_PATIENCE_NANOS;
+    Fallback best = oldWillDo || inquiry.reset == null ? inquiry.old : inquiry.reset;
+    if (best == null) {
       inquiry.fail(reason);
       return;
     }
     servers.stream()
-        .filter(server -> server.link.equals(reset.from()))
+        .filter(server -> server.link.equals(best.from()))
         .forEach(server -> routes.put(inquiry.subject.topic(), server));
-    inquiry.answer(reset.changes(), reset.nanos());
+    inquiry.answer(best.changes(), best.sentNanos());
   }
 
   @Override

@@ -30,7 +30,12 @@ final class Inquiry {
 
   record Subject(Topic topic, @Nullable Position since) {}
 
-  record Reset(Link from, Changes changes, long nanos) {}
+  /**
+   * An answer that stands only if no other server can do better.
+   *
+   * @param sentNanos when its poll was sent or, for a reset, when it came
+   */
+  record Fallback(Link from, Changes changes, long sentNanos) {}
 
   private static final int MAX_CALLERS = 8192;
 
@@ -43,8 +48,11 @@ final class Inquiry {
   /** When it was first sent on each link. */
   final Map<Link, Long> firstSentNanos = new HashMap<>();
 
-  /** The first reset that it got, which stands only if no other server can do better. */
-  @Nullable Reset reset;
+  /** The first reset that it got. */
+  @Nullable Fallback reset;
+
+  /** The freshest answer that it got with no keys and old evidence. */
+  @Nullable Fallback old;
 
   int polls;
   int refusals;

@@ -1,6 +1,7 @@
 package io.tailblame.cluster.feed;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -159,6 +160,23 @@ class FeedTest {
     other.offer("reviews", onlyTheFirstSawIt);
 
     assertThat(client.feed("reviews").changesSince(new Position(7, 5)).join()).isEqualTo(reset);
+  }
+
+  @Test
+  void aRelayWithOldEvidenceCostsNoPoll() {
+    FeedServer other = new FeedServer(network, Address.loopback(0));
+    List<FeedServer> relays = List.of(server, other);
+    ChangeFeed remote = linkedToAll(relays).feed("reviews");
+    Changes old = new Changes(START, START, List.of(), MILLISECONDS.toNanos(400), false);
+    for (int cutOff = 0; cutOff < 2; cutOff++) {
+      relays.get(cutOff).offer("reviews", since -> CompletableFuture.completedFuture(old));
+      relays.get(1 - cutOff).offer("reviews", log);
+
+      assertThat(remote.changesSince(START).join().ageNanos()).isZero();
+    }
+
+    server.offer("reviews", since -> new CompletableFuture<>());
+    assertThat(remote.changesSince(START).join()).as("with nothing better").isEqualTo(old);
   }
 
   @Test
