@@ -1,5 +1,7 @@
 # Proving what a PostgreSQL query depends on
 
+A slot is no longer resumed after a restart of PostgreSQL: [a restore looks the same](bugs/pg-restore-behind-relay.md).
+
 ## The problem
 
 0.4.0 searched `EXPLAIN` for clocks and opaque functions, and took `watch` on trust. Ordinary set-ups got past it and were stale for good:

@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.tailblame.data.Key;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import java.sql.Connection;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
@@ -74,6 +76,11 @@ final class Database {
     return Stream.of(url.substring(start, end).split(",", -1))
         .map(host -> new Database(url.substring(0, start) + host + rest, user, password))
         .toList();
+  }
+
+  /** Returns a number that is the same for every object with this URL, user and password. */
+  long loginHash() {
+    return Key.of(Arrays.asList(url, user, password).toString()).hash();
   }
 
   /** Returns a new watch on the names of its hosts. */

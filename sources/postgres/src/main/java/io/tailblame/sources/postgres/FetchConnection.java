@@ -32,19 +32,17 @@ final class FetchConnection {
   private static final String SERVER =
       """
       SELECT %s, %s, pg_is_in_recovery(),
-        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active)
-      """
-          .formatted(Session.ROLE_DEFAULTS, Session.STATE);
+        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active), %s
+      """;
 
-  private static final String DIRECT = BEGIN + ASSIGN + "EXECUTE tailblame_server; %s\n;COMMIT";
+  private static final String DIRECT = BEGIN + ASSIGN + "EXECUTE tailblame_server; %2$s\n;COMMIT";
 
   /** Another client's temporary table would hide a real one, unless its schema comes last. */
   private static final String POOLED =
       RESET
           + ASSIGN
-          + SERVER
-          + ", set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
-          + " %s\n;ROLLBACK";
+          + "%1$s, set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
+          + " %2$s\n;ROLLBACK";
 
   /** A pooler then opens another session in its place. */
   private static final String END_OUTDATED_SESSION =
@@ -65,10 +63,12 @@ final class FetchConnection {
   private final String defaults;
   private final Settings settings;
   private final String state;
+  private final String serverQuery;
 
   FetchConnection(Connection connection, Session session) throws SQLException, Outdated {
     this.connection = connection;
     pooled = !Database.isDirect(connection);
+    serverQuery = SERVER.formatted(Session.ROLE_DEFAULTS, Session.STATE, session.view());
     defaults = Database.ask(connection, "SELECT " + Session.ROLE_DEFAULTS);
     settings = Settings.read(session, connection, pooled);
     String trial = RESET + DEFAULTS + ASSIGN + "SELECT " + Session.STATE + ";ROLLBACK";
@@ -79,7 +79,7 @@ final class FetchConnection {
     }
     if (!pooled) {
       settings.pin(connection);
-      Database.execute(connection, "PREPARE tailblame_server AS " + SERVER);
+      Database.execute(connection, "PREPARE tailblame_server AS " + serverQuery);
     }
   }
 
@@ -97,7 +97,9 @@ final class FetchConnection {
     all.addAll(parameters);
     Results results;
     try {
-      results = Results.of(connection, (pooled ? POOLED : DIRECT).formatted(statements), all);
+      results =
+          Results.of(
+              connection, (pooled ? POOLED : DIRECT).formatted(serverQuery, statements), all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         rollBack();
@@ -117,7 +119,7 @@ final class FetchConnection {
       throw new Outdated();
     }
     Stream<String> slots = Stream.of(String.valueOf(row.getString(4)).split(" "));
-    return new Server(state, slots.flatMap(name -> Slot.parse(name).stream()).toList());
+    return new Server(row.getString(5), slots.flatMap(name -> Slot.parse(name).stream()).toList());
   }
 
   /** The error may have come of old defaults, as when a schema is dropped after a switch. */

@@ -17,9 +17,10 @@ import java.util.stream.Stream;
  * Sums up the catalog rows that a {@link Proof} rests on. DDL is not in the stream, so this is read
  * again in each round.
  *
- * <p>It is made of row versions, so an edit that was undone between two rounds shows too. It covers
- * not only the objects that the query uses, but all of the same names in the schemas that it can
- * see, since a new one may take over a name.
+ * <p>It is made of row versions, so an edit that was undone between two rounds shows too. A row
+ * that came and went does not, and is left to {@link CatalogSum}. It covers not only the objects
+ * that the query uses, but all of the same names in the schemas that it can see, since a new one
+ * may take over a name.
  *
  * @param objects the OIDs of relations, functions, operators, types and collations, as five arrays
  * @param sums by the words for what each covers

@@ -163,13 +163,16 @@ public final class PostgresBackend {
     Watch watch = new Watch(requiredQuery(), keyColumns, publication, session());
     Progress progress = new Progress();
     return Follower.start(
-        database.toString(),
-        database.names().sessions(log -> new Replication(database, watch, log, progress)));
+        database.toString(), log -> new Replication(database, watch, log, progress));
   }
 
   private Session session() {
     String searchPath = urlOption(PGProperty.CURRENT_SCHEMA, "");
-    return new Session(timeZone, role, searchPath.isEmpty() ? null : searchPath);
+    return new Session(
+        timeZone,
+        role,
+        searchPath.isEmpty() ? null : searchPath,
+        CatalogSum.of(requiredQuery(), keyColumns.keySet()));
   }
 
   private String urlOption(PGProperty option, String otherwise) {

@@ -91,6 +91,7 @@ final class QueryLink implements FetchThreads.Link {
 
   private @Nullable FetchStatement statement;
   private boolean used;
+  private boolean followed;
   private @Nullable Position firstPosition;
 
   /** Where the feed was at the last fetch, if it did not vouch for that one. */
@@ -133,6 +134,12 @@ final class QueryLink implements FetchThreads.Link {
 
   private void fetchInParts(Job job) throws SQLException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
+    for (Item item : job.items()) {
+      Position feed = item.batch().notBefore();
+      if (feed != null && Slot.issued(feed)) {
+        transactions.follow(feed);
+      }
+    }
     KeyType keyType = statementSince(beganNanos - SHAPE_LASTS_NANOS, job).shape().keyType();
     if (!job.items().stream().allMatch(item -> keyType.spells(item.key()))) {
       statementSince(beganNanos - DOUBTED_SHAPE_LASTS_NANOS, job);
@@ -242,7 +249,8 @@ final class QueryLink implements FetchThreads.Link {
   private boolean renewable(@Nullable Position feed, Transactions.Server server) {
     firstPosition = used ? firstPosition : feed;
     used = true;
-    if (feed == null || !Slot.issued(feed) || server.isFollowedAt(feed)) {
+    followed = feed != null && server.isFollowedAt(feed);
+    if (feed == null || !Slot.issued(feed) || followed) {
       unvouchedAt = null;
       opener.warned = false;
       return true;
@@ -254,10 +262,10 @@ final class QueryLink implements FetchThreads.Link {
         && !opener.warned) {
       opener.warned = true;
       LOG.warn(
-          "Values from {} last under 2 s, since its feed follows another server, or has other"
-              + " settings than these: {}",
+          "Values from {} last under 2 s, since its feed follows another server, or sees other"
+              + " settings or another catalog than this: {}",
           opener.database,
-          server.state());
+          server.view());
     }
     unvouchedAt = feed;
     return false;
@@ -267,6 +275,12 @@ final class QueryLink implements FetchThreads.Link {
   @Override
   public boolean straysFrom(@Nullable Position feed) {
     return unvouchedAt != null && !Objects.equals(feed, firstPosition);
+  }
+
+  /** While a relay follows this server, it does the looking, and its epoch tells of a move. */
+  @Override
+  public boolean isLeftBehind() {
+    return !followed && transactions.isOnOldPrimary();
   }
 
   @Override

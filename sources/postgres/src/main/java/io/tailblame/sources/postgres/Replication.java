@@ -2,6 +2,7 @@ package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.source.ChangeLog;
@@ -50,10 +51,12 @@ final class Replication implements Follower.Session {
       """;
 
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
+  private static final long LONGEST_LOOK_NANOS = MILLISECONDS.toNanos(600);
   private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   private final Database database;
+  private final Primary primary;
   private final Watch watch;
   private final ChangeLog log;
   private final Progress progress;
@@ -62,12 +65,17 @@ final class Replication implements Follower.Session {
   private @Nullable SlotReader reader;
   private @Nullable Confirmations confirmations;
   private @Nullable SlotSweeper sweeper;
-  private String run = "";
+
+  /** The last time that a new connection reached the server that is being read. */
+  private Primary.@Nullable Sighting reached;
+
+  private String view = "";
   private boolean temporary;
   private int movesPutOff;
 
   Replication(Database database, Watch watch, ChangeLog log, Progress progress) {
     this.database = database;
+    this.primary = Primary.of(database);
     this.watch = watch;
     this.log = log;
     this.progress = progress;
@@ -76,6 +84,7 @@ final class Replication implements Follower.Session {
   @Override
   public void start() throws SQLException, IOException, Refusal, InterruptedException {
     try {
+      long beganNanos = Clock.SYSTEM.nanos();
       control = database.connect();
       if (!Database.isDirect(control)) {
         throw new Refusal(
@@ -84,7 +93,8 @@ final class Replication implements Follower.Session {
       Database.execute(control, CONTROL_SETTINGS);
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
-      run = Slots.run(control);
+      reached = primary.identify(control, beganNanos);
+      String run = reached.run();
       String history = run + Database.ask(control, HISTORY);
       Proof proof = prove(control, slots, history);
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
@@ -93,10 +103,11 @@ final class Replication implements Follower.Session {
       confirmations =
           new Confirmations(control, Database.ask(replication, "SHOW application_name"));
       temporary = Database.ask(control, "SHOW max_slot_wal_keep_size").equals("-1");
+      view = Database.ask(control, "SELECT " + watch.session().view());
       Slot wanted =
           Slot.of(
               watch.toString(),
-              Database.ask(control, "SELECT " + Session.STATE),
+              view,
               run,
               history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
               RANDOM.nextInt());
@@ -117,7 +128,7 @@ final class Replication implements Follower.Session {
     Connection connection = database.connectForReplication();
     try {
       Database.execute(connection, STALL_LIMITS);
-      if (!Slots.run(connection).equals(run)) {
+      if (!Primary.run(connection).equals(requireNonNull(reached).run())) {
         throw new Refusal("two connections to this URL reached different servers");
       }
       return connection;
@@ -129,9 +140,6 @@ final class Replication implements Follower.Session {
 
   private Proof prove(Connection connection, Slots slots, String history)
       throws SQLException, Refusal, InterruptedException {
-    if (Database.ask(connection, "SELECT pg_is_in_recovery()").equals("t")) {
-      throw new Refusal(Database.STANDBY);
-    }
     if (!Database.ask(connection, "SHOW wal_level").equals("logical")
         || connection.getMetaData().getDatabaseMajorVersion() < 14) {
       throw new Refusal("a feed needs PostgreSQL 14 or later, with wal_level = logical");
@@ -235,12 +243,8 @@ final class Replication implements Follower.Session {
   @Override
   public void catchUp() throws SQLException, IOException, Refusal, InterruptedException {
     try {
-      Optional<String> change =
-          requireNonNull(progress.proof).fingerprint().change(requireNonNull(control));
-      if (change.isPresent()) {
-        progress.loss = change.get();
-        throw new Refusal(change.get());
-      }
+      requireSamePrimary();
+      requireSameCatalog(requireNonNull(control));
       SlotReader current = requireNonNull(reader);
       current.catchUp(commit -> false);
       Optional<Confirmations.Move> move = requireNonNull(confirmations).due(current.readLsn());
@@ -251,6 +255,30 @@ final class Replication implements Follower.Session {
       }
     } catch (SQLException e) {
       throw Database.refusal(e);
+    }
+  }
+
+  private void requireSamePrimary() throws Refusal {
+    Primary.Sighting latest = primary.latestSince(requireNonNull(reached));
+    if (!latest.run().equals(reached.run())) {
+      throw new Refusal("new connections now reach another primary");
+    }
+    reached = latest;
+  }
+
+  /** A later write may have gone to a new primary. Looks that fail or hang are not waited for. */
+  @Override
+  public long vouchesUpTo(long beganNanos) {
+    long lagNanos = beganNanos - requireNonNull(reached).beganNanos();
+    return beganNanos - Math.max(0, Math.min(lagNanos, LONGEST_LOOK_NANOS));
+  }
+
+  private void requireSameCatalog(Connection connection) throws SQLException, Refusal {
+    boolean sameView = Database.ask(connection, "SELECT " + watch.session().view()).equals(view);
+    Optional<String> change = requireNonNull(progress.proof).fingerprint().change(connection);
+    if (change.isPresent() || !sameView) {
+      progress.loss = change.orElse("DDL or a grant changed something that the query may name");
+      throw new Refusal(progress.loss);
     }
   }
 

@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param role what to run as, or null for the user who logs in
  * @param searchPath the URL's {@code currentSchema}, which a pooler may have applied with SET
+ * @param catalogSum the expression for the query's {@link CatalogSum}
  */
-record Session(String timeZone, @Nullable String role, @Nullable String searchPath) {
+record Session(
+    String timeZone, @Nullable String role, @Nullable String searchPath, String catalogSum) {
   /** The unpinned settings that can change what a proved query returns. */
   static final List<String> UNPINNED =
       List.of(
@@ -47,6 +49,13 @@ record Session(String timeZone, @Nullable String role, @Nullable String searchPa
   static final String ROLE_DEFAULTS =
       "(SELECT string_agg(setconfig::text, '' ORDER BY setdatabase, setrole) FROM %s)"
           .formatted(DEFAULT_ROWS);
+
+  /**
+   * Returns an expression for all that a fetch and its feed must see alike, if it is to be renewed.
+   */
+  String view() {
+    return "concat_ws(' ', " + STATE + ", " + catalogSum + ")";
+  }
 
   /** Pins the state of a feed's connection for good, so that must not be a pooler's. */
   void pin(Connection connection) throws SQLException {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * follows this very server, and a restarted relay can take the slot over.
  *
  * @param backend a hash of what is watched
- * @param session a hash of the {@link Session#STATE} that the proof was made in
+ * @param session a hash of the {@link Session#view} that the proof was made in
  * @param epoch the feed's, which every relay works out for itself: a hash of the server's run, the
  *     database and the proof. Its top bits name the run alone.
  * @param id tells apart the slots of several relays
@@ -59,7 +59,8 @@ record Slot(int backend, int session, long epoch, int id) {
     return new Slot(backend, session, epoch, newId);
   }
 
-  boolean isOfRun(String run) {
+  /** Returns whether an epoch is one of this run of a server. */
+  static boolean isOfRun(long epoch, String run) {
     return (epoch & RUN_BITS) == (hash(run) & RUN_BITS);
   }
 
@@ -73,9 +74,9 @@ record Slot(int backend, int session, long epoch, int id) {
     return position != null && position.offset() >>> 56 == KIND >>> 56;
   }
 
-  /** Returns whether this slot's feed gave the position, and proved the query in this state. */
-  boolean vouchesFor(Position position, String sessionState) {
-    return epoch == position.epoch() && session == (int) hash(sessionState);
+  /** Returns whether this slot's feed gave the position, and proved the query in this view. */
+  boolean vouchesFor(Position position, String sessionView) {
+    return epoch == position.epoch() && session == (int) hash(sessionView);
   }
 
   private static long hash(String text) {

@@ -72,7 +72,7 @@ final class SlotSweeper implements AutoCloseable {
     void sweep(long nowNanos) {
       try (Connection connection = database.connect()) {
         Slots slots = new Slots(database, connection);
-        String run = Slots.run(connection);
+        String run = Primary.run(connection);
         List<Slots.State> idle = slots.idle();
         idleSinceNanos.keySet().retainAll(idle);
         idle.forEach(state -> idleSinceNanos.putIfAbsent(state, nowNanos));
@@ -83,7 +83,7 @@ final class SlotSweeper implements AutoCloseable {
     }
 
     private boolean isAbandoned(Slots.State idle, String run, long nowNanos) {
-      return !idle.slot().isOfRun(run)
+      return !Slot.isOfRun(idle.slot().epoch(), run)
           || nowNanos - idleSinceNanos.getOrDefault(idle, nowNanos) >= MAX_IDLE_NANOS;
     }
   }

@@ -33,11 +33,6 @@ final class Slots {
     this.control = control;
   }
 
-  /** Names this run of the server. A restore or a failover always leads to another. */
-  static String run(Connection connection) throws SQLException {
-    return Database.ask(connection, "SELECT extract(epoch FROM pg_postmaster_start_time())");
-  }
-
   private List<State> list() throws SQLException {
     List<State> states = new ArrayList<>();
     for (List<String> row : Database.rows(control, LIST)) {

@@ -1,11 +1,15 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs read-only transactions as a new session of the user would, and connects again when its own
@@ -26,10 +30,10 @@ final class Transactions implements AutoCloseable {
     int remainingMillis() throws Refusal;
   }
 
-  /** Where a transaction ran: its {@link Session#STATE}, and our slots that were being read. */
-  record Server(String state, List<Slot> activeSlots) {
+  /** Where a transaction ran: its {@link Session#view}, and our slots that were being read. */
+  record Server(String view, List<Slot> activeSlots) {
     boolean isFollowedAt(Position feed) {
-      return activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, state));
+      return activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, view));
     }
   }
 
@@ -43,19 +47,26 @@ final class Transactions implements AutoCloseable {
 
   private final Database database;
   private final Session session;
+  private final Primary primary;
   private FetchConnection connection;
+  private Primary.@Nullable Sighting reached;
+
+  /** The last epoch for whose sake it connected again. */
+  private long soughtEpoch;
 
   Transactions(Database database, Session session) throws SQLException, Refusal {
     this.database = database;
     this.session = session;
-    connection = connect(database, session);
+    primary = Primary.of(database);
+    connection = connect();
   }
 
-  private static FetchConnection connect(Database database, Session session)
-      throws SQLException, Refusal {
+  private FetchConnection connect() throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
+      long beganNanos = Clock.SYSTEM.nanos();
       Connection opened = database.connect();
       try {
+        reached = primary.identify(opened, beganNanos);
         FetchConnection ready = new FetchConnection(opened, session);
         opened = null;
         return ready;
@@ -81,10 +92,23 @@ final class Transactions implements AutoCloseable {
     throw new Refusal(UNSETTLED);
   }
 
+  /** Connects again, once for each epoch, if the feed has moved to another server than this. */
+  void follow(Position feed) throws Refusal {
+    if (feed.epoch() != soughtEpoch && !Slot.isOfRun(feed.epoch(), requireNonNull(reached).run())) {
+      soughtEpoch = feed.epoch();
+      connection.close();
+      reconnect();
+    }
+  }
+
+  boolean isOnOldPrimary() {
+    return primary.hasMovedFrom(requireNonNull(reached));
+  }
+
   /** Nothing is at work by now, so a failure is a definite one. */
   private void reconnect() throws Refusal {
     try {
-      connection = connect(database, session);
+      connection = connect();
     } catch (SQLException e) {
       throw new Refusal(Database.reasonFor(e));
     }

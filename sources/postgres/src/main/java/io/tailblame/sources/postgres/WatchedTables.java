@@ -22,26 +22,29 @@ final class WatchedTables {
       SELECT oid FROM family
       """;
 
-  /** Columns that later versions added are read by way of JSON. */
-  private static final String TABLE =
+  /**
+   * All tables at once, since PostgreSQL lists a publication's tables afresh for each statement.
+   * Columns that later versions added are read by way of JSON.
+   */
+  private static final String TABLES =
       """
-      WITH RECURSIVE p AS (SELECT ?::oid AS rel, ?::text AS col, ?::text AS pub),
-      key AS (SELECT a.* FROM p, pg_attribute a WHERE attrelid = rel AND attnum > 0
-        AND attname = CASE WHEN col <> '*' THEN (parse_ident(col))[1] END),
-      key_type(oid) AS (SELECT atttypid FROM key UNION
-        SELECT typbasetype FROM pg_type t JOIN key_type USING (oid) WHERE typtype = 'd'),
-      published AS (SELECT pubname, to_jsonb(pt) AS how
-        FROM p, pg_publication_tables pt, pg_class c, pg_namespace n
-        WHERE n.oid = relnamespace AND nspname = schemaname AND relname = tablename
-          AND (c.oid = rel OR c.oid IN (SELECT pg_partition_ancestors(rel))))
+      WITH published AS MATERIALIZED (
+        SELECT c.oid, to_jsonb(pt) ->> 'rowfilter' <> '' AS filtered
+        FROM pg_publication_tables pt, pg_class c
+        WHERE pubname = ?::name AND relname = tablename
+          AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = schemaname)),
+      watched AS MATERIALIZED (
+        SELECT rel, col, rel || ARRAY(SELECT pg_partition_ancestors(rel)::oid) AS lineage
+        FROM unnest(?::text[]::oid[], ?::text[]) given(rel, col))
       SELECT c.oid::regclass, key.attname, key.attnum,
-        (SELECT typname FROM key_type JOIN pg_type USING (oid) WHERE typtype <> 'd'),
+        (WITH RECURSIVE key_type(oid) AS (SELECT key.atttypid UNION
+          SELECT typbasetype FROM pg_type JOIN key_type USING (oid) WHERE typtype = 'd')
+          SELECT typname FROM pg_type WHERE oid = ANY(ARRAY(TABLE key_type)) AND typtype <> 'd'),
         CASE
           WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR c.oid < 16384
             THEN 'is not an ordinary logged table, so its changes cannot be followed'
-          WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = c.oid
-            OR srrelid IN (SELECT pg_partition_ancestors(c.oid))) THEN ?
-          WHEN EXISTS (SELECT FROM published WHERE pubname = pub AND how ->> 'rowfilter' <> '')
+          WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = ANY(lineage)) THEN ?
+          WHEN lineage && ARRAY(SELECT oid FROM published WHERE filtered)
             THEN 'is published with a row filter, which would hide changes; remove it'
           WHEN col = '*' THEN NULL
           WHEN key.attname IS NULL THEN format('has no column %s', col)
@@ -49,7 +52,7 @@ final class WatchedTables {
           WHEN NOT (SELECT collisdeterministic FROM pg_collation WHERE oid = key.attcollation)
             THEN 'has a key column whose collation gives one key several spellings'
         END,
-        relkind = 'p' OR EXISTS (SELECT FROM published WHERE pubname = pub),
+        relkind = 'p' OR lineage && ARRAY(SELECT oid FROM published),
         relhassubclass,
         relreplident = 'f',
         (SELECT (indkey::int2[])[0 : indnkeyatts - 1] FROM pg_index
@@ -57,10 +60,13 @@ final class WatchedTables {
             AND CASE relreplident WHEN 'd' THEN indisprimary WHEN 'i' THEN indisreplident END),
         ARRAY(SELECT attnum FROM pg_attribute WHERE attrelid = c.oid AND attgenerated <> ''
           AND NOT attisdropped AND current_setting('server_version_num')::int >= 180000),
-        EXISTS (SELECT FROM pg_publication_rel r WHERE to_jsonb(r) ->> 'prattrs' IS NOT NULL
-          AND (prrelid = c.oid OR prrelid IN (SELECT pg_partition_ancestors(c.oid)))),
-        relkind = 'p'
-      FROM p JOIN pg_class c ON c.oid = rel LEFT JOIN key ON true
+        lineage && ARRAY(
+          SELECT prrelid FROM pg_publication_rel r WHERE to_jsonb(r) ->> 'prattrs' IS NOT NULL),
+        relkind = 'p', c.oid
+      FROM watched JOIN pg_class c ON c.oid = rel
+        LEFT JOIN pg_attribute key ON attrelid = rel AND attnum > 0
+          AND attname = CASE WHEN col <> '*' THEN (parse_ident(col))[1] END
+      ORDER BY c.oid
       """;
 
   /** The column that a table is watched by, as the stream names it. Its number is 0 for "*". */
@@ -83,7 +89,8 @@ final class WatchedTables {
       List<Long> identity,
       List<Long> generated,
       boolean hasColumnList,
-      boolean partitioned) {
+      boolean partitioned,
+      long oid) {
     static Table of(List<String> row) {
       return new Table(
           row.get(0),
@@ -98,7 +105,8 @@ final class WatchedTables {
           Database.numbers(row.get(8)),
           Database.numbers(row.get(9)),
           row.get(10).equals("t"),
-          row.get(11).equals("t"));
+          row.get(11).equals("t"),
+          Long.parseLong(row.get(12)));
     }
 
     /** An update of a published table fails unless it has a replica identity that can be sent. */
@@ -137,19 +145,13 @@ final class WatchedTables {
     List<String> unpublished = new ArrayList<>();
     Map<Long, KeyColumn> keyColumns = new HashMap<>();
     boolean exists = publicationExists(connection, publication);
-    for (Map.Entry<Long, String> each : watched.entrySet()) {
-      Table table =
-          Table.of(
-              Database.rows(
-                      connection,
-                      TABLE,
-                      each.getKey(),
-                      each.getValue(),
-                      publication,
-                      Database.SUBSCRIBED)
-                  .get(0));
+    String[] oids = watched.keySet().stream().map(String::valueOf).toArray(String[]::new);
+    String[] columns = watched.values().toArray(String[]::new);
+    for (List<String> row :
+        Database.rows(connection, TABLES, publication, oids, columns, Database.SUBSCRIBED)) {
+      Table table = Table.of(row);
       requireFollowable(table);
-      keyColumns.put(each.getKey(), table.key());
+      keyColumns.put(table.oid(), table.key());
       if (table.partitioned()) {
         continue; // It has no rows of its own.
       }

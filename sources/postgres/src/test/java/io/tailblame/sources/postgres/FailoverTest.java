@@ -20,6 +20,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name moves to a new primary while the old one still runs. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -33,12 +34,46 @@ class FailoverTest {
   FailoverTest() throws IOException {
     Shop.reset(old);
     promoted.sql("UPDATE p SET v = 'new'");
-    source =
-        PostgresBackend.at("jdbc:postgresql://127.0.0.1:" + name.port() + "/postgres")
-            .user(ScratchPostgres.USER)
-            .query(Shop.QUERY)
-            .connections(1)
-            .openSource();
+    source = named().connections(1).openSource();
+  }
+
+  private PostgresBackend named() {
+    return PostgresBackend.at("jdbc:postgresql://127.0.0.1:" + name.port() + "/postgres")
+        .user(ScratchPostgres.USER)
+        .query(Shop.QUERY)
+        .watch("p", "id");
+  }
+
+  @Test
+  void aFeedLeavesAnOldPrimaryThatStillRunsAndNothingIsStalePastTheBound() {
+    try (OpenFeed moving = named().openFeed();
+        TestCache cache = new TestCache(source, moving)) {
+      cache.awaitCached(Map.of("1", "old"));
+      name.moveTo(promoted);
+      letTheBoundPass();
+      assertThat(cache.get("1")).isEqualTo("new");
+      cache.awaitRenewal("1");
+    }
+  }
+
+  @Test
+  void fetchesWithNoFeedLeaveItToo() {
+    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+    name.moveTo(promoted);
+    eventually().until(() -> Outcomes.of("1").from(source), List.of("new")::equals);
+  }
+
+  @Test
+  @ExpectedToFail("with no feed, fetches read the old primary until the next look, for up to 1 s")
+  void theVeryNextFetchWithNoFeedReadsTheNewPrimary() {
+    for (int failover = 0; failover < 10; failover++) { // A look may happen to come between.
+      name.moveTo(old);
+      try (OpenSource justOpened = named().connections(1).openSource()) {
+        Outcomes.of("1").from(justOpened);
+        name.moveTo(promoted);
+        assertThat(Outcomes.of("1").from(justOpened)).containsExactly("new");
+      }
+    }
   }
 
   @Test
@@ -61,6 +96,6 @@ class FailoverTest {
     assertThat(Outcomes.of("1").from(source)).containsExactly("old");
     name.moveTo(promoted);
     Position position = requireNonNull(FeedReader.caughtUp(feed).position());
-    eventually().until(() -> Outcomes.of("1").after(position).from(source), List.of("new")::equals);
+    assertThat(Outcomes.of("1").after(position).from(source)).containsExactly("new");
   }
 }

@@ -9,7 +9,7 @@ import java.util.Map;
 final class Shop {
   static final String QUERY = "SELECT id, v FROM p WHERE id = ANY(?)";
   static final String SLOTS = "SELECT count(*) FROM pg_replication_slots";
-  static final Session SESSION = new Session("UTC", null, null);
+  static final Session SESSION = new Session("UTC", null, null, CatalogSum.NONE);
   static final Watch WATCH = new Watch(QUERY, Map.of("p", "id"), "tailblame", SESSION);
 
   private Shop() {}

@@ -14,9 +14,9 @@ import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -35,7 +35,7 @@ class StallTest {
   @AutoClose private final TappedSockets.Tap tap = new TappedSockets.Tap();
   private final String url = db.url() + "?receiveBufferSize=65536&" + tap.urlOptions();
   private final Database database = new Database(url, ScratchPostgres.USER, null);
-  private final List<String> locksBetweenRequests = new ArrayList<>();
+  private final List<String> locksBetweenRequests = new CopyOnWriteArrayList<>();
 
   @BeforeEach
   void makeTheTable() {
@@ -106,6 +106,26 @@ class StallTest {
       tap.beforeWrite = replaceOnce;
       assertThat(wouldBeFollowed(watch)).isEqualTo(requestsLeft[0] >= 0);
     } while (requestsLeft[0] < 0);
+  }
+
+  @Test
+  void provingAQueryTakesNoMoreRequestsForMorePartitions() throws Exception {
+    db.sql(
+        "DROP TABLE p; CREATE TABLE p (id int PRIMARY KEY, v text) PARTITION BY LIST (id);"
+            + " ALTER PUBLICATION tailblame ADD TABLE p");
+    int[] requests = new int[2];
+    for (int stage = 0; stage < 2; stage++) {
+      for (int i = 20 * stage; i < 20 * stage + 20; i++) {
+        db.sql("CREATE TABLE p%1$d PARTITION OF p FOR VALUES IN (%1$d)".formatted(i));
+      }
+      int index = stage;
+      try (Connection tapped = database.connect()) {
+        tap.beforeWrite = () -> requests[index]++;
+        assertThat(Proof.attempt(tapped, Shop.WATCH).flaw()).isNull();
+        tap.beforeWrite = () -> {};
+      }
+    }
+    assertThat(requests[1]).isEqualTo(requests[0]);
   }
 
   /** Returns whether it passes inspection, and its fingerprint then still holds. */

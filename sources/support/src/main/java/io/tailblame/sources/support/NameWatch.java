@@ -108,6 +108,11 @@ public final class NameWatch {
         }
 
         @Override
+        public long vouchesUpTo(long beganNanos) {
+          return session.vouchesUpTo(beganNanos);
+        }
+
+        @Override
         public void close() {
           session.close();
         }

@@ -1,0 +1,73 @@
+package io.tailblame.sources.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collection;
+import java.util.Locale;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Sums up the catalog rows that can come and go and leave no trace: partitions, policies, roles,
+ * and objects that take over a name. A relay that looks only before and after cannot see those, so
+ * each fetch takes this sum too, and its value is renewed only if the feed's slot has the same.
+ *
+ * <p>A server has no {@link Proof} to say what the query uses, so this goes by the words in it.
+ */
+final class CatalogSum {
+  /** For a backend that has no feed. */
+  static final String NONE = "''";
+
+  private static final Pattern PLAIN = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*");
+  private static final Pattern QUOTED = Pattern.compile("\"((?:[^\"]|\"\")++)\"");
+  private static final Pattern OPERATOR = Pattern.compile("[-+*/<>=~!@#%^&|`]+");
+
+  private static final String SQL =
+      """
+      (WITH RECURSIVE named AS (SELECT found.* FROM unnest(%1$s) word, pg_namespace n, LATERAL (
+          SELECT oid, relname, relkind FROM pg_class WHERE relname = word AND relnamespace = n.oid
+          UNION ALL SELECT oid, NULL, NULL FROM pg_proc WHERE proname = word AND pronamespace = n.oid
+          UNION ALL SELECT oid, NULL, NULL FROM pg_type WHERE typname = word AND typnamespace = n.oid
+          UNION ALL SELECT oid, NULL, NULL FROM pg_operator
+            WHERE oprname = word AND oprnamespace = n.oid OFFSET 0) found
+        WHERE nspname = ANY((SELECT current_schemas(false) || %1$s)::name[])
+          AND NOT starts_with(nspname, 'pg_')),
+      family(id) AS (SELECT oid FROM named WHERE relname = ANY(%2$s)
+        UNION ALL SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = id),
+      viewed(id) AS (SELECT oid FROM named WHERE relkind = 'v'
+        UNION SELECT unnest(ARRAY(SELECT refobjid FROM pg_depend
+          WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass
+            AND objid = ANY(ARRAY(SELECT oid FROM pg_rewrite WHERE ev_class = id)))) FROM viewed),
+      role(id) AS (SELECT quote_ident(current_user)::regrole::oid
+        UNION SELECT (SELECT relowner FROM pg_class WHERE oid = id AND relkind = 'v') FROM viewed
+        UNION SELECT roleid FROM pg_auth_members JOIN role ON member = id)
+      SELECT sum(part) FROM (SELECT hashoid(oid) FROM named UNION ALL SELECT hashoid(id) FROM family
+        UNION ALL SELECT hashoid(oid) FROM pg_policy WHERE polrelid = ANY(ARRAY(TABLE family))
+        UNION ALL SELECT hashtext((oid, rolsuper, rolinherit, rolbypassrls)::text) FROM pg_roles
+          WHERE oid = ANY(ARRAY(TABLE role))) parts(part))""";
+
+  private CatalogSum() {}
+
+  /** Returns an SQL expression, which no spelling of the query or the tables can make fail. */
+  static String of(String query, Collection<String> watchedTables) {
+    String tables = String.join(" ", watchedTables);
+    return watchedTables.isEmpty()
+        ? NONE
+        : SQL.formatted(words(tables + " " + query), words(tables));
+  }
+
+  /** Returns an array of everything in the text that could be a name. */
+  private static String words(String sql) {
+    Stream<String> plain = PLAIN.matcher(sql).results().map(MatchResult::group);
+    return Stream.of(
+            plain.flatMap(word -> Stream.of(word, word.toLowerCase(Locale.ROOT))),
+            QUOTED.matcher(sql).results().map(name -> name.group(1).replace("\"\"", "\"")),
+            OPERATOR.matcher(sql).results().map(MatchResult::group))
+        .flatMap(words -> words)
+        .distinct()
+        .sorted()
+        .map(word -> "E'" + word.replace("\\", "\\\\").replace("'", "''") + "'")
+        .collect(joining(",", "ARRAY[", "]::name[]"));
+  }
+}

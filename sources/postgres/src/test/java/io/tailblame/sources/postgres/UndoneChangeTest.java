@@ -1,0 +1,95 @@
+package io.tailblame.sources.postgres;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A change of the catalog may be made and undone between two of a relay's rounds. */
+class UndoneChangeTest extends EachVersion {
+  private static final String QUERY =
+      "SELECT id, max(Upper(v::text) || n) FROM \"Odd's ?%\" WHERE id = ANY(?) GROUP BY id";
+
+  @BeforeEach
+  void makeTheTables() {
+    db.sql(
+        """
+        DROP PUBLICATION IF EXISTS tailblame; DROP SCHEMA IF EXISTS public, early CASCADE;
+        DROP ROLE IF EXISTS reader, staff, owner; CREATE ROLE reader; CREATE ROLE staff;
+        CREATE ROLE owner; CREATE SCHEMA public; CREATE SCHEMA early;
+        CREATE TABLE p (id int, n int, v text, PRIMARY KEY (id, n)) PARTITION BY LIST (n);
+        CREATE TABLE usual PARTITION OF p FOR VALUES IN (1, 2) PARTITION BY LIST (id);
+        CREATE TABLE first PARTITION OF usual FOR VALUES IN (1);
+        INSERT INTO p VALUES (1, 1, 'old'), (1, 2, 'secret');
+        CREATE TABLE sale (LIKE p INCLUDING ALL); INSERT INTO sale VALUES (1, 0, 'sale');
+        ALTER TABLE p ENABLE ROW LEVEL SECURITY; CREATE POLICY open ON p USING (n < 2);
+        CREATE POLICY closed ON p TO staff USING (true);
+        CREATE VIEW "Odd's ?%" AS TABLE p; ALTER VIEW "Odd's ?%" OWNER TO owner;
+        CREATE VIEW outer_view AS TABLE "Odd's ?%";
+        GRANT USAGE ON SCHEMA public, early TO PUBLIC;
+        GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader, owner;
+        CREATE PUBLICATION tailblame FOR TABLE p
+        """);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ALTER TABLE p ATTACH PARTITION sale FOR VALUES IN (0) # ALTER TABLE p DETACH PARTITION sale
+          CREATE POLICY brief ON p USING (true)                 # DROP POLICY brief ON p
+          GRANT staff TO owner                                  # REVOKE staff FROM owner
+          ALTER ROLE owner BYPASSRLS                            # ALTER ROLE owner NOBYPASSRLS
+          CREATE VIEW early."Odd's ?%" AS TABLE sale; GRANT SELECT ON early."Odd's ?%" TO reader # DROP VIEW early."Odd's ?%"
+          CREATE FUNCTION early.upper(text) RETURNS text RETURN 'x' # DROP FUNCTION early.upper
+          CREATE OPERATOR early.|| (function = repeat, leftarg = text, rightarg = int) # DROP OPERATOR early.|| (text, int)
+          """)
+  void whatWasReadMeanwhileIsNotRenewed(String change, String undoing) throws Exception {
+    List<String> answers = beforeDuringAndAfter(QUERY, change, undoing);
+
+    assertThat(answers.get(0)).isEqualTo("OLD1");
+    assertThat(answers.get(1)).startsWith("expiring: ").doesNotEndWith("OLD1");
+    assertThat(answers.get(2)).isEqualTo("OLD1");
+  }
+
+  @Test
+  void norIsItWhenTheRoleIsThatOfAnInnerViewsOwner() throws Exception {
+    String query = "SELECT id, max(v) FROM outer_view WHERE id = ANY(?) GROUP BY id";
+
+    assertThat(beforeDuringAndAfter(query, "GRANT staff TO owner", "REVOKE staff FROM owner"))
+        .containsExactly("old", "expiring: secret", "old");
+  }
+
+  private List<String> beforeDuringAndAfter(String query, String change, String undoing)
+      throws Exception {
+    String path = "early,pg_catalog,public";
+    Session session = new Session("UTC", "reader", path, CatalogSum.of(query, List.of("p")));
+    Watch watch = new Watch(query, Map.of("p", "id"), "tailblame", session);
+    try (SteppedRelay relay = new SteppedRelay(db.url(), watch);
+        OpenSource source =
+            PostgresBackend.at(db.url() + "?currentSchema=" + path)
+                .user("postgres")
+                .role("reader")
+                .query(query)
+                .watch("p", "id")
+                .openSource()) {
+      String before = fetch(source, relay.connect());
+      db.sql(change);
+      String during = fetch(source, relay);
+      db.sql(undoing);
+      return List.of(before, during, fetch(source, relay.round()));
+    }
+  }
+
+  private static String fetch(OpenSource source, SteppedRelay relay) {
+    return Outcomes.of("1").after(relay.log.head()).from(source).get(0);
+  }
+}
