@@ -22,7 +22,7 @@ class FollowerTest {
               @Override
               public void catchUp() {
                 if (started.get() == 1) {
-                  throw new OutOfMemoryError("unable to create native thread");
+                  throw new NoClassDefFoundError("a class of the driver");
                 }
               }
 
