@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.NoSuchAlgorithmException;
@@ -46,6 +47,7 @@ final class Dialer implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Class<? extends SocketChannel> channelType;
+  private final DeadAddresses dead = new DeadAddresses();
 
   /** Its queue holds at most one task for each connection. */
   private final ThreadPoolExecutor helper;
@@ -107,7 +109,8 @@ final class Dialer implements AutoCloseable {
     helper.execute(
         () -> {
           try {
-            List<InetAddress> addresses = resolve(origin.host(), turn);
+            List<InetAddress> addresses =
+                dead.putLast(resolve(origin.host(), turn), Clock.SYSTEM.nanos());
             connect(loop, addresses, origin.port(), origin.secure() ? tls(origin) : null, opened);
           } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
             opened.setFailure(e);
@@ -156,7 +159,10 @@ final class Dialer implements AutoCloseable {
         done -> {
           if (done.isSuccess()) {
             secure(connecting.channel(), tls, opened);
-          } else if (addresses.size() > 1) {
+            return;
+          }
+          dead.add(addresses.get(0), Clock.SYSTEM.nanos());
+          if (addresses.size() > 1) {
             connect(loop, addresses.subList(1, addresses.size()), port, tls, opened);
           } else {
             opened.setFailure(done.cause());
