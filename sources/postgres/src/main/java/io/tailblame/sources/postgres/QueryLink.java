@@ -118,18 +118,18 @@ final class QueryLink implements FetchThreads.Link {
     try {
       fetchInParts(job);
     } catch (SQLException e) {
-      failUnanswered(job, Database.isOverload(e) ? Fault.OVERLOAD : Fault.KEY, Database.refusal(e));
+      Fault fault = Database.isOverload(e) ? Fault.OVERLOAD : Fault.KEY;
+      failUnanswered(job, new Refusal(fault, Refusal.reasonFor(Database.refusal(e))));
     } catch (Refusal e) {
-      failUnanswered(job, Fault.KEY, e);
+      failUnanswered(job, e);
     }
   }
 
-  private void failUnanswered(Job job, Fault fault, Refusal refusal) throws SQLException, Refusal {
+  private void failUnanswered(Job job, Refusal refusal) throws SQLException, Refusal {
     if (!transactions.isOpen()) {
       throw refusal;
     }
-    job.items()
-        .forEach(item -> item.batch().fail(item.index(), fault, Refusal.reasonFor(refusal), null));
+    job.failAll(refusal);
   }
 
   private void fetchInParts(Job job) throws SQLException, Refusal {

@@ -51,11 +51,7 @@ public final class FetchThreads implements OpenSource {
     /** Asks whether the backend is still there, and waits a bounded time. */
     boolean alive();
 
-    /** Closes the socket under a {@link #fetch} that is stuck. Another thread calls this. */
-    default void abort() {
-      close();
-    }
-
+    /** Another thread may call this under a {@link #fetch} that is stuck, which must then end. */
     @Override
     void close();
   }
@@ -202,7 +198,7 @@ public final class FetchThreads implements OpenSource {
   }
 
   private void run(Job job, LinkPool.Loan loan) {
-    Watchdog watchdog = new Watchdog(factory, loan.link()::abort);
+    Watchdog watchdog = new Watchdog(factory, loan.link()::close);
     boolean reusable = false;
     try {
       if (!job.items().isEmpty()) {

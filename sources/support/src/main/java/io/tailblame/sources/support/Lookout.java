@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Lookout<T> {
   /** After a quiet spell what is known is old, so callers wait this long for the next look. */
-  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
+  static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
 
   /** Each lookout uses one of these threads at most. */
   private static final Executor THREADS =
@@ -33,6 +33,7 @@ public final class Lookout<T> {
           Tasks.daemons("tailblame-look"));
 
   private final long periodNanos;
+  private final long patienceNanos;
   private final Callable<T> look;
   private @Nullable T latest;
   private long latestNanos = Long.MIN_VALUE;
@@ -41,6 +42,11 @@ public final class Lookout<T> {
   private boolean looking;
 
   public Lookout(long periodNanos, Callable<T> look) {
+    this(periodNanos, PATIENCE_NANOS, look);
+  }
+
+  Lookout(long periodNanos, long patienceNanos, Callable<T> look) {
+    this.patienceNanos = patienceNanos;
     this.periodNanos = periodNanos;
     this.look = look;
   }
@@ -61,7 +67,7 @@ public final class Lookout<T> {
     if (!looking && ageNanos >= periodNanos) {
       THREADS.execute(() -> look(nowNanos));
       looking = true;
-      waitUntilNanos = ageNanos > periodNanos * 3 / 2 ? nowNanos + PATIENCE_NANOS : nowNanos;
+      waitUntilNanos = ageNanos > periodNanos * 3 / 2 ? nowNanos + patienceNanos : nowNanos;
     }
     return latest;
   }

@@ -29,16 +29,16 @@ public final class NameWatch {
   private final Resolver resolver;
   private final List<String> hosts;
   private final Map<String, List<InetAddress>> byHost = new ConcurrentHashMap<>();
-  private final Lookout<List<InetAddress>> addresses =
-      new Lookout<>(LOOK_EVERY_NANOS, this::resolveAll);
+  private final Lookout<List<InetAddress>> addresses;
 
   public NameWatch(String... hosts) {
-    this(InetAddress::getAllByName, hosts);
+    this(InetAddress::getAllByName, Lookout.PATIENCE_NANOS, hosts);
   }
 
-  NameWatch(Resolver resolver, String... hosts) {
+  NameWatch(Resolver resolver, long patienceNanos, String... hosts) {
     this.resolver = resolver;
     this.hosts = List.of(hosts);
+    addresses = new Lookout<>(LOOK_EVERY_NANOS, patienceNanos, this::resolveAll);
   }
 
   /** Returns, at once, whether the name was last seen without this address. */
@@ -71,11 +71,6 @@ public final class NameWatch {
         @Override
         public boolean alive() {
           return link.alive();
-        }
-
-        @Override
-        public void abort() {
-          link.abort();
         }
 
         @Override

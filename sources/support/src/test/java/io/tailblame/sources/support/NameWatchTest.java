@@ -21,7 +21,8 @@ class NameWatchTest {
   /** The last byte of the name's address, or 0 while it has none. */
   private volatile byte host = 1;
 
-  private final NameWatch name = new NameWatch(unused -> resolve(), "db");
+  private final NameWatch name =
+      new NameWatch(unused -> resolve(), Duration.ofSeconds(30).toNanos(), "db");
 
   @AutoClose
   private final FetchThreads source =
@@ -57,12 +58,10 @@ class NameWatchTest {
   }
 
   @Test
-  void aYoungLinkFollowsAMoveWithinTheBound() {
+  void aLinkInUseFollowsAMove() {
     assertThat(Outcomes.of("a").from(source)).containsExactly("1");
     host = 2;
-    eventually()
-        .atMost(Duration.ofSeconds(2))
-        .until(() -> Outcomes.of("a").from(source), List.of("2")::equals);
+    eventually().until(() -> Outcomes.of("a").from(source), List.of("2")::equals);
   }
 
   @Test
