@@ -13,6 +13,7 @@ public final class Page implements AutoCloseable {
   private final PageTrace trace;
   private final long startedNanos;
   private final List<Round> unattributed = new ArrayList<>(1);
+  private boolean hasRound;
   private boolean failed;
   private boolean closed;
 
@@ -25,13 +26,27 @@ public final class Page implements AutoCloseable {
   /** Begins a round. Earlier rounds take no more lookups, but may still be waiting. */
   public Round round() {
     checkOpen();
-    while (!unattributed.isEmpty() && !unattributed.get(0).waiting()) {
-      failed |= unattributed.remove(0).attribute();
-    }
+    settle();
+    hasRound = true;
     Round round =
         new Round(engine.scheduler(), trace, engine.scheduler().nanos(), engine.maxAgeNanos());
     unattributed.add(round);
     return round;
+  }
+
+  /** Takes note of the rounds that have been sent and have ended, and lets go of their misses. */
+  public void settle() {
+    while (!closed && !unattributed.isEmpty() && !unattributed.get(0).waiting()) {
+      failed |= unattributed.remove(0).attribute();
+    }
+  }
+
+  /**
+   * Notes that whoever asked for the page got an error, or nothing, that no lookup's failure
+   * explains. No backend is blamed for it.
+   */
+  public void fail() {
+    failed = true;
   }
 
   /** Notes time spent on a call that is not cached, so that no backend is blamed for it. */
@@ -41,12 +56,13 @@ public final class Page implements AutoCloseable {
   }
 
   /**
-   * Ends the page. Lookups that are still waiting go on, but are not blamed. A page with no round,
-   * such as a health check, is not recorded, or it would water down the percentiles.
+   * Ends the page. Lookups that are still waiting go on, but are not blamed. A page with no round
+   * and no failure, such as a health check, is not recorded, or it would water down the
+   * percentiles.
    */
   @Override
   public void close() {
-    boolean toRecord = !closed && !unattributed.isEmpty();
+    boolean toRecord = !closed && (hasRound || failed);
     closed = true;
     if (!toRecord) {
       return;

@@ -100,18 +100,28 @@ public final class Tls {
 
   /** Returns a handler that leaves the arithmetic of its handshake to {@code handshakes}. */
   SslHandler newServerHandler(ByteBufAllocator allocator, Executor handshakes) {
-    return new SslHandler(listening.newEngine(allocator), handshakes) {
-      @Override
-      public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
-        super.channelRead(context, bytes);
-        if (actualReadableBytes() > MAX_UNREAD_BYTES) {
-          throw new SSLException("too much was sent in the middle of a TLS handshake");
-        }
-      }
-    };
+    SslHandler handler =
+        new SslHandler(listening.newEngine(allocator), handshakes) {
+          @Override
+          public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
+            super.channelRead(context, bytes);
+            if (actualReadableBytes() > MAX_UNREAD_BYTES) {
+              throw new SSLException("too much was sent in the middle of a TLS handshake");
+            }
+          }
+        };
+    return closingAtOnce(handler);
   }
 
   SslHandler newClientHandler(ByteBufAllocator allocator) {
-    return dialling.newHandler(allocator);
+    return closingAtOnce(dialling.newHandler(allocator));
+  }
+
+  /**
+   * Netty would wait 3 s to say goodbye to an end that is not reading, and hold all that is unsent.
+   */
+  private static SslHandler closingAtOnce(SslHandler handler) {
+    handler.setCloseNotifyFlushTimeoutMillis(1);
+    return handler;
   }
 }

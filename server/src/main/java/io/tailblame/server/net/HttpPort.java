@@ -24,6 +24,8 @@ import io.tailblame.cluster.link.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -38,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * <p>{@code /health} and {@code /ready} are open, as probes carry no secret and learn one bit.
  * Every other page needs the fleet's secret, if there is one: as a bearer token, or as the password
  * that a browser asks for. A connection gets one answer and a few seconds, which bounds what it can
- * hold.
+ * hold. When there are too many, the oldest goes, so that idle ones keep no probe out.
  */
 public final class HttpPort implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HttpPort.class);
@@ -49,6 +51,7 @@ public final class HttpPort implements AutoCloseable {
   private record Page(String contentType, Supplier<String> body) {}
 
   private final Map<String, Page> pages = new ConcurrentSkipListMap<>();
+  private final Queue<Channel> oldestFirst = new ConcurrentLinkedQueue<>();
   private final Security security;
   private final BooleanSupplier ready;
   private final Port port;
@@ -75,9 +78,11 @@ public final class HttpPort implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void serve(Channel channel, int connections) {
-    if (connections > MAX_CONNECTIONS) {
-      channel.close();
-      return;
+    oldestFirst.add(channel);
+    channel.closeFuture().addListener(done -> oldestFirst.remove(channel));
+    Channel oldest = connections > MAX_CONNECTIONS ? oldestFirst.poll() : null;
+    if (oldest != null) {
+      oldest.close();
     }
     Future<?> timer =
         channel.eventLoop().schedule(() -> channel.close(), LIFETIME_SECONDS, TimeUnit.SECONDS);

@@ -41,7 +41,7 @@ final class AdmissionQueue {
   /** A connection. It has at most one place in the queue, which bounds the queue. */
   @FunctionalInterface
   interface Member {
-    /** Starts a command, and more while {@link #hasTime}. It must not throw. */
+    /** Starts a command, and more while {@link #hasTime}. */
     void takeTurn();
   }
 
@@ -103,7 +103,17 @@ final class AdmissionQueue {
   }
 
   private void turn() {
-    long nowNanos = clock.nanos();
+    try {
+      serve(clock.nanos());
+    } finally {
+      scheduled = !places.isEmpty();
+      if (scheduled) {
+        nextTurn.execute(turn);
+      }
+    }
+  }
+
+  private void serve(long nowNanos) {
     beginSlice(Service.FULL, nowNanos);
     boolean overloaded = nowNanos < overloadedUntilNanos;
     boolean few = !overloaded && places.size() <= FEW;
@@ -128,11 +138,6 @@ final class AdmissionQueue {
       while (firstJoinedBefore(nowNanos - hopelessNanos)) {
         serveFirst();
       }
-    }
-
-    scheduled = !places.isEmpty();
-    if (scheduled) {
-      nextTurn.execute(turn);
     }
   }
 

@@ -33,10 +33,13 @@ final class Commands {
       // A web page can make a browser send HTTP to loopback, with commands in the body.
       throw new ProtocolException("this port speaks the Redis protocol, not HTTP");
     }
-    if (request.count() - 1 > Limits.KEYS_PER_COMMAND && !WRITES.contains(name)) {
-      out.error("TOOLARGE a command takes at most " + Limits.KEYS_PER_COMMAND + " keys");
-    } else if (!session.allows(name)) {
+    if (!session.allows(name)) {
       out.error("NOAUTH Authentication required.");
+    } else if (request.count() - 1 > Limits.KEYS_PER_COMMAND && !WRITES.contains(name)) {
+      out.error("TOOLARGE a command takes at most " + Limits.KEYS_PER_COMMAND + " keys");
+      if (name.equals("MGET") || name.equals("TB.FRESH")) {
+        pages.refused();
+      }
     } else {
       dispatch(name, reply);
     }

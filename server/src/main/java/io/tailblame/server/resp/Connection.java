@@ -10,6 +10,7 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -69,6 +70,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   /** Since when all the commands that have arrived have been waiting for the server alone. */
   private long readyNanos;
 
+  /** The same, but less any wait that is not taken from their deadlines. */
+  private long deadlinesFromNanos;
+
   /** No more input will be taken; what has been taken is still answered. */
   private boolean ending;
 
@@ -103,8 +107,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     return heldBytes.get();
   }
 
+  /** It acts at once if it can, or the rest of the loop's turn would pile up more. */
   void evict() {
-    onLoop(() -> drop("it held the most memory when clients held too much"));
+    if (channel.eventLoop().inEventLoop()) {
+      drop("it held the most memory when clients held too much");
+    } else {
+      onLoop(this::evict);
+    }
   }
 
   void drain() {
@@ -139,8 +148,12 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       if (!ending) {
         request.add(bytes);
         starved = false;
-        sidecar.placement().requested(sidecar.now());
-        readyNanos = Math.max(readyNanos, sidecar.arrivalNanos(channel));
+        long nowNanos = sidecar.now();
+        long unreadNanos = sidecar.unreadNanos(channel, nowNanos);
+        sidecar.placement().requested(nowNanos);
+        readyNanos = Math.max(readyNanos, nowNanos - unreadNanos);
+        deadlinesFromNanos =
+            Math.max(deadlinesFromNanos, nowNanos - sidecar.lostNanos(unreadNanos));
       }
     } finally {
       bytes.release();
@@ -158,6 +171,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   @Override
   public void userEventTriggered(ChannelHandlerContext unused, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
+      HalfClose.keepWritable(channel);
+      end();
+    } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
       end();
     }
   }
@@ -218,7 +234,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private void guarded(Runnable task) {
     try {
       task.run();
-    } catch (RuntimeException | OutOfMemoryError e) {
+    } catch (RuntimeException | Error e) {
       fail(e);
     }
   }
@@ -232,7 +248,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     }
     moveIfMisplaced();
     if (!starved && !queued && !moving) {
-      readyNanos = blocked ? sidecar.now() : readyNanos;
+      if (blocked) {
+        readyNanos = sidecar.now();
+        deadlinesFromNanos = readyNanos;
+      }
       blocked = !mayStart();
       if (!blocked) {
         queued = true;
@@ -279,7 +298,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     for (boolean first = true;
         !starved && mayStart() && (first || queue.hasTime());
         first = false) {
-      pages.admit(queue.service(), first ? Math.min(queue.joinedNanos(), readyNanos) : readyNanos);
+      long joinedNanos = first ? queue.joinedNanos() : Long.MAX_VALUE;
+      pages.admit(
+          queue.service(),
+          Math.min(joinedNanos, readyNanos),
+          Math.min(joinedNanos, deadlinesFromNanos));
       try {
         starved = !startCommand() || request.unparsedBytes() == 0;
       } catch (ProtocolException e) {
@@ -346,7 +369,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (!closed) {
       sidecar.clients().dropped.increment();
       LOG.warn("Closed client {}: {}", channel.remoteAddress(), reason);
-      close();
+      closed = true;
+      ending = true;
+      // From below TLS, which would first encrypt all that is unsent.
+      channel.pipeline().firstContext().close();
     }
   }
 

@@ -39,6 +39,7 @@ final class Encoder implements ValueSink {
   private int nextChunkBytes = FIRST_CHUNK_BYTES;
   private long allocatedBytes;
   private int protocol = 2;
+  private int errorCount;
 
   private int roomBytes;
   private int offeredBytes;
@@ -125,7 +126,12 @@ final class Encoder implements ValueSink {
 
   /** Writes an error. It may quote a client or a backend, so it is kept to one line. */
   void error(String text) {
-    line(errorLine(text));
+    errors(errorLine(text), 1, false);
+  }
+
+  /** Returns a number that changes whenever an error is written. */
+  int errorCount() {
+    return errorCount;
   }
 
   static byte[] errorLine(String text) {
@@ -134,6 +140,7 @@ final class Encoder implements ValueSink {
 
   /** Writes a reply in which every key has the same {@link #errorLine}. */
   void errors(byte[] errorLine, int keys, boolean array) {
+    errorCount++;
     if (array) {
       array(keys);
     }

@@ -25,6 +25,6 @@ record Limits(int connections, int replyBytes, long heldBytes, Duration patience
   static final int PIPELINE_BYTES = 8 << 20;
 
   static Limits standard(int connections) {
-    return new Limits(connections, 64 << 20, 256 << 20, Duration.ofSeconds(10));
+    return new Limits(connections, 64 << 20, 192 << 20, Duration.ofSeconds(10));
   }
 }

@@ -2,6 +2,8 @@ package io.tailblame.server.resp;
 
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The round behind one reply, and what must be checked and counted when that reply is sent. */
 final class Lookups {
@@ -11,9 +13,9 @@ final class Lookups {
 
   private final Page page;
   private final boolean ownsPage;
-  private final Round round;
   private final int keys;
   private final boolean array;
+  private @Nullable Round round;
   private long freshUntilNanos;
   private long answeredNanos;
 
@@ -25,9 +27,17 @@ final class Lookups {
     this.array = array;
   }
 
+  /** Lets go of the round, whose misses take far more memory than their errors do. */
   void answered(long nowNanos) {
     answeredNanos = nowNanos;
-    freshUntilNanos = round.freshUntilNanos();
+    freshUntilNanos = Objects.requireNonNull(round).freshUntilNanos();
+    round = null;
+    page.settle();
+  }
+
+  /** Notes that the client gets an error for some key, or no reply. */
+  void fail() {
+    page.fail();
   }
 
   boolean freshAt(long nowNanos) {
@@ -36,6 +46,7 @@ final class Lookups {
 
   /** Writes what to send instead of a reply that is no longer fresh. */
   void writeLate(Encoder out) {
+    fail();
     out.errors(LATE, keys, array);
   }
 

@@ -32,6 +32,7 @@ final class Pages {
   private @Nullable Page open;
   private long openedNanos;
   private long arrivedNanos;
+  private long deadlinesFromNanos;
   private Service service = Service.FULL;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
@@ -45,10 +46,11 @@ final class Pages {
   /** A key as a client wrote it, split. */
   private record Target(Backend backend, Key key) {}
 
-  /** Sets what the next request may be given, and the instant from which its deadlines count. */
-  void admit(Service granted, long nanos) {
-    service = granted;
-    arrivedNanos = nanos;
+  /** Sets what the next request may be given, and when its latency and its deadlines began. */
+  void admit(Service granted, long arrivedNanos, long deadlinesFromNanos) {
+    this.service = granted == Service.FULL && sidecar.tooLateToFetch() ? Service.HITS : granted;
+    this.arrivedNanos = arrivedNanos;
+    this.deadlinesFromNanos = deadlinesFromNanos;
   }
 
   /** Runs the request's keys as one round. */
@@ -58,19 +60,18 @@ final class Pages {
     }
     if (service == Service.NONE) {
       out.errors(NOT_LOOKED_UP, request.count() - 1, array);
+      refused();
       return;
     }
-    @Nullable Target[] targets = targets();
+    BackendTable backends = sidecar.backends();
+    @Nullable Target[] targets = targets(backends);
     if (targets.length > 1 && !skipCache) {
       warm(targets);
     }
-    if (open != null && sidecar.now() - openedNanos > sidecar.limits().patience().toNanos()) {
-      end(0);
-    }
-    Page page = open == null ? sidecar.engine().openPage() : open;
+    Page page = page();
     Round round = page.round();
     round.allowForStalls(sidecar.stalls().expectedNanos(round.beganNanos()));
-    long waitedNanos = round.beganNanos() - arrivedNanos;
+    long waitedNanos = round.beganNanos() - deadlinesFromNanos;
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);
@@ -82,6 +83,7 @@ final class Pages {
     }
     Lookups lookups = new Lookups(page, open == null, round, targets.length, array);
     reply.lookups = lookups;
+    int errorCount = out.errorCount();
     out.setRoom(sidecar.limits().replyBytes());
     if (array) {
       out.array(targets.length);
@@ -89,7 +91,7 @@ final class Pages {
     for (int i = 0; i < targets.length; i++) {
       Target target = targets[i];
       if (target == null) {
-        out.error(refusal(i + 1));
+        out.error(refusal(backends, i + 1));
         continue;
       }
       Miss miss =
@@ -101,8 +103,11 @@ final class Pages {
       } else if (shedding) {
         out.errors(NOT_FETCHED, 1, false);
       } else {
-        reply.await(miss, out);
+        reply.await(miss, target.key().length(), out);
       }
+    }
+    if (out.errorCount() != errorCount) {
+      page.fail();
     }
     if (reply.waiting()) {
       reply.setRoom(out.room());
@@ -114,12 +119,30 @@ final class Pages {
     }
   }
 
+  /** Records that the request's keys were refused, with none looked up. */
+  void refused() {
+    Page page = page();
+    page.fail();
+    if (open == null) {
+      page.close();
+    }
+  }
+
+  /** Returns the page that {@link #begin} opened, or else one for this request alone. */
+  private Page page() {
+    if (open != null && sidecar.now() - openedNanos > sidecar.limits().patience().toNanos()) {
+      end(0);
+    }
+    return open == null ? sidecar.engine().openPage(arrivedNanos) : open;
+  }
+
   /** Drops the request's keys, or none if any is wrong. */
   void drop() {
-    @Nullable Target[] targets = targets();
+    BackendTable backends = sidecar.backends();
+    @Nullable Target[] targets = targets(backends);
     int wrong = Arrays.asList(targets).indexOf(null);
     if (wrong >= 0) {
-      out.error(refusal(wrong + 1));
+      out.error(refusal(backends, wrong + 1));
       return;
     }
     for (Target target : targets) {
@@ -136,7 +159,7 @@ final class Pages {
 
   void begin() {
     end(0);
-    open = sidecar.engine().openPage();
+    open = sidecar.engine().openPage(arrivedNanos);
     openedNanos = sidecar.now();
   }
 
@@ -151,8 +174,7 @@ final class Pages {
     }
   }
 
-  private @Nullable Target[] targets() {
-    BackendTable backends = sidecar.backends();
+  private @Nullable Target[] targets(BackendTable backends) {
     byte[] array = request.array();
     @Nullable Target[] targets = new Target[request.count() - 1];
     for (int i = 0; i < targets.length; i++) {
@@ -188,9 +210,9 @@ final class Pages {
     sidecar.engine().warm(from, keys, count);
   }
 
-  private String refusal(int argument) {
+  private String refusal(BackendTable backends, int argument) {
     int from = request.offset(argument);
-    if (sidecar.backends().find(request.array(), from, from + request.length(argument)) != null) {
+    if (backends.find(request.array(), from, from + request.length(argument)) != null) {
       return "TOOLARGE the key is over the limit of " + Key.MAX_BYTES + " bytes";
     }
     String text = request.text(argument);

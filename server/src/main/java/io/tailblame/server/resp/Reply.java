@@ -12,6 +12,14 @@ import org.jspecify.annotations.Nullable;
 
 /** One command's reply, from when the command starts until its turn comes. For one event loop. */
 final class Reply {
+  /** About what the heap holds for a slice of a buffer. */
+  private static final int PART_BYTES = 96;
+
+  /**
+   * About what it holds for a miss, besides its key, from the lookup until its failure is written.
+   */
+  private static final int MISS_BYTES = 400;
+
   /** Encoded bytes, and between them the gap of each miss. */
   private List<Object> parts = new ArrayList<>();
 
@@ -19,6 +27,7 @@ final class Reply {
   private final LongConsumer charge;
   private @Nullable PendingValues gaps;
   private long heldBytes;
+  private long missBytes;
 
   /** The lookups that this answers, if it answers any. */
   @Nullable Lookups lookups;
@@ -34,17 +43,19 @@ final class Reply {
 
   /** Takes what has been written to {@code out} as the next part. */
   void take(Encoder out) {
+    int before = parts.size();
     out.cut(parts::add);
-    heldBytes += out.takeAllocatedBytes();
+    heldBytes += out.takeAllocatedBytes() + (long) PART_BYTES * (parts.size() - before);
   }
 
   /** Leaves a gap for a miss, after what has been written to {@code out}. */
-  void await(Miss miss, Encoder out) {
+  void await(Miss miss, int keyBytes, Encoder out) {
     if (gaps == null) {
       gaps = new PendingValues(charge);
     }
     take(out);
     parts.add(gaps.add(miss));
+    missBytes += MISS_BYTES + keyBytes;
   }
 
   /** Moves what has been encoded to memory of its own, as it is not going to be sent at once. */
@@ -62,12 +73,14 @@ final class Reply {
   }
 
   long heldBytes() {
-    return heldBytes;
+    return heldBytes + missBytes;
   }
 
   /** Fills the gaps, once every miss has ended. A later command may have changed the protocol. */
   void fill(Encoder out, long nowNanos) {
     PendingValues ended = Objects.requireNonNull(gaps);
+    Lookups answered = Objects.requireNonNull(lookups);
+    int errorCount = out.errorCount();
     int current = out.protocol();
     out.setProtocol(protocol);
     out.setRoom(Integer.MAX_VALUE);
@@ -76,20 +89,26 @@ final class Reply {
     for (Object part : gapped) {
       if (part instanceof PendingValues.Gap gap) {
         ended.write(gap, out);
-        take(out);
       } else {
+        take(out);
         parts.add(part);
       }
     }
+    take(out);
     out.setProtocol(current);
     ended.release();
     gaps = null;
-    Objects.requireNonNull(lookups).answered(nowNanos);
+    missBytes = 0;
+    if (out.errorCount() != errorCount) {
+      answered.fail();
+    }
+    answered.answered(nowNanos);
   }
 
   /** Ends the page of a reply that will never be sent. */
   void finish() {
     if (lookups != null) {
+      lookups.fail();
       lookups.finish();
     }
   }

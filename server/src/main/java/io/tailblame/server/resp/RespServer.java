@@ -8,15 +8,11 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.net.Port;
-import java.time.Duration;
 import java.util.function.Function;
 import java.util.stream.StreamSupport;
 
 /** The port that apps read pages from. Any thread but an event loop may call it. */
 public final class RespServer implements AutoCloseable {
-  /** Longer than the longest deadline, so that every page in flight is answered. */
-  private static final Duration DRAIN = Duration.ofSeconds(2);
-
   private static final int LARGEST_READ_BYTES = 64 << 10;
 
   private final Sidecar sidecar;
@@ -89,7 +85,7 @@ public final class RespServer implements AutoCloseable {
   @Override
   public void close() {
     port.stopAccepting();
-    sidecar.clients().drain();
-    port.closeWithin(DRAIN);
+    sidecar.drain();
+    port.closeWithin(Sidecar.DRAIN);
   }
 }

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -13,6 +15,14 @@ import java.util.function.ToLongFunction;
 
 /** What all the connections of one server share. Any thread may call it. */
 final class Sidecar {
+  /**
+   * How long a stopping server gives its clients to get the replies to the commands that it has.
+   */
+  static final Duration DRAIN = Duration.ofSeconds(5);
+
+  private static final long LAST_ROUND_NANOS =
+      BackendSettings.MAX_DEADLINE_NANOS + AdmissionQueue.HOPELESS_NANOS;
+
   private final Engine engine;
   private final Security security;
   private final Limits limits;
@@ -23,6 +33,7 @@ final class Sidecar {
   private final LoopPlacement placement;
   private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
+  private volatile long lastFetchNanos = Long.MAX_VALUE;
 
   /** Takes what tells how long ago a connection's last data reached this machine. */
   Sidecar(
@@ -73,21 +84,34 @@ final class Sidecar {
   }
 
   /**
-   * Returns when the data that the calling loop has just read arrived. It costs a system call,
-   * unless that loop is known to be reading promptly. What lay unread past every deadline is late
-   * whatever is done and had better be served, so only part of its wait counts.
+   * Returns how long the data that the calling loop has just read lay unread. It costs a system
+   * call, unless that loop is known to be reading promptly.
    */
-  long arrivalNanos(Channel channel) {
-    long nowNanos = now();
-    if (stalls().prompt(nowNanos)) {
-      return nowNanos;
-    }
-    long unreadNanos = sinceDataNanos.applyAsLong(channel);
+  long unreadNanos(Channel channel, long nowNanos) {
+    return stalls().prompt(nowNanos) ? 0 : sinceDataNanos.applyAsLong(channel);
+  }
+
+  /**
+   * Returns how much of such a wait comes off a deadline. What lay unread past every deadline is
+   * late whatever is done, and had better be served.
+   */
+  long lostNanos(long unreadNanos) {
     boolean lateAnyway =
         unreadNanos > AdmissionQueue.HOPELESS_NANOS
             && engine.backends().stream()
                 .allMatch(it -> it.settings().deadlineNanos() < unreadNanos);
-    return nowNanos - (lateAnyway ? AdmissionQueue.HOPELESS_NANOS : unreadNanos);
+    return lateAnyway ? AdmissionQueue.HOPELESS_NANOS : unreadNanos;
+  }
+
+  /** Stops each connection taking requests, and closes it once it has answered those it has. */
+  void drain() {
+    lastFetchNanos = now() + DRAIN.toNanos() - LAST_ROUND_NANOS;
+    clients.drain();
+  }
+
+  /** Returns whether a miss that began now could outlast the server. */
+  boolean tooLateToFetch() {
+    return lastFetchNanos != Long.MAX_VALUE && now() > lastFetchNanos;
   }
 
   Security security() {

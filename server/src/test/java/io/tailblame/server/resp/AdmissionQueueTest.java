@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.server.resp.AdmissionQueue.Service;
 import java.util.ArrayDeque;
@@ -50,6 +51,18 @@ class AdmissionQueueTest {
     drain();
     assertThat(served).extracting(Served::service).containsExactly(Service.FULL, Service.FULL);
     assertThat(served.get(0).waitedNanos()).isEqualTo(MILLISECONDS.toNanos(400));
+  }
+
+  @Test
+  void aMemberThatThrowsStrandsNoOther() {
+    queue.join(
+        () -> {
+          throw new StackOverflowError();
+        });
+    arrive(nowNanos);
+    assertThatThrownBy(this::drain).isInstanceOf(StackOverflowError.class);
+    drain();
+    assertThat(served).hasSize(1);
   }
 
   @Test

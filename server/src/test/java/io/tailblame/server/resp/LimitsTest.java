@@ -6,10 +6,14 @@ import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 import static org.awaitility.Awaitility.await;
 
 import io.tailblame.cluster.link.Security;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Page;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.Shelf;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -171,6 +175,51 @@ class LimitsTest {
       rig.connect().send(frame(page));
       await().until(() -> rig.server.clients().dropped() == 1);
       await().until(() -> rig.server.clients().heldBytes() < 16 << 20);
+    }
+  }
+
+  @Test
+  void waitingMissesCountAsHeldAndHoldBackTheirPipeline() throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.slow.hold();
+      RawClient client = rig.connect();
+      String pipeline = frame(mget("slow:1", 1000)).repeat(40);
+      var sent = ForkJoinPool.commonPool().submit(() -> send(client, pipeline));
+      await().until(() -> rig.server.clients().heldBytes() >= Limits.PIPELINE_BYTES);
+      assertThat(rig.connect().call("PING")).isEqualTo("+PONG");
+      assertThat(rig.server.clients().heldBytes()).isLessThan(Limits.PIPELINE_BYTES + (1 << 20));
+
+      rig.slow.release();
+      for (int i = 0; i < 40; i++) {
+        assertThat(client.read()).asInstanceOf(LIST).hasSize(1000).containsOnly("late");
+      }
+      sent.join();
+      await().until(() -> rig.server.clients().heldBytes() == 0);
+    }
+  }
+
+  private static RawClient send(RawClient client, String bytes) throws IOException {
+    client.send(bytes);
+    return client;
+  }
+
+  @Test
+  void aShortKeyIsNeverTooLargeWhileItsBackendIsBeingAdded() throws IOException {
+    try (Rig rig = new Rig()) {
+      RawClient client = rig.connect();
+      rig.time.onNextReading(
+          () ->
+              StackWalker.getInstance()
+                  .walk(
+                      frames ->
+                          frames.anyMatch(
+                              frame -> frame.getClassName().equals(Page.class.getName()))),
+          () -> {
+            rig.engine.addBackend(BackendSettings.of("new", new Shelf()));
+            rig.server.backendsChanged();
+          });
+      assertThat(client.call("GET", "new:1")).asString().startsWith("-NOBACKEND");
+      assertThat(client.call("GET", "new:1")).isNull();
     }
   }
 

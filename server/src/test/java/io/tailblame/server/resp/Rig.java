@@ -1,5 +1,6 @@
 package io.tailblame.server.resp;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static org.awaitility.Awaitility.await;
 
 import io.tailblame.cluster.link.Address;
@@ -17,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.concurrent.Callable;
+import java.util.function.BooleanSupplier;
 
 /**
  * A sidecar on a real socket, with two backends. Its engine's clock moves only when a test moves
@@ -86,6 +89,12 @@ final class Rig implements AutoCloseable {
     network.loops().submit(() -> {}).syncUninterruptibly();
   }
 
+  /** Reads something on an event loop, once that has run the timers that are due so soon. */
+  <T> T afterTimersOf(Duration delay, Callable<T> reading) {
+    network.loops().schedule(() -> {}, delay.toNanos(), NANOSECONDS).syncUninterruptibly();
+    return network.loops().submit(reading).syncUninterruptibly().getNow();
+  }
+
   RawClient connect() throws IOException {
     clients.add(new RawClient(port()));
     return clients.get(clients.size() - 1);
@@ -108,9 +117,23 @@ final class Rig implements AutoCloseable {
     private final PriorityQueue<Due> due = new PriorityQueue<>(Comparator.comparing(Due::nanos));
     private volatile long nanos = 10_000_000_000L;
 
+    private volatile Runnable onReading = () -> {};
+
     @Override
     public long nanos() {
+      onReading.run();
       return nanos;
+    }
+
+    /** Runs a step, once, inside the first reading of the clock at which a condition holds. */
+    void onNextReading(BooleanSupplier condition, Runnable step) {
+      onReading =
+          () -> {
+            if (condition.getAsBoolean()) {
+              onReading = () -> {};
+              step.run();
+            }
+          };
     }
 
     @Override

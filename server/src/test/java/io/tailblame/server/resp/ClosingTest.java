@@ -1,0 +1,127 @@
+package io.tailblame.server.resp;
+
+import static io.tailblame.server.RawClient.frame;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.link.Tls;
+import io.tailblame.server.Programs;
+import io.tailblame.server.RawClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.List;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** How connections end. */
+class ClosingTest {
+  private static final String LARGE = "v".repeat(12 << 20);
+
+  @TempDir Path directory;
+
+  @Test
+  void aHalfClosedClientGetsRepliesThatOutgrowItsSocket() throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.slow.put("large", LARGE);
+      rig.slow.hold();
+      RawClient client = rig.connect();
+      client.send(frame("GET", "slow:large").repeat(3));
+      client.socket.shutdownOutput();
+      rig.awaitSlowFetches(1);
+      assertThat(rig.connect().call("PING")).isEqualTo("+PONG");
+
+      rig.slow.release();
+
+      for (int i = 0; i < 3; i++) {
+        assertThat(LARGE.equals(client.read())).isTrue();
+      }
+      assertThat(client.atEnd()).isTrue();
+    }
+  }
+
+  @Test
+  void aTlsClientThatSaysGoodbyeIsAnsweredAndClosed() throws Exception {
+    String script =
+        """
+        import socket, ssl, sys
+        context = ssl.create_default_context(cafile=sys.argv[1])
+        plain = socket.create_connection(("127.0.0.1", int(sys.argv[2])), timeout=30)
+        client = context.wrap_socket(plain, server_hostname="127.0.0.1")
+        client.sendall(b"PING\\r\\n")
+        print(client.recv(100))
+        print(client.unwrap().recv(100))
+        """;
+    try (Rig rig = new Rig(tls(), Rig.LIMITS)) {
+      String certificate = directory.resolve("cert.pem").toString();
+      assertThat(Programs.run("python3", "-c", script, certificate, "" + rig.port()).lines())
+          .containsExactly("b'+PONG\\r\\n'", "b''");
+    }
+  }
+
+  @Test
+  void aTlsClientThatIsClosedForItsMemoryGivesItUpAtOnce() throws Exception {
+    Limits limits = new Limits(10, 64 << 20, 30 << 20, Rig.LIMITS.patience());
+    try (Rig rig = new Rig(tls(), limits);
+        RawClient paused = connectOverTls(rig)) {
+      rig.reviews.put("big", "v".repeat(1 << 20));
+      rig.time.advance(Duration.ofSeconds(1));
+      paused.call("GET", "reviews:big");
+      paused.send("MGET" + " reviews:big".repeat(40) + "\r\n");
+      await().atMost(Duration.ofMinutes(1)).until(() -> rig.server.clients().dropped() == 1);
+
+      // A loop runs its timers in order, however busy the machine is.
+      assertThat(rig.afterTimersOf(Duration.ofMillis(200), rig.server.clients()::heldBytes))
+          .isZero();
+    }
+  }
+
+  @Test
+  void aStoppingServerAnswersEveryRoundOfAPage() throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.slow.hold();
+      RawClient client = rig.connect();
+      client.send("TB.BEGIN\r\n" + "MGET reviews:1 slow:1\r\n".repeat(20) + "TB.END\r\n");
+      assertThat(client.read()).isEqualTo("+OK");
+      rig.awaitSlowFetches(1);
+
+      rig.sidecar.drain();
+      rig.time.pause(Sidecar.DRAIN.minusMillis(1));
+      rig.time.advance(Duration.ZERO);
+
+      for (int i = 0; i < 20; i++) {
+        List<?> round = (List<?>) client.read();
+        assertThat(round.get(1)).asString().startsWith(i == 0 ? "-TIMEOUT" : "-OVERLOADED");
+      }
+      assertThat(client.read()).isEqualTo("+OK");
+      assertThat(client.atEnd()).isTrue();
+    }
+  }
+
+  private Security tls() throws IOException, InterruptedException {
+    Programs.certify(directory);
+    Path certificate = directory.resolve("cert.pem");
+    return Security.NONE.withTls(
+        Tls.fromPem(certificate, directory.resolve("key.pem"), certificate));
+  }
+
+  private RawClient connectOverTls(Rig rig) throws Exception {
+    KeyStore trusted = KeyStore.getInstance(KeyStore.getDefaultType());
+    trusted.load(null, null);
+    try (var pem = Files.newInputStream(directory.resolve("cert.pem"))) {
+      trusted.setCertificateEntry(
+          "own", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+    }
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(trusted);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+    return new RawClient(context.getSocketFactory().createSocket("127.0.0.1", rig.port()));
+  }
+}
