@@ -1,5 +1,6 @@
 package io.tailblame.cluster.memory;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -40,7 +41,7 @@ final class CacheDirectory {
 
   /** Opens this user's directory in {@code parent}, which it creates if need be. */
   CacheDirectory(Path parent) throws IOException {
-    int user = Libc.geteuid();
+    int user = user();
     directory = parent.resolve("tailblame-" + Integer.toUnsignedString(user));
     try {
       Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(PRIVATE));
@@ -56,8 +57,25 @@ final class CacheDirectory {
     }
   }
 
+  /** Asks with no native library, so that {@link #lock} can clear up where there is none. */
+  static int user() throws IOException {
+    try (Stream<String> lines = Files.lines(Path.of("/proc/self/status"), ISO_8859_1)) {
+      String ids = lines.filter(line -> line.startsWith("Uid:")).findFirst().orElseThrow();
+      return Integer.parseUnsignedInt(ids.split("\\s+", -1)[2]); // The effective one.
+    }
+  }
+
   SharedFile lock(String server) throws IOException {
     Path path = directory.resolve(URLEncoder.encode(server, UTF_8) + SUFFIX);
+    try {
+      return lock(server, path);
+    } catch (LinkageError e) {
+      Files.deleteIfExists(path); // Or the cache would take its memory twice.
+      throw new IOException("its native library cannot be loaded: " + e, e);
+    }
+  }
+
+  private static SharedFile lock(String server, Path path) throws IOException {
     for (int attempt = 0; attempt < LOCK_ATTEMPTS; attempt++) {
       SharedFile file = SharedFile.tryLock(path);
       if (file != null) {
@@ -75,11 +93,16 @@ final class CacheDirectory {
 
   /**
    * Deletes the files that crashed servers left and those that have waited too long. If the machine
-   * then lacks {@code neededBytes}, it deletes those of stopped servers until it has them.
+   * or the tmpfs then lacks {@code neededBytes}, it deletes those of stopped servers until it has
+   * them.
    */
   void sweep(long neededBytes) throws IOException {
     sweep(file -> !Trailer.ends(file) || waitedTooLong(file), "its server is long gone or crashed");
-    sweep(file -> availableBytes() < neededBytes, "this server needs the memory");
+    if (neededBytes <= directory.toFile().getTotalSpace()) {
+      sweep(
+          file -> Math.min(availableBytes(), freeBytes()) < neededBytes,
+          "this server needs the memory");
+    }
   }
 
   @FunctionalInterface
@@ -96,6 +119,8 @@ final class CacheDirectory {
             Files.delete(path);
             LOG.info("Deleted {}, since {}", path, reason);
           }
+        } catch (IOException e) {
+          LOG.warn("Passed over {}: {}", path, e.getMessage());
         }
       }
     }

@@ -29,6 +29,9 @@ public final class CacheMemory implements AutoCloseable {
   /** More than the layout of the largest store. */
   private static final int MAX_TRAILER_BYTES = 512 << 20;
 
+  /** A backend takes up to 90 KB of a trailer, so this is enough for about forty. */
+  private static final int LEAST_TRAILER_ROOM_BYTES = 7 << 19;
+
   private final ArenaStore store;
   private @Nullable Attachment attachment;
 
@@ -37,15 +40,17 @@ public final class CacheMemory implements AutoCloseable {
    *
    * @param id names the file
    * @param fleet tells it from a server of another fleet that has the same id
+   * @param unnamedFleet what that was before the fleet had a name
    */
-  public record Owner(String id, String fleet) {
+  public record Owner(String id, String fleet, String unnamedFleet) {
+    public Owner(String id, String fleet) {
+      this(id, fleet, fleet);
+    }
+
     /** A fleet with no name is known by its controllers. */
     public static Owner of(String id, String fleetName, List<Address> controllers) {
-      return new Owner(
-          id,
-          fleetName.isEmpty()
-              ? controllers.stream().map(Address::toString).sorted().toList().toString()
-              : fleetName);
+      String unnamed = controllers.stream().map(Address::toString).sorted().toList().toString();
+      return new Owner(id, fleetName.isEmpty() ? unnamed : fleetName, unnamed);
     }
   }
 
@@ -67,7 +72,7 @@ public final class CacheMemory implements AutoCloseable {
     if (!chosen.equals(OFF)) {
       try {
         return attach(new CacheDirectory(Path.of(chosen)), owner, capacityBytes);
-      } catch (IOException | LinkageError e) {
+      } catch (IOException e) {
         LOG.warn(
             "The cache starts empty and will not outlive this process, since the shared memory in"
                 + " {} cannot be used: {}",
@@ -78,24 +83,19 @@ public final class CacheMemory implements AutoCloseable {
     return new CacheMemory(new ArenaStore(capacityBytes), null);
   }
 
-  private static CacheMemory attach(CacheDirectory directory, Owner owner, long capacityBytes)
+  private static CacheMemory attach(CacheDirectory directory, Owner owner, long wantedBytes)
       throws IOException {
-    long arenaBytes =
-        (capacityBytes + SharedFile.HUGE_PAGE_BYTES - 1) & -SharedFile.HUGE_PAGE_BYTES;
     Trailer trailer = Trailer.of(owner.id() + " " + owner.fleet());
     SharedFile file = directory.lock(owner.id());
     try {
-      byte[] layout = takeLayout(file, trailer, arenaBytes);
-      long neededBytes = arenaBytes - Math.min(arenaBytes, file.length());
-      directory.sweep(neededBytes);
-      if (directory.freeBytes() < neededBytes) {
-        throw new IOException(
-            "it has %d MB free, and the cache needs %d MB more; make it larger"
-                .formatted(directory.freeBytes() >> 20, neededBytes >> 20));
-      }
+      long trailerRoomBytes = SharedFile.inHugePages(wantedBytes / 1024 + LEAST_TRAILER_ROOM_BYTES);
+      long capacityBytes = fit(directory, file, wantedBytes, trailerRoomBytes);
+      long arenaBytes = SharedFile.inHugePages(capacityBytes);
+      byte[] layout = takeLayout(file, trailer, owner, arenaBytes);
       // From here until a clean stop the file has no trailer, which is how a crash shows.
       file.setLength(arenaBytes);
       SharedFile.Mapping mapping = file.map(ArenaStore.CHUNK_BYTES);
+      file.reserveAfterTheEnd(trailerRoomBytes);
       if (!mapping.huge()) {
         LOG.warn(
             "Some of the cache may lack huge pages, which slows hits. Before Linux 6.1, mount the"
@@ -112,9 +112,36 @@ public final class CacheMemory implements AutoCloseable {
     }
   }
 
-  /** Returns the layout that a clean stop left, or null if there is none that can be trusted. */
-  private static byte @Nullable [] takeLayout(SharedFile file, Trailer trailer, long arenaBytes)
+  /**
+   * Makes room, and returns the capacity to use. A tmpfs is often given just the cache's size, and
+   * then the trailer's room comes out of the cache.
+   */
+  private static long fit(
+      CacheDirectory directory, SharedFile file, long wantedBytes, long trailerRoomBytes)
       throws IOException {
+    long arenaBytes = SharedFile.inHugePages(wantedBytes);
+    if (!Trailer.ends(file)) {
+      file.freeAfterTheEnd();
+    }
+    directory.sweep(arenaBytes - Math.min(arenaBytes, file.length()));
+    long roomBytes = directory.freeBytes() + file.length() + SharedFile.PAGE_BYTES;
+    if (roomBytes >= arenaBytes + trailerRoomBytes) {
+      return wantedBytes;
+    }
+    if (roomBytes < arenaBytes || arenaBytes < 4 * trailerRoomBytes) {
+      throw new IOException(
+          "it has room for %d MB, and the cache needs %d MB; make it larger"
+              .formatted(roomBytes >> 20, (arenaBytes + trailerRoomBytes) >> 20));
+    }
+    LOG.warn(
+        "The cache has {} MB less than its capacity, which its tmpfs needs in order to keep it",
+        trailerRoomBytes >> 20);
+    return arenaBytes - trailerRoomBytes;
+  }
+
+  /** Returns the layout that a clean stop left, or null if there is none that can be trusted. */
+  private static byte @Nullable [] takeLayout(
+      SharedFile file, Trailer trailer, Owner owner, long arenaBytes) throws IOException {
     if (file.length() == 0) {
       LOG.info("The cache is in {}, so that it can outlive this process", file.path);
       return null;
@@ -130,7 +157,8 @@ public final class CacheMemory implements AutoCloseable {
       doubt = "it has another capacity";
     } else {
       try {
-        return trailer.decode(file.read(arenaBytes, (int) trailerBytes));
+        return trailer.decode(
+            file.read(arenaBytes, (int) trailerBytes), owner.id() + " " + owner.unnamedFleet());
       } catch (IllegalArgumentException e) {
         doubt = e.getMessage();
       }
@@ -186,6 +214,7 @@ public final class CacheMemory implements AutoCloseable {
       return false;
     }
     file.append(trailer.encode(layout));
+    file.freeAfterTheEnd();
     LOG.warn(
         "The cache stays in memory for this server's next start. To free its {} MB, delete {}",
         file.length() >> 20,

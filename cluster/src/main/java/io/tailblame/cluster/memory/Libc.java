@@ -15,6 +15,7 @@ final class Libc {
   static final int LOCK_EX = 2;
   static final int LOCK_NB = 4;
   static final int LOCK_UN = 8;
+  static final int FALLOC_FL_KEEP_SIZE = 1;
   static final int PROT_READ_WRITE = 3;
   static final int MAP_SHARED = 1;
   static final int MAP_PRIVATE = 2;
@@ -50,8 +51,6 @@ final class Libc {
       long address, long length, int protection, int flags, int fd, long offset);
 
   static native int madvise(long address, long length, int advice);
-
-  static native int geteuid();
 
   private static native String strerror(int errno);
 

@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 /** A file in shared memory that this process has locked, and may map. For one thread at a time. */
 final class SharedFile implements AutoCloseable {
   static final int HUGE_PAGE_BYTES = 2 << 20;
+  static final int PAGE_BYTES = 4 << 10;
 
-  private static final int PAGE_BYTES = 4 << 10;
   private static final int OWNER_ONLY = 0b110_000_000;
   private static final int ZERO_PAGES = Libc.MAP_PRIVATE | Libc.MAP_ANONYMOUS | Libc.MAP_NORESERVE;
 
@@ -63,6 +63,11 @@ final class SharedFile implements AutoCloseable {
     }
   }
 
+  /** Rounds up. */
+  static long inHugePages(long bytes) {
+    return (bytes + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+  }
+
   long length() throws IOException {
     return file.length();
   }
@@ -98,7 +103,7 @@ final class SharedFile implements AutoCloseable {
     long bytes = length();
     // Java's own mappings are not aligned, and so could not use huge pages.
     long room = check("mmap", Libc.mmap(0, bytes + HUGE_PAGE_BYTES, 0, ZERO_PAGES, -1, 0));
-    address = (room + HUGE_PAGE_BYTES - 1) & -HUGE_PAGE_BYTES;
+    address = inHugePages(room);
     mappedBytes = bytes;
     remap(Libc.MAP_SHARED, fd);
     check("madvise", Libc.madvise(address, bytes, Libc.MADV_DONTDUMP));
@@ -128,10 +133,19 @@ final class SharedFile implements AutoCloseable {
         && Libc.madvise(address + from, HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE) == 0;
   }
 
+  /** Holds room for what will be {@linkplain #append appended}. */
+  void reserveAfterTheEnd(long bytes) throws IOException {
+    check("reserving shared memory", reserve(length(), bytes));
+  }
+
+  void freeAfterTheEnd() throws IOException {
+    setLength(length());
+  }
+
   private int reserve(long from, long bytes) {
     int result;
     do {
-      result = Libc.fallocate(fd, 0, from, bytes);
+      result = Libc.fallocate(fd, Libc.FALLOC_FL_KEEP_SIZE, from, bytes);
     } while (result == -1 && Native.getLastError() == Libc.EINTR);
     return result;
   }

@@ -53,11 +53,11 @@ record Trailer(String release, String boot, String server) {
   }
 
   /**
-   * Returns the layout in a trailer like this one.
+   * Returns the layout in a trailer like this one, or one under the server's former names.
    *
    * @throws IllegalArgumentException with the reason, for any other
    */
-  byte[] decode(byte[] bytes) {
+  byte[] decode(byte[] bytes, String... formerly) {
     ByteBuffer in = ByteBuffer.wrap(bytes);
     int end = bytes.length - END_BYTES;
     require(
@@ -66,7 +66,10 @@ record Trailer(String release, String boot, String server) {
     in.limit(end);
     require(release.equals(new String(field(in), UTF_8)), "another release wrote it");
     require(boot.equals(new String(field(in), UTF_8)), "it is from another boot or machine");
-    require(server.equals(new String(field(in), UTF_8)), "it belongs to another server");
+    String writer = new String(field(in), UTF_8);
+    require(
+        server.equals(writer) || List.of(formerly).contains(writer),
+        "it belongs to another server");
     return field(in);
   }
 

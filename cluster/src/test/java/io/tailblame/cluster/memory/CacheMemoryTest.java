@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.security.auth.module.UnixSystem;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.memory.CacheMemory.Owner;
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
@@ -33,6 +35,8 @@ import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.io.TempDirFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @EnabledOnOs(OS.LINUX)
 class CacheMemoryTest {
@@ -55,7 +59,7 @@ class CacheMemoryTest {
   }
 
   private Path file(String server) {
-    return place.resolve("tailblame-" + Libc.geteuid()).resolve(server + ".cache");
+    return place.resolve("tailblame-" + new UnixSystem().getUid()).resolve(server + ".cache");
   }
 
   private static byte[] value(int key) {
@@ -232,23 +236,99 @@ class CacheMemoryTest {
     assertThat(files()).isEmpty();
   }
 
-  /** The tmpfs is mounted where only the child sees it, which needs user namespaces. */
+  @Test
+  void anEntryThatCannotBeOpenedIsPassedOver() throws IOException {
+    Files.createDirectory(stopCleanly("a").resolveSibling("old.cache"));
+    assertThat(inheritedBy("a")).isEqualTo(KEYS);
+  }
+
+  @Test
+  void namingTheFleetKeepsItsCache() {
+    List<Address> controllers = List.of(Address.loopback(7400));
+    Owner unnamed = Owner.of("a", "", controllers);
+    Owner named = Owner.of("a", "shop", controllers);
+    assertThat(passedOn(unnamed, named)).isEqualTo(KEYS);
+    assertThat(passedOn(unnamed, Owner.of("a", "shop", List.of()))).isZero();
+    assertThat(passedOn(named, unnamed)).isZero();
+    assertThat(passedOn(named, Owner.of("a", "staging", controllers))).isZero();
+  }
+
+  private int passedOn(Owner from, Owner to) {
+    try (CacheMemory memory = CacheMemory.open(place.toString(), from, CAPACITY_BYTES)) {
+      fillAndKeep(memory.store());
+    }
+    try (CacheMemory memory = CacheMemory.open(place.toString(), to, CAPACITY_BYTES)) {
+      return inherited(memory.store());
+    }
+  }
+
+  @Test
+  void aServerThatCannotMapItsFileFreesIt() throws Exception {
+    Path file = stopCleanly("a");
+    List<String> noLibrary = java("-Djna.nounpack=true", "-Djna.nosys=true");
+    assertThat(outputOf(noLibrary, Restarted.class, "0")).contains("kept: 0");
+    assertThat(file).doesNotExist();
+  }
+
   @Test
   void tooLittleSharedMemoryGivesAWorkingCache() throws Exception {
-    String mount = "mount -t tmpfs -o size=1m none \"$0\" && exec \"$@\"";
+    assertThat(outputOf(javaWithTmpfs(1), Crowded.class))
+        .contains("full: true", "reserving shared memory failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1", "2"})
+  void aTmpfsOfJustTheCapacityKeepsTheLatestCache(String servers) throws Exception {
+    assertThat(outputOf(javaWithTmpfs(16), Restarted.class, servers)).contains("kept: " + KEYS);
+  }
+
+  @Test
+  void aTmpfsThatFillsMeanwhileKeepsTheCache() throws Exception {
+    assertThat(outputOf(javaWithTmpfs(32), Restarted.class, "1")).contains("kept: " + KEYS);
+  }
+
+  /** The tmpfs is mounted where only the child sees it, which needs user namespaces. */
+  private List<String> javaWithTmpfs(int megabytes) throws Exception {
+    String mount = "mount -t tmpfs -o size=" + megabytes + "m none \"$0\" && exec \"$@\"";
     List<String> inside = List.of("unshare", "-rm", "sh", "-c", mount, place.toString());
     assumeTrue(run(inside, "true").waitFor() == 0);
-    Process child =
-        run(
-            inside,
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-cp",
-            System.getProperty("java.class.path"),
-            Crowded.class.getName(),
-            place.toString());
+    return Stream.concat(inside.stream(), java().stream()).toList();
+  }
+
+  private static List<String> java(String... options) {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    return Stream.concat(
+            Stream.of(java, "-cp", System.getProperty("java.class.path")), Stream.of(options))
+        .toList();
+  }
+
+  private String outputOf(List<String> java, Class<?> main, String... arguments) throws Exception {
+    Stream<String> command =
+        Stream.concat(Stream.of(main.getName(), place.toString()), Stream.of(arguments));
+    Process child = run(java, command.toArray(String[]::new));
     String output = new String(child.getInputStream().readAllBytes(), UTF_8);
     assertThat(child.waitFor()).as(output).isZero();
-    assertThat(output).contains("full: true", "reserving shared memory failed");
+    return output;
+  }
+
+  /** Runs some servers in turn, each while the tmpfs fills up, and then starts the last again. */
+  static final class Restarted {
+    private Restarted() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Path filler = Path.of(arguments[0], "filler");
+      for (int left = Integer.parseInt(arguments[1]); left > 0; left--) {
+        Owner owner = new Owner("a".repeat(left), "");
+        try (CacheMemory memory = CacheMemory.open(arguments[0], owner, 16 << 20)) {
+          fillAndKeep(memory.store());
+          Files.write(filler, new byte[(int) filler.getParent().toFile().getUsableSpace()]);
+        }
+        Files.delete(filler);
+      }
+      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 16 << 20)) {
+        System.out.println("kept: " + inherited(memory.store()));
+      }
+    }
   }
 
   private static Process run(List<String> prefix, String... command) throws IOException {
