@@ -1,12 +1,14 @@
 package io.tailblame.internal.store;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
 /**
  * Walks the indexes several times, once for each band of worth. Sorting would need heap for every
- * entry, while a pass reads only 8 bytes of each, in order.
+ * entry, while a pass reads only 8 bytes of each, in order. An entry that is used meanwhile may
+ * rise into a band that has been walked, so a bit for each slot says which have been given out.
  */
 final class ArenaScan implements Scan {
   /** The part of all entries that lies in or above each band but the last. */
@@ -78,6 +80,7 @@ final class ArenaScan implements Scan {
     final ArenaPartition partition;
     final Index index;
     final float[] costByKind;
+    final BitSet given = new BitSet();
     long position;
 
     Cursor(ArenaPartition partition) {
@@ -112,7 +115,10 @@ final class ArenaScan implements Scan {
         for (; position < stop && found.size() < most; position += Long.BYTES) {
           long slot = index.get(position);
           float worth = worth(slot);
-          if (worth >= floor && worth < ceiling) {
+          int number = (int) (position / Long.BYTES);
+          // The bit alone will not do, since the slot may have had another entry then.
+          if (worth >= floor && (worth < ceiling || !given.get(number))) {
+            given.set(number);
             Slab slab = partition.slabs.of(slot);
             int ordinal = Slot.ordinal(slot);
             found.add(

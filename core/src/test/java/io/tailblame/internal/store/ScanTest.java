@@ -58,6 +58,25 @@ class ScanTest {
   }
 
   @Test
+  void findsEntriesThatAreReadWhileItRuns() {
+    fill();
+    int[] read = {0};
+    Runnable readSome =
+        () -> {
+          for (int i = 0; i < 100; i++) {
+            prices.read(key(read[0]++ * 7919 % KEYS), new HeapSink());
+          }
+        };
+    for (int i = 0; i < KEYS; i++) {
+      for (int use = 0; use < i % 4; use++) {
+        prices.read(key(i), new HeapSink());
+      }
+    }
+    assertThat(drain(store.scan(Tier.HOME), readSome).stream().map(Scan.Entry::key).distinct())
+        .hasSize(KEYS / 10 * 9);
+  }
+
+  @Test
   void endsThoughEntriesGoAndAPartitionCloses() {
     fill();
     int[] removed = {0};
