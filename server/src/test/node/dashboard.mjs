@@ -99,6 +99,25 @@ function live() {
     assert(scrollHeight < 4000, `it is ${scrollHeight} px tall`);
   });
 
+  check("a finger that scrolls from a chart, or taps beside it, frees it", PHONE, async (page) => {
+    const cursor = page.locator("#p99 .cursor");
+    await page.locator("#p99").tap({ position: { x: 100, y: 80 } });
+    await cursor.waitFor({ state: "attached" });
+    await page.locator("#facts").tap();
+    assert.equal(await cursor.count(), 0);
+    const { x, y } = await page.locator("#p99").boundingBox();
+    const finger = await page.context().newCDPSession(page);
+    const touch = (type, touchPoints) =>
+      finger.send("Input.dispatchTouchEvent", { type, touchPoints });
+    await touch("touchStart", [{ x: x + 100, y: y + 150 }]);
+    for (let up = 10; up < 150; up += 10) {
+      await touch("touchMove", [{ x: x + 100, y: y + 150 - up }]);
+    }
+    await touch("touchEnd", []);
+    await page.waitForFunction(() => scrollY > 0);
+    assert.equal(await cursor.count(), 0);
+  });
+
   check("charts give their values at a time", DESKTOP, async (page) => {
     const { width } = await page.locator("#p99").boundingBox();
     await page.locator("#p99").hover({ position: { x: 50 + ((width - 54) * 107) / 241, y: 80 } });
@@ -142,6 +161,7 @@ function live() {
   });
 
   check("a slowdown is over the goal, and has one figure for blame", DESKTOP, async (page) => {
+    await page.locator("#verdict").selectText();
     await pull("slow-stock");
     await shows(page, "#verdict.ALARM", /p99 2\d\d(\.\d)? ?ms, OVER the goal of 150 ?ms/);
     assert.match(await row(page, "stock").textContent(), /^stock100.0%/);
@@ -214,6 +234,15 @@ function report() {
       await shows(page, "#p99 text.limit", "goal 150 ms");
       const y = Number(await page.getAttribute("#p99 line.limit", "y1"));
       assert(y > 40 && y < 130, `the goal is drawn at ${y} of 180 px`);
+    },
+  );
+
+  check(
+    "the time after the last controller is marked, and so is its age",
+    DESKTOP,
+    async (page) => {
+      await page.locator("#share rect.gap").waitFor();
+      await shows(page, "#backends-when", "at 0:20, when a controller was last heard");
     },
   );
 

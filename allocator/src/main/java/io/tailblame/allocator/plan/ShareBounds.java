@@ -226,10 +226,15 @@ final class ShareBounds {
     return isBlamed() && cutAtTwiceTheSpace() < 0.05;
   }
 
-  /** Returns the part of its fetches that twice the space would save. */
+  /**
+   * Returns the part of its fetches that twice the space would save. The margin in a forecast makes
+   * keys that only just fit seem short of space, so this is at most what the bare curve can cure.
+   */
   double cutAtTwiceTheSpace() {
     double now = fetchRatio(held);
-    return now > 0 ? Math.max(0, 1 - fetchRatio(2 * held + 0.01) / now) : 0;
+    double saved = now - fetchRatio(2 * held + 0.01);
+    double curable = model.homes().curableAt(model.homeBytes());
+    return now > 0 ? Math.max(0, Math.min(saved, curable) / now) : 0;
   }
 
   /** Says why its share moves from one size to another, or stays. */

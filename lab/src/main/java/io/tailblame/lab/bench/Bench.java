@@ -137,8 +137,7 @@ final class Bench {
       disturbance.begin(fleet, run, stage.watch(), stage.writes()::setExtraPerSecond);
       Progress progress = new Progress(run, fleet, stage.watch());
       progress.follow(
-          window -> {
-            charts.add(window);
+          () -> {
             if (pages.isDone()) {
               outcome(pages);
             }

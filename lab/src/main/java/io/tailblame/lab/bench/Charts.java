@@ -7,7 +7,6 @@ import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.ProcessFleet;
 import io.tailblame.lab.fleet.Role;
 import io.tailblame.lab.load.Run;
-import io.tailblame.lab.score.Window;
 import io.tailblame.server.StatusClient;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.dashboard.Dashboard;
@@ -22,14 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class Charts implements AutoCloseable {
   private final Layout layout;
   private final Run run;
-  private final @Nullable Dashboard report;
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
   Charts(Layout layout, ProcessFleet fleet, Run run, @Nullable Dashboard report) {
     this.layout = layout;
     this.run = run;
-    this.report = report;
     if (report != null) {
       StatusClient client = new StatusClient(Fleet.read(fleet.fleetFile()));
       thread.scheduleWithFixedDelay(() -> poll(client, report), 1, 1, SECONDS);
@@ -41,12 +38,6 @@ final class Charts implements AutoCloseable {
     layout.nodes(Role.CONTROLLER).stream()
         .limit(1)
         .forEach(node -> System.out.println("dashboard: http://" + layout.admin(node) + "/"));
-  }
-
-  void add(Window window) {
-    if (report != null) {
-      report.addMeasured(window.startNanos() / 1e9, window.p99Ms());
-    }
   }
 
   private void poll(StatusClient client, Dashboard into) {

@@ -12,7 +12,6 @@ import io.tailblame.lab.score.Window;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Follows a run from one thread: prints each window, and throws if a process dies. */
@@ -35,7 +34,7 @@ final class Progress {
   }
 
   /** Returns when the last window has been printed. It throws if a process dies. */
-  void follow(Consumer<Window> shownTo) throws InterruptedException {
+  void follow(Runnable afterEach) throws InterruptedException {
     Scores scores = run.scores();
     System.out.printf(COLUMNS, Window.HEADER, "largest shares, and backends in trouble");
     for (int window = 0; window < scores.windows(); window++) {
@@ -48,7 +47,7 @@ final class Progress {
       Window shown = scores.window(window);
       long middleNanos = (shown.startNanos() + scores.windowEndNanos(window)) / 2;
       System.out.printf(COLUMNS, shown.line(), shares() + trouble(middleNanos));
-      shownTo.accept(shown);
+      afterEach.run();
     }
   }
 

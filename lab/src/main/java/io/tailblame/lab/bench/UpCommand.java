@@ -67,6 +67,7 @@ public final class UpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    flags.refuseFiles("up sends no pages to score; use bench, or open the live dashboard");
     long restartNanos = RunFlags.nanos("--restart-after", restartAfter);
     Scenario scenario = flags.applyTo(ScenarioReader.read(file));
     Setup setup = fleetFlags.setup(scenario, host, flags.policy(Allocators.NAMES), flags.pooled());

@@ -96,11 +96,10 @@ public final class RunFlags {
     return Limits.check("--warmup and --duration", changed);
   }
 
-  /** Prints a window's line of progress, and adds it to the report. */
-  public void show(Window window) {
-    System.out.println(window.line());
-    if (report != null) {
-      report.addMeasured(window.startNanos() / 1e9, window.p99Ms());
+  /** For a command that has no scores or charts to write. */
+  public void refuseFiles(String because) {
+    if (json != null || html != null) {
+      throw new ConfigException((json != null ? "--json: " : "--html: ") + because);
     }
   }
 
@@ -150,6 +149,9 @@ public final class RunFlags {
       summary.writeJson(json, about);
     }
     if (html != null && report != null) {
+      for (Window window : summary.windows()) {
+        report.addMeasured(window.startNanos() / 1e9, window.p99Ms());
+      }
       report.finish(
           new Dashboard.Scores(
               scenario.goalNanos() / 1e6,

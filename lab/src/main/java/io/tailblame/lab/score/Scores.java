@@ -125,7 +125,8 @@ public final class Scores {
   }
 
   public synchronized Summary summary(Verdict verdict) {
-    List<Window> scored = IntStream.range(warmupWindows, windows()).mapToObj(this::window).toList();
+    List<Window> all = IntStream.range(0, windows()).mapToObj(this::window).toList();
+    List<Window> scored = all.subList(warmupWindows, all.size());
     int breach = 0;
     int longestBreach = 0;
     for (Window window : scored) {
@@ -148,6 +149,7 @@ public final class Scores {
         Math.min(seconds, longestBreach * (scenario.windowNanos() / 1e9)),
         (scored(Count.LOOKUPS) - scored(Count.FAILED_LOOKUPS)) / seconds,
         ratio(scored(Count.PEER_BYTES), scored(Count.LOOKUPS)),
+        all,
         verdict);
   }
 

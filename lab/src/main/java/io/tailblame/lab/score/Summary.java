@@ -8,6 +8,7 @@ import java.math.MathContext;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The scores and guards of a whole run. Shares are from 0 to 1.
  *
  * @param turnoverSeconds null if nothing was fetched
+ * @param windows those of the warm-up too, with the pages that ended after their line of progress
  */
 public record Summary(
     double windowsOverGoal,
@@ -32,6 +34,7 @@ public record Summary(
     double longestBreachSeconds,
     double lookupsPerSecond,
     double peerBytesPerLookup,
+    List<Window> windows,
     Verdict verdict) {
 
   private static final int FORMAT_VERSION = 1;

@@ -2,6 +2,7 @@ package io.tailblame.lab.sim;
 
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
@@ -158,7 +159,8 @@ final class SimServer {
             .map(backend -> engine.addBackend(settings(host, backend, service)))
             .toArray(Backend[]::new);
     Pool pool = world.setup.allocator().pooling() ? cell.join(this, engine) : null;
-    Reporter reporter = new Reporter(new ServerId(name, incarnation, "", null));
+    Address peerAddress = pool == null ? null : new Address(name, 0);
+    Reporter reporter = new Reporter(new ServerId(name, incarnation, "", peerAddress));
     run = new Run(host, engine, added, reporter, pool);
     control.startReports(this, run, incarnation);
     audit();

@@ -163,7 +163,7 @@ public final class SimulateCommand implements Callable<Integer> {
       }
       Optional.ofNullable(flags.report()).ifPresent(simulation::reportTo);
       System.out.println(Window.HEADER);
-      Summary summary = simulation.run(flags::show);
+      Summary summary = simulation.run(window -> System.out.println(window.line()));
       return finish(scenario, summary, simulation.healthyServers());
     }
   }

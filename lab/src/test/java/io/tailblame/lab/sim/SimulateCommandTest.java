@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,29 @@ class SimulateCommandTest {
     assertThat(run("simulate", flags + "@given.json --step " + step)).isZero();
     assertThat(folder.resolve("default.json"))
         .hasSameTextualContentAs(folder.resolve("given.json"));
+  }
+
+  @Test
+  void aReportOfAPooledRunDoesNotSayThatServersDoNotPool() throws IOException {
+    assertThat(run("simulate", "--duration 4s --html @out.html")).isZero();
+    assertThat(Files.readString(folder.resolve("out.html"))).doesNotContain("not pool");
+  }
+
+  @Test
+  void aReportChartsThePagesOfAPausedServer() throws IOException {
+    yaml += "events: [{at: 1s, for: 4s, pause_servers: 1}]";
+    assertThat(run("simulate", "--warmup 0s --duration 8s --html @out.html")).isZero();
+    String html = Files.readString(folder.resolve("out.html"));
+    JsonNode data = new ObjectMapper().readTree(html.substring(html.indexOf("{\"title\"")));
+    assertThat(data.get("measured").findValues("p99_ms")).anyMatch(p99 -> p99.asDouble() > 3000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"--html", "--json"})
+  @Timeout(60)
+  void upRefusesAFileThatItWouldNeverWrite(String flag) throws IOException {
+    assertThat(run("up", flag + " @out")).isEqualTo(2);
+    assertThat(errors.toString()).contains(flag + ": up sends no pages");
   }
 
   @Test

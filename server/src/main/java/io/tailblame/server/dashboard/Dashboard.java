@@ -5,6 +5,7 @@ import static java.util.Comparator.comparingDouble;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.tailblame.cluster.control.Role;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Json;
@@ -29,6 +30,9 @@ public final class Dashboard {
 
   /** Statuses come each second, so a longer wait than this is a gap. */
   private static final double GAP_SECONDS = 3;
+
+  /** After a start or a pause, a controller that is still listening has old figures or none. */
+  private static final double SETTLING_SECONDS = 5;
 
   /** A whole run, as its clients measured it. Shares are from 0 to 1. */
   public record Scores(
@@ -63,6 +67,8 @@ public final class Dashboard {
   private @Nullable FleetStatus latest;
   private @Nullable Scores scores;
   private double latestSeconds;
+  private double settledSeconds;
+  private boolean afterGap;
   private double secondsPerFrame;
 
   private Dashboard(String title, boolean live, Timeline timeline, MoveLog moves) {
@@ -82,7 +88,7 @@ public final class Dashboard {
         true,
         new Timeline(
             LoggerFactory.getLogger(Timeline.class), comparingDouble(Timeline.Entry::endSeconds)),
-        new MoveLog(comparingDouble(MoveLog.Entry::endSeconds)));
+        new MoveLog(MAX_FRAMES));
   }
 
   /** Returns one that covers a whole run, more coarsely as it grows. Its times start at 0. */
@@ -92,17 +98,25 @@ public final class Dashboard {
         false,
         new Timeline(
             NOPLogger.NOP_LOGGER, comparingDouble(each -> each.endSeconds() - each.startSeconds())),
-        new MoveLog(comparingDouble(MoveLog.Entry::size)));
+        new MoveLog(Double.POSITIVE_INFINITY));
   }
 
   public synchronized void add(double seconds, FleetStatus status) {
     if (latest == null && live) {
       timeline.addEvent(seconds, "controller " + status.id() + " started");
     }
-    addFrame(Frame.of(seconds, latest == null || seconds - latestSeconds > GAP_SECONDS, status));
+    if (latest == null || seconds - latestSeconds > GAP_SECONDS) {
+      settledSeconds = seconds + SETTLING_SECONDS;
+      afterGap = true;
+    }
     latest = status;
     latestSeconds = seconds;
-    timeline.add(seconds, status);
+    if (status.role() == Role.LISTENING && seconds < settledSeconds) {
+      return;
+    }
+    addFrame(Frame.of(seconds, afterGap, status));
+    timeline.add(seconds, afterGap, status);
+    afterGap = false;
     status.moves().forEach(move -> moves.add(seconds, move));
     if (frames.size() > MAX_FRAMES && live) {
       frames.remove(0);

@@ -2,6 +2,7 @@ package io.tailblame.server.dashboard;
 
 import io.tailblame.server.status.FleetStatus;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,8 @@ import java.util.Map;
 
 /**
  * The moves worth an operator's reading. A share creeps a little each second, so steps in one
- * direction are joined into one entry, which gives the reason for the largest. Not thread-safe.
+ * direction are joined into one entry while the backend's state is the same. It gives the reason
+ * for the largest. A full log drops what is past its time, and then the smallest. Not thread-safe.
  */
 final class MoveLog {
   private static final int MAX_ENTRIES = 200;
@@ -26,14 +28,19 @@ final class MoveLog {
     double size() {
       return Math.abs(to - from);
     }
+
+    /** Returns the reason's first clause, such as "is queueing", with no figures. */
+    String state() {
+      return reason.replaceAll("[,;].*|[0-9.]", "");
+    }
   }
 
   private final Map<String, Entry> open = new HashMap<>();
   private final List<Entry> ended = new ArrayList<>();
-  private final Comparator<Entry> leastWorthKeeping;
+  private final double keptSeconds;
 
-  MoveLog(Comparator<Entry> leastWorthKeeping) {
-    this.leastWorthKeeping = leastWorthKeeping;
+  MoveLog(double keptSeconds) {
+    this.keptSeconds = keptSeconds;
   }
 
   void add(double seconds, FleetStatus.Move move) {
@@ -55,7 +62,10 @@ final class MoveLog {
     } else if (last != null) {
       ended.add(last);
       if (ended.size() > MAX_ENTRIES) {
-        ended.remove(ended.stream().min(leastWorthKeeping).orElseThrow());
+        Comparator<Entry> worth =
+            Comparator.<Entry, Boolean>comparing(each -> seconds - each.endSeconds() <= keptSeconds)
+                .thenComparingDouble(Entry::size);
+        ended.remove(Collections.min(ended, worth));
       }
     }
     open.put(move.backend(), next);
@@ -63,6 +73,7 @@ final class MoveLog {
 
   private static boolean continues(Entry last, Entry next) {
     return next.startSeconds() - last.endSeconds() <= MAX_GAP_SECONDS
+        && last.state().equals(next.state())
         && Math.signum(last.to() - last.from()) == Math.signum(next.to() - next.from());
   }
 

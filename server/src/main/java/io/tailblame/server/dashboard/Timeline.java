@@ -40,7 +40,8 @@ final class Timeline {
     this.leastWorthKeeping = leastWorthKeeping;
   }
 
-  void add(double seconds, FleetStatus status) {
+  /** After a gap, nothing says when a new leader took over, unless it is this controller. */
+  void add(double seconds, boolean afterGap, FleetStatus status) {
     for (Entry entry : List.copyOf(open.values())) {
       if (seconds - entry.endSeconds() > MAX_GAP_SECONDS) {
         end(entry);
@@ -48,7 +49,8 @@ final class Timeline {
     }
     if (status.leader() != null && !Objects.equals(leader, status.leader())) {
       leader = status.leader();
-      addEvent(seconds, "controller " + leader + " took the lead");
+      String how = afterGap && !status.leads() ? " leads" : " took the lead";
+      addEvent(seconds, "controller " + leader + how);
     }
     if (status.verdict().isAlarm()) {
       double size =

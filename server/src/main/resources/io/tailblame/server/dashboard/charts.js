@@ -1,6 +1,7 @@
 // The places of a backend's figures in a frame.
 const [SHARE, BLAME, HITS, FAILURES, FEED_AGE] = [0, 1, 2, 3, 4];
 const MAX_POINTS = 12000;
+const GAP_SECONDS = 3;
 const NAMED_IN_A_READOUT = 3;
 const mean = (values) => values.reduce((sum, value) => sum + value) / values.length;
 const highest = (values) => Math.max(...values);
@@ -49,6 +50,12 @@ function decadesAround(goalMs, values) {
   return ticks;
 }
 
+/** Returns the [from, to] of a run's end that no controller saw, in a list of one or none. */
+export function gapAtTheEnd({ frames, measured }) {
+  const [from, to] = [frames.at(-1)?.seconds, measured.at(-1)?.seconds];
+  return to - from > GAP_SECONDS ? [[from, to]] : [];
+}
+
 /** Draws every chart, and returns them. */
 export function drawCharts(data, colours) {
   const { frames, measured } = data;
@@ -56,7 +63,10 @@ export function drawCharts(data, colours) {
     .filter(Boolean)
     .map((point) => point.seconds);
   const span = { from: Math.min(...times), to: Math.max(...times) };
-  const gaps = spansOf(frames, (frame) => frame.after_gap || frame.verdict === "NO_SERVERS");
+  const gaps = [
+    ...spansOf(frames, (frame) => frame.after_gap || frame.verdict === "NO_SERVERS"),
+    ...gapAtTheEnd(data),
+  ];
   const chart = (id, points, axes) =>
     new Chart(byId(id), points, {
       ...span,

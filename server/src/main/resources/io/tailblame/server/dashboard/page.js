@@ -6,6 +6,7 @@ const data = JSON.parse(byId("data").textContent);
 const view = {
   picked: "",
   seconds: null,
+  verdict: null,
   charts: [],
   colours: new Map(),
   freshAt: performance.now(),
@@ -27,6 +28,9 @@ function summariseRun(scores) {
 }
 
 function summariseFleet(status) {
+  // A selected headline may keep its old figures, but not its old verdict.
+  if (view.verdict !== status.verdict) byId("verdict").textContent = status.headline;
+  view.verdict = status.verdict;
   setText(byId("verdict"), status.headline);
   byId("verdict").classList.toggle("ALARM", !["WITHIN_GOAL", "NO_PAGES"].includes(status.verdict));
   const notices = new Map(status.notices.map((notice) => [notice.topic, notice]));
@@ -53,6 +57,13 @@ function summariseFleet(status) {
   ];
 }
 
+function whenLastHeard() {
+  const [gap] = gapAtTheEnd(data);
+  return gap
+    ? `at ${formatTime(data, gap[0])}, when a controller was last heard`
+    : "at the end of the run";
+}
+
 function draw() {
   setText(byId("title"), data.title);
   if (!data.scores && !data.status) {
@@ -61,7 +72,7 @@ function draw() {
   }
   const facts = data.scores ? summariseRun(data.scores) : summariseFleet(data.status);
   setText(byId("facts"), facts.join(" · "));
-  setText(byId("backends-when"), data.live ? "in the last 5 s" : "at the end of the run");
+  setText(byId("backends-when"), data.live ? "in the last 5 s" : whenLastHeard());
   view.colours = coloursOf(data.frames);
   view.charts = drawCharts(data, view.colours);
   pick(view.picked);
@@ -92,6 +103,7 @@ function listenToChart(svg) {
   const chart = () => view.charts.find((each) => each.svg === svg);
   svg.onpointermove = (event) => point(chart()?.secondsAt(event.offsetX) ?? null);
   svg.onpointerleave = (event) => event.pointerType === "mouse" && point(null);
+  svg.onpointercancel = () => point(null); // The finger has begun to scroll.
   svg.onclick = (event) => {
     svg.onpointermove(event);
     const band = chart()?.bandAt(event.offsetX, event.offsetY);
@@ -130,6 +142,9 @@ function listen() {
     view.seconds = null;
     pick("");
   });
+  addEventListener("pointerdown", (event) => {
+    if (event.pointerType !== "mouse" && !event.target.closest("svg")) point(null);
+  });
   addEventListener("resize", draw);
 }
 
@@ -140,10 +155,11 @@ async function ask(path) {
 
 /** Keeps what only this page still knows, as after the controller has restarted. */
 function joined(known, latest) {
-  const entries = new Map([...known, ...latest].map((entry) => [keyOf(entry), entry]));
-  return [...entries.values()]
-    .sort((a, b) => a.end_seconds - b.end_seconds)
-    .slice(-MAX_LOG_ENTRIES);
+  const keys = new Set(latest.map(keyOf));
+  const older = known
+    .filter((entry) => !keys.has(keyOf(entry)))
+    .sort((a, b) => a.end_seconds - b.end_seconds);
+  return [...older.slice(-MAX_LOG_ENTRIES), ...latest];
 }
 
 /** Adds the controller's new frames, asking for its whole history if some were missed. */

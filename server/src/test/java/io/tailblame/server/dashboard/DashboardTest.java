@@ -135,9 +135,9 @@ class DashboardTest {
         20,
         edited(
             fleet.run(1),
-            move(0.6, 0.625, "a smaller step")
+            move(0.6, 0.625, "<i id=planted> is slow, in a smaller step")
                 .andThen(DashboardTest::holdThreeGigabytesWithNoFeed)));
-    for (int window = 0; window < 10; window++) {
+    for (int window = 0; window < 20; window++) {
       dashboard.addMeasured(2 * window, window == 3 ? 9000 : window < 7 ? 200 : 20);
     }
     dashboard.finish(new Dashboard.Scores(150, 0.7, 0.05, 0, 210, 35, 0.02));

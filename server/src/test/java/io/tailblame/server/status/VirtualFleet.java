@@ -24,6 +24,7 @@ import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,25 @@ public final class VirtualFleet implements Scheduler {
     }
   }
 
+  /** A server's timers, which wait while it is paused. */
+  private final class Machine implements Scheduler {
+    private final String name;
+
+    Machine(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable work) {
+      return VirtualFleet.this.schedule(delayNanos, () -> onceRunning(name, work));
+    }
+  }
+
   private record Server(Engine engine, Reporter reporter) {}
 
   private final TreeSet<Task> tasks =
@@ -71,6 +91,8 @@ public final class VirtualFleet implements Scheduler {
   private final SplittableRandom random = new SplittableRandom(1);
   private final Map<String, Origin> origins = new LinkedHashMap<>();
   private final Map<String, Server> servers = new LinkedHashMap<>();
+  private final Map<String, Long> resumeNanos = new HashMap<>();
+  private final long cacheBytes;
   private Controller controller;
   private long nanos;
   private long order;
@@ -79,11 +101,16 @@ public final class VirtualFleet implements Scheduler {
 
   /** Starts servers s1 to s3, which share 300 pages a second. */
   public VirtualFleet(String... backends) {
+    this(4 << 20, backends);
+  }
+
+  public VirtualFleet(long cacheBytes, String... backends) {
+    this.cacheBytes = cacheBytes;
     List.of(backends).forEach(name -> origins.put(name, new Origin()));
     List.of("s1", "s2", "s3").forEach(this::start);
     restartController();
     every(Controller.TICK_NANOS, () -> controller.tick(nanos));
-    every(Reporter.REPORT_EVERY_NANOS, () -> List.copyOf(servers.values()).forEach(this::report));
+    every(Reporter.REPORT_EVERY_NANOS, () -> servers.forEach(this::reportIfDue));
     every(1000 * MS / 300, this::page);
   }
 
@@ -93,7 +120,7 @@ public final class VirtualFleet implements Scheduler {
 
   /** Starts a server, in place of any that has the name. */
   public void start(String name) {
-    var engine = new Engine(new ArenaStore(4 << 20), this, random.nextLong());
+    var engine = new Engine(new ArenaStore(cacheBytes), new Machine(name), random.nextLong());
     origins.forEach(
         (backend, origin) ->
             engine.addBackend(BackendSettings.of(backend, origin).withFeed(origin.log)));
@@ -104,6 +131,21 @@ public final class VirtualFleet implements Scheduler {
   /** Takes a server away with no last report, as a kill or a pause does. */
   public void silence(String name) {
     servers.remove(name);
+  }
+
+  /** Stops a server for a time. Its pages wait for it, and it reports as soon as it wakes. */
+  public void pause(String name, int millis) {
+    resumeNanos.put(name, nanos + MS * millis);
+    onceRunning(name, () -> report(servers.get(name)));
+  }
+
+  private void onceRunning(String server, Runnable work) {
+    long waitNanos = resumeNanos.getOrDefault(server, 0L) - nanos;
+    if (waitNanos > 0) {
+      schedule(waitNanos, work);
+    } else {
+      work.run();
+    }
   }
 
   public void restartController() {
@@ -133,15 +175,28 @@ public final class VirtualFleet implements Scheduler {
     if (idle || servers.isEmpty()) {
       return;
     }
-    Engine engine = List.copyOf(servers.values()).get(turn++ % servers.size()).engine();
-    Page page = engine.openPage();
+    String name = List.copyOf(servers.keySet()).get(turn++ % servers.size());
+    Engine engine = servers.get(name).engine();
+    long arrivedNanos = nanos;
+    onceRunning(name, () -> serve(engine, arrivedNanos));
+  }
+
+  private void serve(Engine engine, long arrivedNanos) {
+    Page page = engine.openPage(arrivedNanos);
     Round round = page.round();
+    round.shortenDeadlines(nanos - arrivedNanos);
     origins.forEach(
         (name, origin) -> {
           Key key = Key.of("k" + (int) Math.pow(origin.keys, random.nextDouble()));
           round.lookup(engine.backend(name), key, new HeapSink());
         });
     round.send(page::close);
+  }
+
+  private void reportIfDue(String name, Server server) {
+    if (nanos >= resumeNanos.getOrDefault(name, 0L) + Reporter.REPORT_EVERY_NANOS) {
+      report(server);
+    }
   }
 
   private void report(Server server) {
