@@ -55,7 +55,11 @@ def write(key, value):
 def changes(since):
     their_epoch, _, offset = since.partition(":")
     last = head()
-    if their_epoch != str(epoch) or not offset.isdecimal() or not 0 <= last - int(offset) <= KEPT_CHANGES:
+    if (
+        their_epoch != str(epoch)
+        or not offset.isdecimal()
+        or not 0 <= last - int(offset) <= KEPT_CHANGES
+    ):
         return f"tailblame-changes/1 reset {epoch}:{last} 0\n"
     query = "SELECT n, key FROM changes WHERE n > ? ORDER BY n LIMIT ?"
     rows = db.execute(query, (int(offset), KEYS_PER_REPLY)).fetchall()

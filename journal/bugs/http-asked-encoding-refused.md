@@ -1,0 +1,13 @@
+# An encoding that was asked for was refused
+
+**Found by** an independent, model-run test of the HTTP and Redis connectors.
+
+**Showed as** failed lookups with `Accept-Encoding: gzip, br`, and failed batches and a silent feed with `gzip`.
+
+**Cause.** The answer's coding was compared with the whole header, and the header also went with requests whose replies we read ourselves.
+
+**Fix.** A value may have any coding that the header lists. Batches and the feed ask for none. So a value may be stored plain or encoded, as HTTP always allows.
+
+**Cost.** None.
+
+**Test.** `EncodingTest`.

@@ -1,0 +1,13 @@
+# A cache that hides its hits and ignores the query is not seen
+
+**Found by** a model-run review of the manual's known limits.
+
+**Showed as** 50 of 50 reads stale, with no feed, behind an nginx that keys on the path alone.
+
+**Cause.** A request that differs only in its query or headers gets the cached answer, and any other path is another resource.
+
+**Open.** Such a cache sends the same bytes as a proxy that does not cache, in front of a value that has not changed. With a feed, its answers are refused for their old positions.
+
+**Tried and failed.** Sending the nonce from the first request, with `cache_buster: always`, left all 50 reads stale. As a default it would get past only a cache that shows no sign of itself yet keys on the query. Against that, a service that cuts its key from the raw path then answers "not found" for keys that it has, which is a wrong answer where it works today.
+
+**Test.** `UndetectableTest.aCacheThatKeysOnThePathAloneIsPassed`, expected to fail.
