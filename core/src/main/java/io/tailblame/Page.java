@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.time.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
@@ -205,6 +206,9 @@ public final class Page implements AutoCloseable {
     if (round == null) {
       round = trace.round();
       roundDueNanos = round.beganNanos() + GATHER_NANOS;
+      if (cache.shedding.isOn()) {
+        round.shortenDeadlines(Lease.NANOS); // That is longer than any deadline.
+      }
     }
     return round;
   }

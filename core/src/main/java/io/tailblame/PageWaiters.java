@@ -37,7 +37,9 @@ final class PageWaiters {
   }
 
   synchronized void lookupMissed(Callbacks itsCallbacks, long itsHandOverNanos) {
-    unendedLookups++;
+    if (unendedLookups++ == 0) {
+      cache.shedding.pageBeganToWait();
+    }
     callbacks = itsCallbacks;
     handOverNanos = itsHandOverNanos;
   }
@@ -48,6 +50,7 @@ final class PageWaiters {
     List<MissFuture<Page>> ready = List.of();
     synchronized (this) {
       if (--unendedLookups == 0) {
+        cache.shedding.pageStoppedWaiting();
         ready = wholes;
         wholes = List.of();
       }

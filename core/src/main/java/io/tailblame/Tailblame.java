@@ -47,6 +47,7 @@ public final class Tailblame implements AutoCloseable {
   final @Nullable Executor executor;
   final PageSweeper<Page> unsent;
   final PageSweeper<PageWaiters> leftForCallers;
+  final Shedding shedding;
   volatile boolean closed;
 
   private final SystemScheduler scheduler;
@@ -62,6 +63,7 @@ public final class Tailblame implements AutoCloseable {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
     this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
+    this.shedding = new Shedding(scheduler);
     this.unsent =
         new PageSweeper<>(engine, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound);
     this.leftForCallers =
