@@ -45,6 +45,11 @@ final class Database {
       "stringtype=varchar&prepareThreshold=0&autosave=never&binaryTransfer=false"
           + "&binaryTransferEnable=&hostRecheckSeconds=0&preferQueryMode=";
 
+  /** The wait for each reply until a connection is ready, during which it holds a thread. */
+  private static final int LOGIN_SECONDS = 2;
+
+  private static final int SILENCE_MILLIS = 15_000;
+
   private static final Pattern NUMBER = Pattern.compile("[1-9][0-9]*");
 
   static final String STANDBY = "this PostgreSQL is a standby, which may lag; use the primary";
@@ -91,7 +96,17 @@ final class Database {
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */
   Connection connect() throws SQLException {
+    return patient(connectForFetches());
+  }
+
+  /** Returns one that goes on waiting for replies as it did in logging in, until told otherwise. */
+  Connection connectForFetches() throws SQLException {
     return connect(new Properties(), "extended");
+  }
+
+  private static Connection patient(Connection connection) throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, SILENCE_MILLIS);
+    return connection;
   }
 
   /** A pooler makes up the process ID that it gives a client. */
@@ -103,7 +118,7 @@ final class Database {
   Connection connectForReplication() throws SQLException {
     Properties options = new Properties();
     PGProperty.REPLICATION.set(options, "database");
-    return connect(options, "simple");
+    return patient(connect(options, "simple"));
   }
 
   private Connection connect(Properties options, String queryMode) throws SQLException {
@@ -112,8 +127,8 @@ final class Database {
     PGProperty.APPLICATION_NAME.set(options, "tailblame");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(options, "14");
     PGProperty.TARGET_SERVER_TYPE.set(options, "preferPrimary");
-    PGProperty.CONNECT_TIMEOUT.set(options, 2);
-    PGProperty.SOCKET_TIMEOUT.set(options, 15);
+    PGProperty.CONNECT_TIMEOUT.set(options, LOGIN_SECONDS);
+    PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
     String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
     return requireNonNull(new Driver().connect(url + fixed, options));

@@ -42,7 +42,10 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
       throw new Refusal("what the query reads has just changed");
     }
     try {
-      Purity.require(tree, watch.query(), catalog);
+      Purity.require(tree, catalog);
+      if (Purity.hasTimeLiteral(tree, catalog)) {
+        ClockLiterals.refuse(connection, watch.query());
+      }
       Map<Long, KeyColumn> columns =
           WatchedTables.require(connection, watched, watch.publication());
       for (KeyTies.Scan scan : KeyTies.scans(tree, catalog)) {

@@ -61,31 +61,17 @@ final class Purity {
   /** Their input can be {@code now}, {@code today} and the like. */
   private static final Pattern TIME_TYPES = Pattern.compile("date|time(stamp)?(tz)?");
 
-  private static final Pattern QUOTED_CLOCK =
-      Pattern.compile(
-          "(?i)['$][^'$]*?(?<![a-z_])(now|today|tomorrow|yesterday)(?![a-z_])[^'$]*['$]");
-
-  /** A literal with escapes, or in two parts, could spell one of those words unseen. */
-  private static final Pattern DISGUISED_LITERAL =
-      Pattern.compile("(?i)\\be'[^']*\\\\|\\bu&'|'(?:\\s|--.*+)*?\\n\\s*+'");
-
   /** The numbers of CURRENT_ROLE, CURRENT_USER and USER. Lower ones read the clock. */
   private static final Set<Long> CURRENT_USER = Set.of(9L, 10L, 11L);
 
-  private static final String CLOCK_ADVICE =
+  static final String CLOCK_ADVICE =
       ", so its result changes with no write; return the times, and compare them in the app";
 
   private Purity() {}
 
-  static void require(Node query, String sql, Catalog catalog) throws Refusal {
+  static void require(Node query, Catalog catalog) throws Refusal {
     for (Node node : query.all()) {
       requirePure(node, catalog);
-      // The parser has already made such a literal a constant. One in a view stays as it was.
-      if (node.is("CONST")
-          && node.number("location") >= 0
-          && catalog.typeHolds(node.number("consttype"), TIME_TYPES)) {
-        refuseClockLiteral(sql);
-      }
     }
     for (Catalog.Function function : catalog.functions().values()) {
       requirePure(function, catalog);
@@ -104,16 +90,14 @@ final class Purity {
     }
   }
 
-  private static void refuseClockLiteral(String sql) throws Refusal {
-    var literal = QUOTED_CLOCK.matcher(sql);
-    if (literal.find()) {
-      throw new Refusal("the query uses '" + literal.group(1) + "'" + CLOCK_ADVICE);
-    }
-    if (DISGUISED_LITERAL.matcher(sql).find()) {
-      throw new Refusal(
-          "the query has a date or time, and a literal that could spell 'now'; write each literal"
-              + " in one part, with chr() for escapes");
-    }
+  /** Returns whether the parser has made a date or time of a literal. One in a view stays put. */
+  static boolean hasTimeLiteral(Node query, Catalog catalog) {
+    return query.all().stream()
+        .anyMatch(
+            node ->
+                node.is("CONST")
+                    && node.number("location") >= 0
+                    && catalog.typeHolds(node.number("consttype"), TIME_TYPES));
   }
 
   private static void requirePure(Node node, Catalog catalog) throws Refusal {

@@ -64,7 +64,7 @@ final class Transactions implements AutoCloseable {
   private FetchConnection connect() throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       long beganNanos = Clock.SYSTEM.nanos();
-      Connection opened = database.connect();
+      Connection opened = database.connectForFetches();
       try {
         reached = primary.identify(opened, beganNanos);
         FetchConnection ready = new FetchConnection(opened, session);
