@@ -93,7 +93,9 @@ class SheddingTest {
   @Test
   void aCacheThatHasFallenBehindFailsNewMissesAtOnce() throws InterruptedException {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
-    IntStream.range(0, 300).forEach(key -> hung.getAsync("early " + key));
+    for (int key = 0; key < 300; key++) {
+      var unused = hung.getAsync("early " + key);
+    }
     for (int tries = 0; tries < 4; tries++) {
       MILLISECONDS.sleep(60);
       var unused = hung.getAsync("later " + tries);
