@@ -47,6 +47,7 @@ public final class Audit implements Callable<Integer> {
     DEPLOYS,
     HUBS,
     EPISODES,
+    RESTORES,
     OMISSIONS
   }
 
@@ -148,6 +149,9 @@ public final class Audit implements Callable<Integer> {
     }
     if (parts.contains(Part.EPISODES)) {
       episodes(fleet, load, history, verdict, seeds);
+    }
+    if (parts.contains(Part.RESTORES)) {
+      Restores.run(fleet, load, history, verdict);
     }
     for (Server server : fleet.servers) {
       Omissions.checkNoneFound(server.child(), verdict);

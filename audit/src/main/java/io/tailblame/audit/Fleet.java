@@ -264,8 +264,7 @@ final class Fleet {
   /** Has both databases keep a record of the queries that they get from now on. */
   void logQueries() throws IOException {
     redis("CONFIG SET slowlog-max-len 100000 slowlog-log-slower-than 0");
-    postgres.must("ALTER SYSTEM SET log_statement = 'all'");
-    postgres.must("SELECT pg_reload_conf()");
+    postgres.set("log_statement", "all");
   }
 
   /** How many times its database has been asked for that key's value since {@link #logQueries}. */

@@ -78,7 +78,16 @@ final class Load {
 
   /** Makes one more write, whether or not the load is running. */
   void write(Key key) {
-    writers.get(Backend.STEADY.indexOf(key.backend())).write(key);
+    writerOf(key).write(key);
+  }
+
+  /** Returns the version that was written last. */
+  int version(Key key) {
+    return writerOf(key).version(key);
+  }
+
+  private Writer writerOf(Key key) {
+    return writers.get(Backend.STEADY.indexOf(key.backend()));
   }
 
   /** Reads at about a quarter of the rate from now on, to leave the machine room for other load. */

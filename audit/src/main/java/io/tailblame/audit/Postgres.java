@@ -78,6 +78,29 @@ final class Postgres {
     }
   }
 
+  void set(String setting, String value) throws IOException {
+    must("ALTER SYSTEM SET %s = '%s'".formatted(setting, value));
+    must("SELECT pg_reload_conf()");
+  }
+
+  /** Copies one data directory over another, while it is stopped. */
+  void copy(String from, String to) throws IOException, InterruptedException {
+    for (String command : List.of("rm -rf " + to, "cp -a " + from + " " + to)) {
+      var builder = new ProcessBuilder(unprivileged(command)).directory(child.directory.toFile());
+      if (builder.inheritIO().start().waitFor() != 0) {
+        throw new IOException(command + " failed in " + child.directory);
+      }
+    }
+  }
+
+  void startAsStandbyAndPromote() throws IOException {
+    Files.setPosixFilePermissions(
+        Files.createFile(child.directory.resolve("data/standby.signal")),
+        PosixFilePermissions.fromString("rw-rw-rw-"));
+    child.restart();
+    must("SELECT pg_promote()");
+  }
+
   /** Runs on a connection of its own. */
   void must(String sql) throws IOException {
     if (!run(sql)) {

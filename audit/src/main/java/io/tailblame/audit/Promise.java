@@ -9,6 +9,7 @@ enum Promise {
   SKIP_CACHE("TB.FRESH sees every acknowledged write"),
   DROP("after TB.DROP, that server sees the write"),
   NO_DATA_LOST("after the faults, every server gives the last write"),
+  RESTORED("what a restore or a failover undid is not served 2 s later"),
   FEEDS_RETURN("after the faults, entries outlive 2 s again"),
   ENTRIES_KEPT("a silent feed, a restarted relay or a deploy empties no cache"),
   REATTACHED("a clean stop's file is used, and no doubtful one is"),
