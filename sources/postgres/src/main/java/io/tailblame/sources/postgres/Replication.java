@@ -106,7 +106,7 @@ final class Replication implements Follower.Session {
       view = Database.ask(control, "SELECT " + watch.session().view());
       Slot wanted =
           Slot.of(
-              watch.toString(),
+              watch + Database.ask(control, "SELECT current_user"),
               view,
               run,
               history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
@@ -197,7 +197,17 @@ final class Replication implements Follower.Session {
     Commit.Id last = slot.equals(progress.slot) ? progress.lastCommit : null;
     progress.slot = slot;
     progress.loss = "the slot could not be shown to hold every change since it was last read";
-    SlotReader resumed = read(slot, 0);
+    SlotReader resumed;
+    try {
+      resumed = read(slot, 0);
+    } catch (SQLException e) {
+      if (Slots.isTaken(
+          e)) { // Another feed of the same query was first, and may have left its own.
+        progress.slot = null;
+        progress.loss = null;
+      }
+      throw e;
+    }
     if (last == null) {
       long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
       log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A replication slot of ours. Its name says what it is for, so that a fetch can tell that its feed
  * follows this very server, and a restarted relay can take the slot over.
  *
- * @param backend a hash of what is watched
+ * @param backend a hash of what is watched, and as whom
  * @param session a hash of the {@link Session#view} that the proof was made in
  * @param epoch the feed's, which every relay works out for itself: a hash of the server's run, the
  *     database and the proof. Its top bits name the run alone.

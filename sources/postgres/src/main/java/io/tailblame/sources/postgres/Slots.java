@@ -89,6 +89,10 @@ final class Slots {
         replication, "SELECT pg_replication_slot_advance(?, ?::pg_lsn)", slot.name(), position);
   }
 
+  static boolean isTaken(SQLException error) {
+    return "55006".equals(error.getSQLState());
+  }
+
   /** Drops those that no reader has taken up in the meantime. */
   void drop(List<State> unused) throws SQLException {
     if (unused.isEmpty()) {
@@ -99,8 +103,7 @@ final class Slots {
         try {
           Database.execute(replication, "DROP_REPLICATION_SLOT " + state.slot().name());
         } catch (SQLException e) {
-          boolean takenOrGone = List.of("55006", "42704").contains(String.valueOf(e.getSQLState()));
-          if (!takenOrGone) {
+          if (!isTaken(e) && !"42704".equals(e.getSQLState())) { // Or it is gone already.
             throw e;
           }
         }

@@ -71,6 +71,18 @@ class RestartTest extends EachVersion {
   }
 
   @Test
+  void aFeedLeavesAloneTheSlotOfOneThatDiffersOnlyInItsUser() {
+    Position before = followAndStop();
+    db.sql("DROP ROLE IF EXISTS tenant; CREATE ROLE tenant LOGIN SUPERUSER");
+    try (OpenFeed other = backend().user("tenant").openFeed()) {
+      FeedReader.caughtUp(other);
+      try (OpenFeed again = backend().openFeed()) {
+        assertThat(new FeedReader(again, before).catchUp()).isEmpty();
+      }
+    }
+  }
+
+  @Test
   void aCrashStartsAfreshSinceItMayUndoWhatWasRead() {
     try (OpenFeed feed = backend().openFeed()) {
       Position before = FeedReader.caughtUp(feed).position();
