@@ -21,8 +21,7 @@ public final class Allocators {
 
   /** Returns a new allocator. The name must be one of {@link #NAMES}. */
   public static Allocator create(String policy, AllocatorSettings settings) {
-    Allocator space = forSpace(policy, settings);
-    return settings.pacing() ? new BudgetedAllocator(space, settings.goalNanos()) : space;
+    return new BudgetedAllocator(forSpace(policy, settings), settings);
   }
 
   private static Allocator forSpace(String policy, AllocatorSettings settings) {

@@ -12,6 +12,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The {@code robinhood} baseline, after Berger et al., OSDI 2018. Each period it taxes every
@@ -23,7 +25,7 @@ public final class RobinHood implements Allocator {
   private static final double FLOOR = 0.001;
   private static final double MAX_LIMIT_OVER_FILLED = 1.3;
 
-  private final AllocatorSettings settings;
+  private AllocatorSettings settings;
   private final Map<String, double[]> blocked = new HashMap<>();
   private double[] pages = Latencies.empty();
   private double seconds;
@@ -36,19 +38,23 @@ public final class RobinHood implements Allocator {
   }
 
   @Override
+  public void configure(AllocatorSettings next) {
+    settings = next;
+  }
+
+  @Override
   public Decision step(Observation observation, Allocation current) {
     var split = new Split(settings, observation, current);
     if (split.size() == 0) {
       return Decision.keep(current);
     }
-    if (current.mode() != Allocation.Mode.HARD
-        || !current.shares().keySet().containsAll(split.names())) {
+    if (current.mode() != Allocation.Mode.HARD) {
       exact = split.configured();
       Allocation first = split.hard(exact);
       return new Decision(first, split.moves(current, first, i -> "its first share"), Map.of());
     }
-    if (exact.length != split.size() || !split.hard(exact).equals(current)) {
-      exact = split.parts(current);
+    if (exact.length != split.size() || !split.hard(exact).shares().equals(current.shares())) {
+      exact = inherit(split, current);
     }
     collect(observation);
     double[] blame = new double[split.size()];
@@ -65,6 +71,22 @@ public final class RobinHood implements Allocator {
     }
     Allocation next = split.hard(exact);
     return new Decision(next, split.moves(current, next, i -> reason(blame[i], total)), Map.of());
+  }
+
+  /** A new backend gets its configured share, and the others divide the rest as they do now. */
+  private static double[] inherit(Split split, Allocation current) {
+    double[] parts = split.parts(current);
+    double[] configured = split.configured();
+    IntPredicate isNew = i -> !current.shares().containsKey(split.names().get(i));
+    double theirs =
+        IntStream.range(0, parts.length)
+            .filter(isNew.negate())
+            .mapToDouble(i -> configured[i])
+            .sum();
+    double held = Arrays.stream(parts).sum();
+    Arrays.setAll(
+        parts, i -> isNew.test(i) || held == 0 ? configured[i] : parts[i] * theirs / held);
+    return parts;
   }
 
   private void collect(Observation observation) {
@@ -106,6 +128,6 @@ public final class RobinHood implements Allocator {
   private static String reason(double blame, double total) {
     return blame > 0
         ? String.format(Locale.ROOT, "paid %.0f%% of the tax, for its blame", 100 * blame / total)
-        : "taxed";
+        : total > 0 ? "taxed" : "the backends have changed";
   }
 }

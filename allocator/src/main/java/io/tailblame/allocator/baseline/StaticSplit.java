@@ -10,10 +10,15 @@ import java.util.Map;
 
 /** The {@code static} baseline: hard limits, equal unless configured. */
 public final class StaticSplit implements Allocator {
-  private final AllocatorSettings settings;
+  private AllocatorSettings settings;
 
   public StaticSplit(AllocatorSettings settings) {
     this.settings = settings;
+  }
+
+  @Override
+  public void configure(AllocatorSettings next) {
+    settings = next;
   }
 
   @Override

@@ -100,8 +100,11 @@ public final class BackendModel implements Inheritable {
     // Space cures a failure only if a queue caused it. In an outage, misses say nothing of space.
     boolean failuresCount = paced || speed.isQueueing();
     boolean down = backend.perSecond(Counter.FETCH_FAILURES) > backend.fetchLatency().perSecond();
-    if (rate > 0 && (failuresCount || !down)) {
+    if (rate > 0 && (failuresCount || !down || homes.isBlank())) {
       learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
+    } else {
+      homes.fitIfInherited(backend);
+      copies.fitIfInherited(backend);
     }
     learnBlame(backend, failuresCount, fleet, goalNanos);
   }

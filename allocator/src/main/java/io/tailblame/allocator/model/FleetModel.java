@@ -19,21 +19,17 @@ public final class FleetModel {
   /** Trust halves once this much overload has been foreseen, and none has come. */
   private static final double PATIENCE_SECONDS = 0.2;
 
-  private final double goalNanos;
   private final Average pagesPerSecond = new Average();
   private final Average fillPerSecond = new Average();
   private Map<String, BackendModel> models = new TreeMap<>();
-
-  public FleetModel(double goalNanos) {
-    this.goalNanos = goalNanos;
-  }
 
   public BackendModel of(String backend) {
     return models.computeIfAbsent(backend, unused -> new BackendModel());
   }
 
   /** Learns from an observation that has some pages in it, and looks ahead for these backends. */
-  public FleetForecast learn(Observation observation, List<String> backends, Set<String> paced) {
+  public FleetForecast learn(
+      Observation observation, List<String> backends, Set<String> paced, double goalNanos) {
     if (observation.serversHeard() == observation.serversKnown()) {
       models.keySet().retainAll(backends);
     }

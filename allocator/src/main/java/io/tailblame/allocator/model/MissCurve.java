@@ -58,6 +58,20 @@ public final class MissCurve implements Inheritable {
     fitDensities();
   }
 
+  boolean isBlank() {
+    return lookups == 0;
+  }
+
+  /**
+   * Only the sums are inherited, so a successor must complete the curve even if it learns nothing.
+   */
+  void fitIfInherited(BackendObservation backend) {
+    if (Arrays.stream(bytes).sum() == 0) {
+      System.arraycopy(backend.get(bytesSeries), 0, bytes, 0, CLASSES);
+      fitDensities();
+    }
+  }
+
   /** Returns the misses for each lookup that no size would cure. */
   double incurable() {
     return lookups > 0 ? (uses[HeatScale.UNSEEN] + uses[HeatScale.CHANGED]) / lookups : 0;

@@ -37,6 +37,12 @@ public record Observation(
     return backend.perSecond(Counter.FILLED_BYTES) / serversKnown;
   }
 
+  /** Returns the part of the mean server's cache that a backend holds. */
+  public double heldPart(String name) {
+    BackendObservation backend = backends.get(name);
+    return backend == null || capacityBytes == 0 ? 0 : backend.heldBytes() / capacityBytes;
+  }
+
   /** Returns whether enough of the fleet was heard for a backend's throughput to be believed. */
   public boolean isMostlyHeard() {
     return coverage > 0.75;

@@ -3,6 +3,7 @@ package io.tailblame.allocator.overload;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.Allocator;
+import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.allocator.plan.Decision;
 import io.tailblame.allocator.plan.Decision.Move;
 import io.tailblame.allocator.plan.Split;
@@ -16,19 +17,29 @@ import java.util.Map;
 
 /**
  * Adds a {@link FetchBudgetController} for each backend to what another allocator decides about
- * space. Every policy gets the same ones.
+ * space. Every policy gets the same ones. They learn even while pacing is off, so that it can be
+ * turned on in an overload.
  */
 public final class BudgetedAllocator implements Allocator {
   /** Cuts stop here, at a fetch in flight for every hundred servers. */
   private static final double LEAST_BUDGET = 0.01;
 
   private final Allocator space;
-  private final double goalNanos;
   private final Map<String, FetchBudgetController> throttles = new HashMap<>();
+  private AllocatorSettings settings;
 
-  public BudgetedAllocator(Allocator space, long goalNanos) {
+  public BudgetedAllocator(Allocator space, AllocatorSettings settings) {
     this.space = space;
-    this.goalNanos = (double) goalNanos;
+    this.settings = settings;
+  }
+
+  @Override
+  public void configure(AllocatorSettings next) {
+    space.configure(next);
+    if (next.goalNanos() != settings.goalNanos()) {
+      throttles.clear();
+    }
+    settings = next;
   }
 
   @Override
@@ -48,9 +59,10 @@ public final class BudgetedAllocator implements Allocator {
                 before = 0; // An earlier controller's, which may have lapsed long ago.
               }
               FetchBudgetController throttle =
-                  throttles.computeIfAbsent(name, n -> new FetchBudgetController(goalNanos));
+                  throttles.computeIfAbsent(
+                      name, n -> new FetchBudgetController((double) settings.goalNanos()));
               float budget = (float) throttle.next(before, backend, observation);
-              if (budget > 0 && Float.isFinite(budget)) {
+              if (settings.pacing() && budget > 0 && Float.isFinite(budget)) {
                 budgets.put(name, (float) Math.max(LEAST_BUDGET, budget));
                 explain(moves, name, Split.millionths(decision.allocation(), name), backend);
               }

@@ -5,7 +5,7 @@ import io.tailblame.policy.Allocation;
 
 /**
  * A policy for splitting the cache. The same calls always give the same decisions. One thread at a
- * time. To change its settings, make a new one and {@link #restore} what the old one learned.
+ * time.
  */
 public interface Allocator {
   /**
@@ -15,6 +15,9 @@ public interface Allocator {
    *     what the servers run and discards the result: the allocator learns all the same.
    */
   Decision step(Observation observation, Allocation current);
+
+  /** Changes its settings from the next step on, and keeps all that it has learned. */
+  default void configure(AllocatorSettings settings) {}
 
   /** Returns what it has learned, for a successor. It is under 1 KB for each backend. */
   default byte[] learned() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,12 +28,16 @@ public final class TailBlame implements Allocator {
   /** Nor is it if no cost would change by this factor. */
   private static final double LEAST_COST_CHANGE = 1.05;
 
-  private final AllocatorSettings settings;
-  private final FleetModel fleet;
+  private AllocatorSettings settings;
+  private final FleetModel fleet = new FleetModel();
 
   public TailBlame(AllocatorSettings settings) {
     this.settings = settings;
-    this.fleet = new FleetModel((double) settings.goalNanos());
+  }
+
+  @Override
+  public void configure(AllocatorSettings next) {
+    settings = next;
   }
 
   @Override
@@ -43,10 +48,14 @@ public final class TailBlame implements Allocator {
     }
     if (observation.pages().perSecond() * observation.seconds() * observation.capacityBytes()
         <= 0) {
-      return withoutNews(split, current);
+      return withoutNews(split, observation, current);
     }
     FleetForecast outlook =
-        fleet.learn(observation, split.names(), current.fetchBudgets().keySet());
+        fleet.learn(
+            observation,
+            split.names(),
+            current.fetchBudgets().keySet(),
+            (double) settings.goalNanos());
     List<ShareBounds> bounds = new ArrayList<>();
     for (String name : split.names()) {
       Share share = current.mode() == Mode.SHARED ? null : current.shares().get(name);
@@ -74,13 +83,21 @@ public final class TailBlame implements Allocator {
     }
   }
 
-  /** Keeps the split in force, unless there is none yet or it breaks the operator's rules. */
-  private Decision withoutNews(Split split, Allocation current) {
-    if (isLawful(split, current)) {
-      return Decision.keep(current);
-    }
+  /**
+   * Keeps the split in force. With no pages there is no telling what a donor can bear, so one that
+   * breaks the operator's rules is mended only if that takes nothing from anybody.
+   */
+  private Decision withoutNews(Split split, Observation observation, Allocation current) {
     double[] shares =
         split.fit(covers(split, current) ? split.parts(current) : split.configured(), 1);
+    boolean harmless =
+        observation.serversHeard() == 0
+            ? current.shares().isEmpty()
+            : IntStream.range(0, split.size())
+                .allMatch(i -> observation.heldPart(split.names().get(i)) <= shares[i]);
+    if (isLawful(split, current) || !harmless) {
+      return Decision.keep(current);
+    }
     Allocation next = split.fixed(Mode.LENDING, shares);
     return new Decision(
         next, split.moves(current, next, i -> "set by the configuration"), Map.of());

@@ -58,6 +58,17 @@ class BaselinesTest {
   }
 
   @Test
+  void robinHoodKeepsItsProportionsAsBackendsComeAndGo() {
+    double slow = robinHood.run(301).part("slow");
+    robinHood.backends.put("new", new ToyFleet.Backend());
+    assertThat(robinHood.run(1).part("slow")).isCloseTo(slow * 2 / 3, within(1e-5));
+
+    robinHood.backends.remove("new");
+    assertThat(robinHood.run(1).part("slow")).isCloseTo(slow, within(1e-5));
+    assertThat(robinHood.part("quick")).isCloseTo(1 - slow, within(1e-5));
+  }
+
+  @Test
   void sharedLruNeverSplits() {
     assertThat(new ToyFleet("shared-lru", SETTINGS, "a", "b").run(10).allocation)
         .isEqualTo(Allocation.SHARED);

@@ -28,12 +28,12 @@ final class Learner {
   }
 
   void configure(ControllerSettings next) {
-    Allocator successor = Allocators.create(next.policy(), next.allocator());
     if (next.policy().equals(settings.policy())) {
-      successor.restore(allocator.learned());
+      allocator.configure(next.allocator());
+    } else {
+      allocator = Allocators.create(next.policy(), next.allocator());
     }
     settings = next;
-    allocator = successor;
   }
 
   Decision step(Observation observation, Allocation current) {

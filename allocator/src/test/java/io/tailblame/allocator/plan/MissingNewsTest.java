@@ -1,0 +1,75 @@
+package io.tailblame.allocator.plan;
+
+import static io.tailblame.allocator.observe.ToyFleet.SETTINGS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.observe.Latencies;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.observe.ReportMerger;
+import io.tailblame.allocator.observe.ToyFleet;
+import io.tailblame.policy.Allocation;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What an allocator does not know moves no space. */
+class MissingNewsTest {
+  private static final AllocatorSettings CAPPED =
+      SETTINGS.withRule("stock", BackendRule.FREE.withLimits(0, 0.1));
+
+  private final ToyFleet fleet = new ToyFleet(Allocators.TAIL_BLAME, SETTINGS, "recs", "stock");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"edit", "takeover", "start"})
+  void aBackendKeepsItsSpaceThroughAnOutageAndA(String event) {
+    double before = fleet.run(60).held("stock");
+    fleet.backend("stock").failing = 1;
+    byte[] learned = fleet.run(4).allocator.learned();
+    if (event.equals("edit")) {
+      fleet.allocator.configure(SETTINGS);
+    } else {
+      fleet.allocator = Allocators.create(Allocators.TAIL_BLAME, SETTINGS);
+      fleet.allocator.restore(event.equals("takeover") ? learned : new byte[0]);
+    }
+
+    assertThat(fleet.run(60).held("stock")).isCloseTo(before, within(0.05));
+  }
+
+  @Test
+  void aCeilingThatIsBeingApproachedWaitsThroughARoundWithNoPages() {
+    fleet.run(60).allocator.configure(CAPPED);
+    Allocation approaching = fleet.run(3).allocation;
+
+    assertThat(fleet.allocator.step(lull(), approaching).allocation()).isEqualTo(approaching);
+    assertThat(fleet.allocator.step(new ReportMerger().observe(0), approaching).allocation())
+        .isEqualTo(approaching);
+    assertThat(fleet.run(120).part("stock")).isCloseTo(0.1, within(1e-5));
+  }
+
+  @Test
+  void anIdleFleetTakesACeilingAtOnceIfThatEvictsNothing() {
+    fleet.run(60).allocator.configure(CAPPED);
+    fleet.backend("stock").filledPart = 0.1;
+
+    assertThat(fleet.allocator.step(lull(), fleet.allocation).allocation().shares().get("stock"))
+        .matches(share -> share.terms().mostMillionths() == 100_000);
+  }
+
+  private Observation lull() {
+    var none = new Latencies(Latencies.empty());
+    return new Observation(
+        1,
+        40,
+        40,
+        1,
+        0.5,
+        ToyFleet.CAPACITY_BYTES,
+        none,
+        0,
+        none,
+        none,
+        fleet.observe().backends());
+  }
+}
