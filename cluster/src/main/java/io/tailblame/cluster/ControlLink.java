@@ -1,6 +1,7 @@
 package io.tailblame.cluster;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -19,9 +20,12 @@ import io.tailblame.engine.Engine;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
@@ -43,6 +47,7 @@ import org.slf4j.LoggerFactory;
 final class ControlLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
   private static final int REPORT_BYTES = 16 << 10;
+  private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
 
   private final Engine engine;
   private final PolicyKeeper keeper;
@@ -55,9 +60,14 @@ final class ControlLink implements AutoCloseable {
           new DefaultThreadFactory("tailblame-report", true),
           new ThreadPoolExecutor.DiscardPolicy());
   private final Dialer dialer;
+  private final CompletableFuture<@Nullable Void> caughtUp = new CompletableFuture<>();
+  private volatile boolean offered;
   private boolean left;
 
-  /** Applies the saved policy and starts to dial. Each peer that is named goes to {@code peers}. */
+  /**
+   * Applies the saved policy, unless no controller could ever replace it, and starts to dial. Each
+   * peer that is named goes to {@code peers}.
+   */
   ControlLink(
       Network network,
       List<Address> controllers,
@@ -67,12 +77,23 @@ final class ControlLink implements AutoCloseable {
       Consumer<ServerId> peers) {
     this.engine = engine;
     this.reporter = new Reporter(self);
-    this.keeper = new PolicyKeeper(saved, this::apply);
+    this.keeper = new PolicyKeeper(controllers.isEmpty() ? null : saved, this::apply);
     this.peers = peers;
     this.dialer =
         network.dial(
             network.upkeepLoop(), controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
     thread.execute(this::keepReporting);
+    if (controllers.isEmpty()) {
+      caughtUp.complete(null);
+    }
+    var unused = Tasks.schedule(thread, CATCH_UP_NANOS, NANOSECONDS, () -> caughtUp.complete(null));
+  }
+
+  /**
+   * Completes once it runs what the first controller to answer wants, or has waited 2 s for one.
+   */
+  CompletionStage<@Nullable Void> caughtUp() {
+    return caughtUp;
   }
 
   List<String> controllers() {
@@ -83,6 +104,9 @@ final class ControlLink implements AutoCloseable {
     engine.apply(policy);
     synchronized (reporter) {
       reporter.applied(policy.version(), Clock.SYSTEM.nanos());
+    }
+    if (offered) {
+      caughtUp.complete(null);
     }
   }
 
@@ -134,6 +158,7 @@ final class ControlLink implements AutoCloseable {
   @Override
   public void close() {
     thread.shutdownNow();
+    caughtUp.complete(null);
     report(true);
     dialer.close();
     keeper.close();
@@ -151,11 +176,15 @@ final class ControlLink implements AutoCloseable {
     @Override
     public void received(Link link, ByteBuf frame) {
       Directive directive = ControlCodec.readDirective(frame, link.format());
+      Policy policy;
       synchronized (reporter) {
-        reporter.receive(directive, Clock.SYSTEM.nanos());
+        policy = reporter.receive(directive, Clock.SYSTEM.nanos());
       }
-      if (directive.policy() != null) {
-        keeper.offer(directive.policy());
+      if (policy != null) {
+        offered = true;
+        keeper.offer(policy);
+      } else {
+        caughtUp.complete(null);
       }
       directive.cell().forEach(peers);
     }

@@ -19,6 +19,7 @@ import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -63,7 +64,7 @@ public final class ControllerNode implements AutoCloseable {
     controller = new Controller(id, settings, this::send, Clock.SYSTEM.nanos());
     status = controller.status();
     listener = network.listen(address, ControlCodec.PROTOCOL, name, new Handler());
-    thread.scheduleWithFixedDelay(this::tick, 0, Controller.TICK_NANOS, NANOSECONDS);
+    Tasks.repeat(thread, 0, Controller.TICK_NANOS, NANOSECONDS, this::tick);
   }
 
   public Address address() {
@@ -90,20 +91,20 @@ public final class ControllerNode implements AutoCloseable {
   }
 
   private void tick() {
-    try {
-      Status before = status;
-      synchronized (controller) {
-        for (Arrival arrival : takeArrivals()) {
-          links.put(arrival.report().server().name(), arrival.link());
-          controller.receive(arrival.report(), arrival.nanos(), Clock.SYSTEM.nanos());
-        }
-        controller.tick(Clock.SYSTEM.nanos());
-        status = controller.status();
+    Status before = status;
+    synchronized (controller) {
+      for (Arrival arrival : takeArrivals()) {
+        Tasks.runLogged(() -> receive(arrival));
       }
-      log(before, status);
-    } catch (RuntimeException e) {
-      LOG.error("A round failed", e);
+      controller.tick(Clock.SYSTEM.nanos());
+      status = controller.status();
     }
+    log(before, status);
+  }
+
+  private void receive(Arrival arrival) {
+    links.put(arrival.report().server().name(), arrival.link());
+    controller.receive(arrival.report(), arrival.nanos(), Clock.SYSTEM.nanos());
   }
 
   private List<Arrival> takeArrivals() {

@@ -84,9 +84,14 @@ public final class FleetMember implements AutoCloseable {
     return cell;
   }
 
-  /** Completes when the server should be sent pages: it has found its peers and taken its keys. */
+  /**
+   * Completes when the server should be sent pages: it has found its peers, taken its keys, and
+   * asked the controllers for their policy.
+   */
   public CompletionStage<Void> ready() {
-    return cell == null ? CompletableFuture.completedStage(null) : cell.serving();
+    CompletionStage<Void> pooled =
+        cell == null ? CompletableFuture.completedStage(null) : cell.serving();
+    return pooled.runAfterBoth(control.caughtUp(), () -> {});
   }
 
   /**

@@ -35,8 +35,13 @@ final class PolicyFile {
   private final Path file;
 
   PolicyFile(Path directory) throws IOException {
-    this.directory = Files.createDirectories(directory);
+    this.directory = made(directory);
     this.file = directory.resolve("policy");
+  }
+
+  /** Some releases of Java 17 refuse to "create" a link to a directory. */
+  private static Path made(Path directory) throws IOException {
+    return Files.isDirectory(directory) ? directory : Files.createDirectories(directory);
   }
 
   /** Returns the saved policy. A file that is missing or damaged makes this a new server. */
@@ -53,7 +58,7 @@ final class PolicyFile {
 
   /** Returns once the policy would survive a power cut. */
   void save(Policy policy) throws IOException {
-    Path next = directory.resolve("policy.new");
+    Path next = made(directory).resolve("policy.new");
     try (FileChannel channel = FileChannel.open(next, CREATE, WRITE, TRUNCATE_EXISTING)) {
       for (ByteBuffer bytes = encode(policy); bytes.hasRemaining(); ) {
         channel.write(bytes);

@@ -27,16 +27,19 @@ import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
 import io.tailblame.source.Batch;
 import io.tailblame.time.Scheduler;
 import io.tailblame.time.SystemScheduler;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -45,6 +48,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines, controllers and cells on real sockets. */
 class FleetTest {
@@ -336,5 +340,52 @@ class FleetTest {
 
     Await.until("the page is answered", page::isDone);
     assertThat(page.join()).allMatch(miss -> miss.value() != null);
+  }
+
+  @Test
+  void aSavedPolicyIsIgnoredOnceNoControllerIsListed() throws IOException {
+    save(3);
+    FleetSettings alone = FleetSettings.of("s", List.of()).withStateDirectory(directory);
+
+    assertThat(new Server(alone, 8 << 20).engine.policy()).isEqualTo(Policy.INITIAL);
+  }
+
+  @Test
+  void aServerWithNoSavedPolicyIsReadyOnlyOnceItRunsTheControllers() {
+    List<Address> controllers = List.of(controller("c", 0.25).address());
+    Server first = new Server(FleetSettings.of("s", controllers), 8 << 20);
+    Await.until("it has a policy", () -> first.runs(250_000));
+    Server second = new Server(FleetSettings.of("t", controllers), 8 << 20);
+
+    assertThat(
+            second
+                .member
+                .ready()
+                .thenApply(unused -> second.runs(250_000))
+                .toCompletableFuture()
+                .join())
+        .isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("with no controller to ask, a server cannot tell that its disk is an old copy")
+  void aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerAnswers() throws IOException {
+    ControllerNode gone = controller("c", 0.25);
+    FleetSettings settings =
+        FleetSettings.of("s", List.of(gone.address())).withStateDirectory(directory);
+    gone.close();
+    save(3);
+    Server before = new Server(settings, 8 << 20);
+    before.member.close();
+    save(1);
+    Server after = new Server(settings, 8 << 20);
+    after.member.ready().toCompletableFuture().join();
+
+    assertThat(after.engine.policy().version()).isEqualTo(before.engine.policy().version());
+  }
+
+  private void save(long counter) throws IOException {
+    var nothing = new Allocation(Allocation.Mode.HARD, Map.of());
+    new PolicyFile(directory).save(new Policy(new PolicyVersion(counter, "c", 1), nothing));
   }
 }

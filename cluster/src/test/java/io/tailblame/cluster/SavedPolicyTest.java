@@ -51,6 +51,15 @@ class SavedPolicyTest {
   }
 
   @Test
+  void makesItsDirectoryAgainIfThatIsDeleted() throws IOException {
+    PolicyFile file = new PolicyFile(directory.resolve("state"));
+    Files.delete(directory.resolve("state"));
+    file.save(policy(5));
+
+    assertThat(file.load()).isEqualTo(policy(5));
+  }
+
+  @Test
   void aRestartDoesNotBringBackAFetchBudget() throws IOException {
     PolicyFile file = new PolicyFile(directory);
     Allocation paced = policy(5).allocation().withFetchBudgets(Map.of("a", 0.1f));

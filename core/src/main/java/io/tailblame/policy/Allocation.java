@@ -1,5 +1,7 @@
 package io.tailblame.policy;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,6 +16,9 @@ import java.util.TreeMap;
 public record Allocation(Mode mode, Map<String, Share> shares, Map<String, Float> fetchBudgets) {
   /** No split at all. */
   public static final Allocation SHARED = new Allocation(Mode.SHARED, Map.of());
+
+  /** Only a controller can tell that a budget is wrong, so it lapses unless one renews it. */
+  public static final long BUDGETS_LAST_NANOS = SECONDS.toNanos(5);
 
   /** How a store holds backends to their shares. */
   public enum Mode {

@@ -9,19 +9,22 @@ import io.tailblame.allocator.observe.ReportMerger;
 import io.tailblame.allocator.plan.Decision;
 import io.tailblame.cluster.control.Report.Echo;
 import io.tailblame.cluster.link.Address;
+import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A controller's decisions. One thread at a time; every time is on the controller's clock. The
  * caller hands it each report, and calls {@link #tick} each {@link #TICK_NANOS}.
  *
- * <p>It has no disk. The newest policy comes back in every report, so it issues above whatever came
- * before, and a standby's allocator follows the leader's moves. Each round it also leaves what its
- * allocator has learned with the next server in turn, where a newcomer can ask for it.
+ * <p>It has no disk. Each server's policy comes back in its reports, so it issues above whatever
+ * came before, and a standby's allocator follows the leader's moves. A leader goes on from its own.
+ * Each round it also leaves what its allocator has learned with the next server in turn, where a
+ * newcomer can ask for it.
  */
 public final class Controller {
   public static final long TICK_NANOS = MILLISECONDS.toNanos(250);
@@ -49,9 +52,9 @@ public final class Controller {
   private final RecentObservations recent = new RecentObservations();
   private final Election election;
   private final Learner learner;
-  private Policy newest = Policy.INITIAL;
-  private Policy newestApplied = Policy.INITIAL;
-  private long issuedCounter;
+  private final RunningPolicies running = new RunningPolicies();
+  private Policy inForce = Policy.INITIAL;
+  private long inForceSinceNanos;
   private long rounds;
   private long roundNanos;
   private @Nullable Address http;
@@ -74,7 +77,7 @@ public final class Controller {
     this.election = new Election(self, nowNanos);
     this.learner = new Learner(settings);
     this.roundNanos = nowNanos;
-    this.status = status(new ReportMerger().observe(nowNanos), noMove(), nowNanos);
+    this.status = status(new ReportMerger().observe(nowNanos), noMove(nowNanos), nowNanos);
   }
 
   /** Changes the settings from the next round on. What the allocator has learned is kept. */
@@ -106,12 +109,7 @@ public final class Controller {
     if (roster.isOld(report) || !roster.hasRoomFor(server)) {
       return;
     }
-    if (report.applied().version().isAfter(newest.version())) {
-      newest = report.applied();
-    }
-    if (report.applied().version().isAfter(newestApplied.version())) {
-      newestApplied = report.applied();
-    }
+    running.add(report.applied());
     if (report.learned() != null) {
       learner.offer(report.learned());
     }
@@ -155,9 +153,9 @@ public final class Controller {
     if (election.role() != Role.LEADING) {
       rollout.clear();
     }
-    if (election.role() == Role.STANDBY) {
-      // What it issued while no server heard it may be numbered above its successor's policies.
-      newest = newestApplied;
+    Optional<Policy> reported = running.inForce(roster.heard(nowNanos), election.rival());
+    if (election.role() != Role.LEADING || before != Role.LEADING) {
+      reported.ifPresent(policy -> adopt(policy, nowNanos));
     }
     if (election.role() != before || rounds % roundsPerDecision == 0) {
       decide(nowNanos);
@@ -170,17 +168,35 @@ public final class Controller {
     Observation observation = merger.observe(nowNanos);
     Decision decision =
         election.role() == Role.LISTENING
-            ? noMove()
-            : learner.step(observation, newest.allocation());
-    if (election.role() == Role.LEADING && !decision.allocation().equals(newest.allocation())) {
-      issuedCounter = Math.incrementExact(Math.max(issuedCounter, newest.version().counter()));
-      newest =
-          new Policy(
-              new PolicyVersion(issuedCounter, self.name(), self.incarnation()),
-              decision.allocation());
-      rollout.issued(newest.version(), nowNanos);
+            ? noMove(nowNanos)
+            : learner.step(observation, asServersRunIt(nowNanos).allocation());
+    if (election.role() == Role.LEADING
+        && (!decision.allocation().equals(inForce.allocation()) || needsNewVersion(nowNanos))) {
+      var version = new PolicyVersion(running.nextCounter(), self.name(), self.incarnation());
+      adopt(new Policy(version, decision.allocation()), nowNanos);
+      rollout.issued(version, nowNanos);
     }
     status = status(observation, decision, nowNanos);
+  }
+
+  /** A new leader makes the policy its own, and outnumbers any that a server brings back. */
+  private boolean needsNewVersion(long nowNanos) {
+    PolicyVersion version = inForce.version();
+    return (!version.equals(PolicyVersion.NONE) && !ControllerId.issuerOf(version).equals(self))
+        || roster.heard(nowNanos).stream()
+            .anyMatch(server -> server.applied().isAfter(version) && !server.hasLeader());
+  }
+
+  private void adopt(Policy policy, long nowNanos) {
+    inForceSinceNanos = policy.version().equals(inForce.version()) ? inForceSinceNanos : nowNanos;
+    inForce = policy;
+  }
+
+  /** Leaves out fetch budgets that no newer policy has renewed. */
+  private Policy asServersRunIt(long nowNanos) {
+    return nowNanos - inForceSinceNanos < Allocation.BUDGETS_LAST_NANOS
+        ? inForce
+        : new Policy(inForce.version(), inForce.allocation().withFetchBudgets(Map.of()));
   }
 
   private void directAll(long nowNanos) {
@@ -211,9 +227,10 @@ public final class Controller {
       Map<String, List<ServerId>> cells,
       long nowNanos) {
     Role role = election.role();
-    // A standby passes policies on too, for a server that the leader cannot reach.
-    boolean sendsPolicy =
-        (role == Role.LEADING || role == Role.STANDBY) && newest.version().isAfter(applied);
+    // A standby passes the leader's policies on, for a server that the leader cannot reach.
+    boolean passesOn =
+        role == Role.STANDBY && ControllerId.issuerOf(inForce.version()).equals(election.rival());
+    boolean sendsPolicy = (role == Role.LEADING || passesOn) && inForce.version().isAfter(applied);
     List<ServerId> cell = server.peerAddress() == null ? null : cells.get(server.cell());
     outbox.send(
         server.name(),
@@ -222,15 +239,15 @@ public final class Controller {
             election.leads(),
             nowNanos,
             roster.all().size() * NANOS_A_REPORT,
-            sendsPolicy ? newest : null,
+            sendsPolicy ? inForce : null,
             learned,
             wantsLearned,
             cell == null ? List.of() : cell,
             role == Role.LEADING ? http : null));
   }
 
-  private Decision noMove() {
-    return new Decision(newest.allocation(), List.of(), Map.of());
+  private Decision noMove(long nowNanos) {
+    return Decision.keep(asServersRunIt(nowNanos).allocation());
   }
 
   private Status status(Observation observation, Decision decision, long nowNanos) {
@@ -240,7 +257,7 @@ public final class Controller {
         election.role(),
         election.leader(),
         election.rivalHttp(),
-        newest,
+        asServersRunIt(nowNanos),
         observation,
         recent.add(observation, nowNanos),
         decision,

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param leads how many servers the controller hears, if it leads; otherwise 0
  * @param tickNanos the controller's clock, for the server to echo
  * @param reportEveryNanos how often the controller wants a report
- * @param policy the newest that the controller knows, if the server seems to lack it
+ * @param policy the one in force, if the server seems to lack it
  * @param learned something for the server to keep
  * @param wantsLearned whether the server should hand over what it keeps
  * @param cell servers of the same cell; empty in most directives

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * that reaches the servers, which is all that matters. A standby leads when most servers see nobody
  * else do so and some hear it, and a leader yields when most see a rival that outranks it, or see a
  * rival and do not hear it. One that returns does not unseat a working leader. Two may lead at
- * once, which is harmless: versions order their policies.
+ * once, which is harmless: a server keeps to the one that it has.
  *
  * <p>After a start, a pause or a time of hearing nothing, whatever it believes is old, and so may
  * be the reports waiting in its sockets. It listens until servers have echoed a tick sent since
@@ -102,6 +102,11 @@ final class Election {
 
   Role role() {
     return role;
+  }
+
+  /** Returns another controller that most servers see leading, if there is one. */
+  @Nullable ControllerId rival() {
+    return rival == null ? null : rival.controller();
   }
 
   /** Returns where another controller that leads serves HTTP, if it has said. */

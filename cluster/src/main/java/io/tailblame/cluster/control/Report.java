@@ -1,5 +1,7 @@
 package io.tailblame.cluster.control;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.cluster.link.Address;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
@@ -42,5 +44,16 @@ public record Report(
    * @param heldNanos how long the server had held the directive when it made the report
    */
   public record Echo(
-      ControllerId controller, int leads, long tickNanos, long heldNanos, @Nullable Address http) {}
+      ControllerId controller, int leads, long tickNanos, long heldNanos, @Nullable Address http) {
+    /** A claim to lead outlasts one lost directive. */
+    private static final long CLAIM_NANOS = MILLISECONDS.toNanos(2500);
+
+    boolean isRecent() {
+      return heldNanos <= CLAIM_NANOS;
+    }
+
+    boolean showsLeading() {
+      return leads > 0 && isRecent();
+    }
+  }
 }

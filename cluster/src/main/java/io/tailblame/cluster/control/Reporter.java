@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A server's end of the control plane. One thread at a time; every time is on the server's clock.
  *
- * <p>The caller hands it each directive, applies the directive's policy if that is newer than its
- * own, and sends a report to every controller each {@link #reportEveryNanos()}.
+ * <p>The caller hands it each directive, applies the policy that comes back if that is newer than
+ * its own, and sends a report to every controller each {@link #reportEveryNanos()}.
  */
 public final class Reporter {
   /** The time between reports, unless the fleet is so large that a controller asks for longer. */
@@ -43,6 +43,7 @@ public final class Reporter {
   private final ServerId self;
   private final Map<ControllerId, Heard> controllers = new LinkedHashMap<>();
   private long sequence;
+  private PolicyVersion newest = PolicyVersion.NONE;
   private final NavigableMap<PolicyVersion, Long> appliedNanos = new TreeMap<>();
   private @Nullable Learned learned;
   private boolean learnedWanted;
@@ -51,7 +52,11 @@ public final class Reporter {
     this.self = self;
   }
 
-  public void receive(Directive directive, long nowNanos) {
+  /**
+   * Returns the directive's policy, unless another controller issued this server's and still leads.
+   * A replaced leader may have counted further than its successor, and its directives may be late.
+   */
+  public @Nullable Policy receive(Directive directive, long nowNanos) {
     Heard before = controllers.get(directive.controller());
     if (before == null || directive.tickNanos() >= before.tickNanos()) {
       controllers.remove(directive.controller());
@@ -72,6 +77,22 @@ public final class Reporter {
       learned = offered;
     }
     learnedWanted |= directive.wantsLearned();
+    Policy policy = directive.policy();
+    if (policy == null || hasOtherLeaderThan(ControllerId.issuerOf(policy.version()), nowNanos)) {
+      return null;
+    }
+    note(policy.version());
+    return policy;
+  }
+
+  private boolean hasOtherLeaderThan(ControllerId issuer, long nowNanos) {
+    ControllerId own = ControllerId.issuerOf(newest);
+    Heard heard = controllers.get(own);
+    return !own.equals(issuer) && heard != null && echo(own, heard, nowNanos).showsLeading();
+  }
+
+  private void note(PolicyVersion version) {
+    newest = version.isAfter(newest) ? version : newest;
   }
 
   /** Says when a policy was applied, so that its controller can time how fast policies spread. */
@@ -104,6 +125,7 @@ public final class Reporter {
   }
 
   private Report report(Policy applied, Measurements measurements, long nowNanos, boolean last) {
+    note(applied.version());
     controllers.values().removeIf(heard -> nowNanos - heard.receivedNanos() > ECHOED_FOR_NANOS);
     List<Echo> echoes =
         controllers.entrySet().stream()

@@ -1,6 +1,5 @@
 package io.tailblame.cluster.control;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -33,9 +32,6 @@ final class Roster {
   /** A report counts in an election if it came this soon before the newest. */
   private static final long VOTING_NANOS = SECONDS.toNanos(1);
 
-  /** A claim to lead outlasts one lost directive. */
-  private static final long CLAIM_NANOS = MILLISECONDS.toNanos(2500);
-
   record Entry(
       ServerId id,
       long sequence,
@@ -49,6 +45,12 @@ final class Roster {
       long policyLagNanos) {
     boolean heard(long nowNanos) {
       return nowNanos - receivedNanos <= HEARD_NANOS;
+    }
+
+    /** Returns whether it sees the issuer of its policy leading, and so takes no other's. */
+    boolean hasLeader() {
+      ControllerId issuer = ControllerId.issuerOf(applied);
+      return echoes.stream().anyMatch(it -> it.controller().equals(issuer) && it.showsLeading());
     }
   }
 
@@ -156,8 +158,7 @@ final class Roster {
     for (Entry voter : voters) {
       for (Echo echo : voter.echoes()) {
         ControllerId rival = echo.controller();
-        if (echo.leads() > 0
-            && echo.heldNanos() <= CLAIM_NANOS
+        if (echo.showsLeading()
             && !rival.equals(self)
             && 2 * votes.merge(rival, 1, Integer::sum) >= voters.size()
             && (best == null || rival.outranks(best.controller()))) {
@@ -181,7 +182,7 @@ final class Roster {
   private static long hearers(List<Entry> voters, ControllerId controller) {
     return voters.stream()
         .flatMap(voter -> voter.echoes().stream())
-        .filter(echo -> echo.controller().equals(controller) && echo.heldNanos() <= CLAIM_NANOS)
+        .filter(echo -> echo.controller().equals(controller) && echo.isRecent())
         .count();
   }
 

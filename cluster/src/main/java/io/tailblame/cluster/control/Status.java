@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param nanos when, on the controller's clock
  * @param leader the name of the controller that leads, if one is known to
  * @param leaderHttp where that one serves its dashboard, if it has said
- * @param policy the newest that it knows of
+ * @param policy the one in force, without fetch budgets that have lapsed
  * @param recent the same over the last few seconds, of the servers that were heard
  * @param decision what its allocator chose, which took effect only if it was leading
  * @param servers by name

@@ -32,6 +32,10 @@ final class SimulatedFleet {
   final Map<PolicyVersion, Allocation> issued = new HashMap<>();
   final Set<String> cuts = new HashSet<>();
   double loss;
+
+  /** The time at which each stalled link delivers what it holds. */
+  final Map<String, Long> stalledUntilNanos = new HashMap<>();
+
   long reportDelayMillis;
   int jitterMillis = 1;
 
@@ -74,7 +78,8 @@ final class SimulatedFleet {
     if (!cuts.contains(from.name + ">" + to.name) && random.nextDouble() >= loss) {
       long incarnation = to.incarnation;
       long delayNanos = MILLISECONDS.toNanos(delayMillis + random.nextInt(jitterMillis) + 1);
-      time.schedule(delayNanos, () -> to.run(incarnation, receive));
+      long heldNanos = stalledUntilNanos.getOrDefault(from.name + ">" + to.name, 0L) - time.nanos();
+      time.schedule(Math.max(delayNanos, heldNanos), () -> to.run(incarnation, receive));
     }
   }
 
@@ -169,6 +174,7 @@ final class SimulatedFleet {
 
   final class ServerProcess extends Node {
     Policy policy = Policy.INITIAL;
+    final List<Policy> ran = new ArrayList<>();
     Reporter reporter;
 
     ServerProcess(String name) {
@@ -199,9 +205,10 @@ final class SimulatedFleet {
     }
 
     private void receive(Directive directive) {
-      reporter.receive(directive, nanos());
-      if (directive.policy() != null && directive.policy().version().isAfter(policy.version())) {
-        policy = directive.policy();
+      Policy offered = reporter.receive(directive, nanos());
+      if (offered != null && offered.version().isAfter(policy.version())) {
+        policy = offered;
+        ran.add(offered);
         reporter.applied(policy.version(), nanos());
       }
     }

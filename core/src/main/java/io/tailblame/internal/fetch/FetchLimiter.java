@@ -1,7 +1,6 @@
 package io.tailblame.internal.fetch;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
+import io.tailblame.policy.Allocation;
 import io.tailblame.time.Clock;
 import java.util.List;
 
@@ -20,8 +19,6 @@ import java.util.List;
  * a page that needs several, those of a page that needs one, and those that many pages need.
  */
 final class FetchLimiter {
-  /** Only a controller can tell that a budget is wrong, so it lapses unless one renews it. */
-  private static final long LIFETIME_NANOS = SECONDS.toNanos(5);
 
   /** Slack, and debt, can reach the budget and this many fetches more. */
   private static final double BURST = 6;
@@ -83,7 +80,7 @@ final class FetchLimiter {
       settledNanos = nowNanos;
     }
     budget = fetches;
-    lapsesNanos = nowNanos + LIFETIME_NANOS;
+    lapsesNanos = nowNanos + Allocation.BUDGETS_LAST_NANOS;
     on = fetches > 0;
   }
 

@@ -10,6 +10,7 @@ import io.tailblame.engine.Engine;
 import io.tailblame.lab.scenario.Event.Effect;
 import io.tailblame.lab.scenario.Spell;
 import io.tailblame.lab.traffic.Seeds;
+import io.tailblame.policy.Policy;
 import io.tailblame.server.dashboard.Dashboard;
 import io.tailblame.server.status.FleetStatus;
 import java.util.ArrayList;
@@ -136,9 +137,9 @@ final class SimControl {
 
   /** Runs on the server's machine, as do the methods below. */
   private static void obey(SimServer server, SimServer.Run run, Directive directive) {
-    run.reporter().receive(directive, run.host().nanos());
-    if (directive.policy() != null) {
-      server.offer(directive.policy());
+    Policy policy = run.reporter().receive(directive, run.host().nanos());
+    if (policy != null) {
+      server.offer(policy);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.tailblame.server.status;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -27,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * @param leaderHttp where the leader serves its dashboard, if that is another controller
  * @param allocator the name of the rule that makes policies
  * @param serversBehind the heard servers that have yet to apply {@code policy}
+ * @param behind their names
  * @param serversUnpooled the heard servers that have no port for peers, though the fleet pools
  * @param policyLagSeconds the time in which its latest policies reached 99% of the heard servers
  * @param serverChanges the servers that came or went in this round
@@ -45,6 +47,7 @@ public record FleetStatus(
     int serversKnown,
     int serversHeard,
     long serversBehind,
+    List<String> behind,
     long serversUnpooled,
     double policyLagSeconds,
     List<String> unheard,
@@ -62,12 +65,15 @@ public record FleetStatus(
   /** A report can cross the next policies on the wire. */
   private static final int USUAL_LAG = 2;
 
+  private static final long LONGEST_LAG_NANOS = SECONDS.toNanos(5);
+
   /** A change of share that the allocator chose. It took effect only if the controller led. */
   public record Move(String backend, double from, double to, String reason) {}
 
   public FleetStatus {
     // A controller of an earlier release sends none.
     serverChanges = requireNonNullElse(serverChanges, Map.of());
+    behind = requireNonNullElse(behind, List.of());
   }
 
   public static FleetStatus of(
@@ -81,6 +87,8 @@ public record FleetStatus(
                     name, BackendStatus.of(name, backend, settings.allocator().rule(name), view)));
     PolicyVersion policy = view.policy().version();
     List<Server> heard = view.servers().stream().filter(Server::heard).toList();
+    List<String> behind =
+        heard.stream().filter(s -> isBehind(s, policy)).map(s -> s.id().name()).toList();
     boolean pooling = settings.allocator().pooling();
     return new FleetStatus(
         id,
@@ -91,7 +99,8 @@ public record FleetStatus(
         policy,
         view.servers().size(),
         heard.size(),
-        heard.stream().filter(s -> policy.counter() - s.applied().counter() > USUAL_LAG).count(),
+        behind.size(),
+        behind,
         heard.stream().filter(s -> pooling && s.id().peerAddress() == null).count(),
         view.policyLagNanos() / 1e9,
         view.servers().stream().filter(s -> !s.heard()).map(s -> s.id().name()).toList(),
@@ -105,6 +114,12 @@ public record FleetStatus(
         seen.blame(seen.blockedOutside()),
         backends,
         view.decision().moves().stream().map(m -> move(m, backends.get(m.backend()))).toList());
+  }
+
+  /** A settled fleet gets few policies, so one that has been awaited for long counts too. */
+  private static boolean isBehind(Server server, PolicyVersion policy) {
+    return policy.counter() - server.applied().counter() > USUAL_LAG
+        || (policy.isAfter(server.applied()) && server.policyLagNanos() > LONGEST_LAG_NANOS);
   }
 
   /** The allocator explains a move by the backend's speed, which says nothing if it is down. */

@@ -41,6 +41,11 @@ final class Notices {
       String text = "the verdict and all rates leave out " + servers(unheard) + ", unheard";
       add("unheard", Level.WARNING, null, unheard.size(), text);
     }
+    List<String> behind = fleet.behind();
+    if (!behind.isEmpty()) {
+      String text = "the newest policy has yet to be applied by " + servers(behind);
+      add("behind", Level.WARNING, null, behind.size(), text);
+    }
     long unpooled = fleet.serversUnpooled();
     if (unpooled > 0 && fleet.serversHeard() > 1) {
       String text =

@@ -99,6 +99,9 @@ public final class VirtualFleet implements Scheduler {
   private int turn;
   public boolean idle;
 
+  /** A server that applies no more policies, as when its disk is full. */
+  public String stuck = "";
+
   /** Starts servers s1 to s3, which share 300 pages a second. */
   public VirtualFleet(String... backends) {
     this(4 << 20, backends);
@@ -150,6 +153,10 @@ public final class VirtualFleet implements Scheduler {
 
   public void restartController() {
     controller = new Controller(new ControllerId("c1", ++order), SETTINGS, this::direct, nanos);
+  }
+
+  public void configure(ControllerSettings settings) {
+    controller.configure(settings);
   }
 
   /** Lets time pass, and returns the status then. */
@@ -208,7 +215,7 @@ public final class VirtualFleet implements Scheduler {
     Server server = servers.get(name);
     if (server != null) {
       server.reporter().receive(directive, nanos);
-      if (directive.policy() != null) {
+      if (directive.policy() != null && !name.equals(stuck)) {
         server.engine().apply(directive.policy());
       }
     }

@@ -1,0 +1,117 @@
+package io.tailblame.cluster.control;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.cluster.control.SimulatedFleet.ControllerProcess;
+import io.tailblame.cluster.control.SimulatedFleet.ServerProcess;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A policy does not come into force merely because it has the highest version. */
+class OldPolicyTest {
+  private static final Policy OLD =
+      new Policy(
+          new PolicyVersion(1000, "gone", 0),
+          new Allocation(
+              Allocation.Mode.HARD,
+              Map.of("a", new Share(999_000, 0, false), "b", new Share(1000, 0, false))));
+
+  private static SimulatedFleet settled(long seed, int servers) {
+    SimulatedFleet fleet = new SimulatedFleet(seed, 2, servers);
+    fleet.time.runMillis(10_000 + fleet.random.nextInt(1000));
+    fleet.servers.forEach(server -> server.ran.clear());
+    return fleet;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"static", "robinhood"})
+  void oneThatAServerBringsBackMovesNothingOnTheOthers(String allocator) {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = settled(seed, 2);
+      fleet.controllers.forEach(
+          each ->
+              each.logic.configure(
+                  new ControllerSettings(allocator, each.settings.allocator(), false)));
+      Allocation before = fleet.servers.get(1).policy.allocation();
+      fleet.servers.get(0).policy = OLD;
+      fleet.servers.get(0).start();
+      fleet.time.runMillis(4000);
+
+      fleet.assertSettled();
+      assertThat(fleet.servers.get(1).ran).extracting(Policy::allocation).containsOnly(before);
+    }
+  }
+
+  @Test
+  void thoseThatAReplacedLeaderSentArriveLateAndAreIgnored() {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = settled(seed, 4);
+      ControllerProcess replaced = fleet.leaders().get(0);
+      long healNanos = fleet.time.nanos() + MILLISECONDS.toNanos(6000);
+      fleet.servers.forEach(
+          server -> fleet.stalledUntilNanos.put(replaced.name + ">" + server.name, healNanos));
+      keepIssuing(fleet, replaced, 10);
+
+      assertThat(fleet.servers)
+          .flatExtracting(server -> server.ran)
+          .isNotEmpty()
+          .noneMatch(policy -> policy.version().controller().equals(replaced.name));
+    }
+  }
+
+  @Test
+  void thoseOfTheLosingSideOfASplitNeverReachTheWinningSide() {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = settled(seed, 3);
+      ControllerProcess winner = fleet.controllers.get(0);
+      ControllerProcess loser = fleet.controllers.get(1);
+      List<ServerProcess> majority = fleet.servers.subList(0, 2);
+      majority.forEach(server -> fleet.cutBothWays(server, loser));
+      fleet.cutBothWays(fleet.servers.get(2), winner);
+      keepIssuing(fleet, loser, 20);
+      Allocation before = majority.get(0).policy.allocation();
+      majority.forEach(server -> server.ran.clear());
+      fleet.cuts.clear();
+      fleet.time.runMillis(6000);
+
+      fleet.assertSettled();
+      assertThat(majority)
+          .flatExtracting(server -> server.ran)
+          .extracting(Policy::allocation)
+          .containsOnly(before);
+    }
+  }
+
+  @Test
+  void aFetchBudgetThatNobodyRenewsIsNoLongerShown() {
+    SimulatedFleet fleet = settled(1, 2);
+    fleet.controllers.forEach(
+        each ->
+            each.logic.configure(
+                new ControllerSettings("static", each.settings.allocator(), true)));
+    fleet.time.runMillis(2000);
+    Allocation paced = OLD.allocation().withFetchBudgets(Map.of("a", 9f));
+    fleet.servers.forEach(server -> server.policy = new Policy(OLD.version(), paced));
+    Controller observer = fleet.controllers.get(0).logic;
+
+    fleet.time.runMillis(2000);
+    assertThat(observer.status().policy().allocation()).isEqualTo(paced);
+    fleet.time.runMillis(5000);
+    assertThat(observer.status().policy()).isEqualTo(OLD);
+  }
+
+  private static void keepIssuing(SimulatedFleet fleet, ControllerProcess leader, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      leader.logic.configure(SimulatedFleet.wanting(0.5 + second / 100.0));
+      fleet.time.runMillis(1000);
+    }
+  }
+}
