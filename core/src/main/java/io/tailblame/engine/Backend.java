@@ -21,12 +21,16 @@ import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One backend as a server sees it: its entries, its feed and its fetches. Thread-safe. */
 public final class Backend {
   volatile BackendSettings settings;
+
+  /** Its name and dataset. */
+  final String identity;
 
   final Partition partition;
   final BackendRecorder recorder;
@@ -51,6 +55,7 @@ public final class Backend {
       long seed) {
     this.settings = settings;
     String dataset = settings.source().dataset();
+    this.identity = settings.name() + '\n' + dataset;
     this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
     this.scheduler = scheduler;
@@ -161,14 +166,20 @@ public final class Backend {
   }
 
   /** Leaves to the dispatch whatever may run a caller's code. */
-  void close(Dispatch dispatch) {
+  Remains close(Dispatch dispatch) {
     pooled.poolThrough(null);
     if (follower != null) {
       dispatch.later(follower::close);
     }
-    fetcher.close(dispatch);
+    Map<Key, Long> outstanding = fetcher.close(dispatch);
     dispatch.later(catchUp::release);
     partition.close();
     recorder.close();
+    return new Remains(outstanding, freshness.checks().distrustedUntilNanos());
+  }
+
+  void inherit(Remains earlier) {
+    fetcher.inherit(earlier.outstanding());
+    freshness.checks().distrustUntil(earlier.distrustedUntilNanos());
   }
 }

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,9 @@ public final class Engine implements AutoCloseable {
   private final Recorder recorder;
   private final long seed;
   private final SplittableRandom random;
+
+  /** By a removed backend's name and dataset. */
+  private final Map<String, Remains> remains = new ConcurrentHashMap<>();
 
   // Replaced whole, under this engine's lock.
   private volatile Map<String, Backend> backends = Map.of();
@@ -84,6 +88,10 @@ public final class Engine implements AutoCloseable {
       BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
       backend =
           new Backend(settings, store, counts, recentChanges, scheduler, seed + name.hashCode());
+      Remains earlier = remains.remove(backend.identity);
+      if (earlier != null) {
+        backend.inherit(earlier);
+      }
       Map<String, Backend> next = new LinkedHashMap<>(backends);
       next.put(name, backend);
       publish(next);
@@ -119,7 +127,7 @@ public final class Engine implements AutoCloseable {
     Backend removed = next.remove(name);
     if (removed != null) {
       publish(next);
-      removed.close(dispatch);
+      remains.put(removed.identity, removed.close(dispatch));
     }
   }
 
@@ -134,6 +142,7 @@ public final class Engine implements AutoCloseable {
       backend.refetcher.prefetch(share != null && share.prefetched());
     }
     maxAgeNanos = Lease.NANOS - longestDeadlineNanos;
+    next.values().forEach(backend -> backend.pooled.limitAge(maxAgeNanos));
     backends = next;
     if (current != null) {
       current.setBackends(
@@ -265,6 +274,7 @@ public final class Engine implements AutoCloseable {
     }
     scheduler.schedule(TICK_NANOS, this::tick);
     backends.values().forEach(Backend::tick);
+    remains.values().removeIf(each -> each.isOver(scheduler.nanos()));
   }
 
   /** Removes every backend and stops the timers. The store may keep their entries. */
@@ -276,7 +286,7 @@ public final class Engine implements AutoCloseable {
   private synchronized void close(Dispatch dispatch) {
     closed = true;
     leaveCell(dispatch);
-    backends.values().forEach(backend -> backend.kept.keep());
+    backends.values().forEach(backend -> backend.kept.keep(scheduler.nanos()));
     backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

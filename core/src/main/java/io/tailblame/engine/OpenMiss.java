@@ -49,6 +49,9 @@ final class OpenMiss extends Search implements Miss {
   private @Nullable Value value;
   private @Nullable LookupException failure;
 
+  /** A value that will do if the rest of its round ends soon enough. */
+  private volatile @Nullable Evidenced fallback;
+
   private final Round round;
   private @Nullable Runnable listener;
 
@@ -132,27 +135,50 @@ final class OpenMiss extends Search implements Miss {
   }
 
   @Override
+  public void makeDoWith(Evidenced answer, long backendNanos) {
+    fallback = answer;
+    round.fallBack();
+  }
+
+  /** Returns its fallback, if that could be served now. */
+  @Nullable Evidenced fallback(long nowNanos) {
+    Evidenced held = fallback;
+    return held != null && mayMakeDoWith(held, nowNanos) ? held : null;
+  }
+
+  @Override
   public void fail(Failure why) {
     Kind kind =
         switch (why.kind()) {
-          case BACKEND, UNREACHED -> Kind.BACKEND;
+          case BACKEND, BACKEND_BUSY, UNREACHED -> Kind.BACKEND;
           case OVERLOADED -> Kind.OVERLOADED;
           case REFUSED -> Kind.REFUSED;
         };
-    fail(new LookupException(kind, backend.name(), why.reason(), why.cause()));
+    fail(
+        new LookupException(kind, backend.name(), why.reason(), why.cause()),
+        why.kind() == Failure.Kind.BACKEND_BUSY);
   }
 
   void fail(LookupException why) {
+    fail(why, false);
+  }
+
+  private void fail(LookupException why, boolean backendBusy) {
     if (STATE.compareAndSet(this, OPEN, ENDING)) {
       failure = why;
       backend.recorder.count(Counter.FAILED_LOOKUPS);
+      boolean heldUp = why.kind() != Kind.BACKEND && round.isBackendsFailure(backend, why);
+      if (!backendBusy && !heldUp) {
+        backend.recorder.count(Counter.LOOKUP_ERRORS);
+      }
       end(backend.scheduler.nanos());
     }
   }
 
   private void end(long nowNanos) {
     waitNanos = nowNanos - round.beganNanos();
-    STATE.setRelease(this, ENDED);
+    fallback = null;
+    STATE.setVolatile(this, ENDED);
     if (listener != null) {
       Tasks.runLogged(listener);
     }

@@ -6,6 +6,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.lookup.MissRouter;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #send}, so that they leave as one batch for each backend or peer.
  *
  * <p>Deadlines count from when the round began. A value is used only if it stays fresh until the
- * longest deadline of any backend, so a slow sibling cannot carry it past the bound.
+ * longest deadline of any backend, so a slow sibling cannot carry it past the bound. The exception
+ * is a miss that would otherwise fail, and whose value ends the round.
  *
  * <p>Whoever holds the page makes the lookups and sends the round, once.
  */
@@ -47,6 +49,7 @@ public final class Round {
 
   private final AtomicInteger unanswered = new AtomicInteger();
   private @Nullable Runnable allAnswered;
+  private volatile boolean hasFallbacks;
   private volatile Scheduler.@Nullable Timer timer;
 
   Round(Scheduler scheduler, PageTrace trace, long beganNanos, long maxAgeNanos) {
@@ -181,8 +184,8 @@ public final class Round {
   }
 
   /**
-   * Returns the instant at which the first of the values given so far stops being fresh. It is past
-   * every deadline, so only a caller that was held up, as by a pause, can be too late.
+   * Returns the instant at which the first of the values given so far stops being fresh. Only a
+   * caller that was held up, as by a pause, can be too late.
    */
   public long freshUntilNanos() {
     long oldest = oldestHitNanos;
@@ -206,6 +209,26 @@ public final class Round {
       allAnswered = null;
       cancelDeadline();
       Tasks.runLogged(finished);
+    } else if (hasFallbacks) {
+      fallBack();
+    }
+  }
+
+  /**
+   * Gives the open misses their fallbacks, if that ends the round. While it waits for any other
+   * miss, a fallback could grow stale in the caller's hands.
+   */
+  void fallBack() {
+    hasFallbacks = true;
+    long nowNanos = scheduler.nanos();
+    if (misses.stream().allMatch(miss -> miss.ended() || miss.fallback(nowNanos) != null)) {
+      hasFallbacks = false;
+      for (OpenMiss miss : misses) {
+        Evidenced fallback = miss.fallback(nowNanos);
+        if (fallback != null) {
+          miss.answer(fallback, nowNanos - beganNanos);
+        }
+      }
     }
   }
 
@@ -278,8 +301,9 @@ public final class Round {
       OpenMiss miss = misses.get(i);
       if (miss.ended()) {
         trace.waited(miss.backend.recorder, miss.waitNanos, miss.onPeer);
-        failed |= miss.failure() != null;
-        if (backendFailed(miss)) {
+        LookupException failure = miss.failure();
+        failed |= failure != null;
+        if (failure != null && isBackendsFailure(miss.backend, failure)) {
           trace.failedBy(miss.backend.recorder);
         }
       }
@@ -289,11 +313,10 @@ public final class Round {
   }
 
   /** A lookup that was refused, or that this server left under half its time, is no backend's. */
-  private boolean backendFailed(OpenMiss miss) {
-    LookupException failure = miss.failure();
-    if (failure == null || failure.kind() == Kind.REFUSED) {
+  boolean isBackendsFailure(Backend backend, LookupException failure) {
+    if (failure.kind() == Kind.REFUSED) {
       return false;
     }
-    return failure.kind() == Kind.BACKEND || lostNanos < miss.backend.settings.deadlineNanos() / 2;
+    return failure.kind() == Kind.BACKEND || lostNanos < backend.settings.deadlineNanos() / 2;
   }
 }

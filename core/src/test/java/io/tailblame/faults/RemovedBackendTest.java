@@ -57,6 +57,21 @@ class RemovedBackendTest {
     assertThat(locked).containsExactly(false);
   }
 
+  @Test
+  void addedAgainItDoesNotRepeatAFetchThatIsStillOutstanding() {
+    server.fetchRequests.lose(1);
+    server.read(origin, KEY);
+    server.fetchRequests.heal();
+
+    server.engine.removeBackend(origin.name);
+    server.engine.addBackend(backend.settings());
+    server.read(origin, KEY);
+    assertThat(server.fetches).isOne();
+
+    time.pass(2100 * MS);
+    assertThat(server.read(origin, KEY).content).isEqualTo("v0");
+  }
+
   private Miss lookUp(Runnable whenEnded) {
     Round round = server.engine.openPage().round();
     Miss miss = round.lookup(backend, Key.of(KEY), new HeapSink());

@@ -33,6 +33,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -82,6 +83,10 @@ final class Server {
   double refused;
 
   double broken;
+
+  /** The keys for which the backend has only an error. */
+  Predicate<String> badKeys = key -> false;
+
   int fetches;
   int asksSent;
   final Set<String> peersAsked = new HashSet<>();
@@ -288,7 +293,7 @@ final class Server {
       return;
     }
     outstanding.remove(slot, fetch);
-    if (cell.random.nextDouble() < refused) {
+    if (cell.random.nextDouble() < refused || badKeys.test(batch.keys().get(index).toString())) {
       batch.fail(index, "refused");
     } else {
       batch.answer(index, value);

@@ -23,6 +23,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feeds that omit changes are caught, and honest ones are left alone. */
 class SpotCheckTest {
@@ -49,6 +50,9 @@ class SpotCheckTest {
 
     runUntil(() -> disbelieves(server), 60);
 
+    assertThat(count(Counter.OMITTED_CHANGES)).isPositive();
+    assertEveryKeyIsFreshFromNowOn();
+    run(60);
     assertThat(count(Counter.OMITTED_CHANGES)).isGreaterThanOrEqualTo(3);
     assertEveryKeyIsFreshFromNowOn();
   }
@@ -140,9 +144,13 @@ class SpotCheckTest {
   }
 
   @Test
-  void oneOmissionReplacesItsEntryAndTheFeedIsStillBelieved() {
-    Server server = start(1, settings -> settings);
-    server.read(origin, "k");
+  void oneOmissionEndsEveryServersOldEntriesAndTheFeedIsSoonBelievedAgain() {
+    Server server = start(3, settings -> settings);
+    for (Server each : servers) {
+      each.read(origin, "k");
+      each.read(origin, "unchecked");
+    }
+    origin.writeUnannounced("unchecked");
     omitted.put(Key.of("k"), true);
     origin.write("k");
 
@@ -151,9 +159,80 @@ class SpotCheckTest {
       time.pass(STEP_NANOS);
     }
 
-    assertThat(server.read(origin, "k")).matches(read -> read.hit && read.content.equals("v1"));
-    assertThat(count(Counter.OMITTED_CHANGES)).isOne();
-    assertThat(disbelieves(server)).isFalse();
+    assertThat(measure(server).count(Counter.OMITTED_CHANGES)).isOne();
+    assertThat(servers).allMatch(this::disbelieves);
+    time.pass(30 * SECOND);
+
+    assertThat(servers).noneMatch(this::disbelieves);
+    for (Server each : servers) {
+      assertThat(each.read(origin, "k").content).isEqualTo("v1");
+      assertThat(each.read(origin, "unchecked").content).isEqualTo("v1");
+    }
+    time.pass(3 * SECOND);
+    assertThat(server.read(origin, "k").hit).isTrue();
+  }
+
+  @Test
+  void aServerThatRefreshesNothingStillCatchesItsFeed() {
+    Server server = start(1, settings -> settings.withRefresh(false));
+    omittedShare = 1;
+
+    runUntil(() -> disbelieves(server), 60);
+  }
+
+  @Test
+  void aCleanRestartKeepsTheVerdict() {
+    Server caught = catchTheFeed(1);
+
+    Server restarted = cell.start(caught.name, 1, caught.stop(), settings -> settings);
+
+    assertSeesAnUnannouncedWrite(restarted);
+  }
+
+  @Test
+  void soDoesRemovingTheBackendAndAddingItAgain() {
+    Server server = catchTheFeed(1);
+    BackendSettings settings = server.backend(origin).settings();
+
+    server.engine.removeBackend(origin.name);
+    server.engine.addBackend(settings);
+
+    assertSeesAnUnannouncedWrite(server);
+  }
+
+  @Test
+  void aCellKeepsTheVerdictWhileEachServerCrashesInTurn() {
+    catchTheFeed(2);
+
+    for (Server old : servers) {
+      cell.start(old.name, settings -> settings);
+      cell.join();
+      time.pass(70 * SECOND);
+    }
+
+    assertSeesAnUnannouncedWrite(cell.servers.get("server0"));
+  }
+
+  @Test
+  @ExpectedToFail("A change that a feed omits is served stale until a spot check finds one")
+  void aChangeThatTheFeedOmitsIsSeenWithinTwoSeconds() {
+    assertSeesAnUnannouncedWrite(start(1, settings -> settings));
+  }
+
+  private Server catchTheFeed(int serverCount) {
+    Server first = start(serverCount, settings -> settings);
+    omittedShare = 1;
+    runUntil(() -> count(Counter.OMITTED_CHANGES) >= 3L * serverCount, 120);
+    run(2);
+    return first;
+  }
+
+  private void assertSeesAnUnannouncedWrite(Server server) {
+    time.pass(SECOND);
+    server.read(origin, "quiet");
+    origin.writeUnannounced("quiet");
+    time.pass(2 * SECOND + MS);
+    assertThat(server.read(origin, "quiet").content).isEqualTo("v1");
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.tailblame.allocator.model;
 
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Latencies;
-import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Support;
 import java.util.function.DoubleUnaryOperator;
 
@@ -83,7 +82,7 @@ public final class LatencyModel implements Inheritable {
   public void learn(BackendObservation backend, double seconds, boolean wholeFleet, boolean paced) {
     windowHeldBack += paced ? backend.heldBackPerSecond() * seconds : 0;
     backend.fetchLatency().addTo(window, seconds);
-    windowFailures += backend.perSecond(Counter.FETCH_FAILURES) * seconds;
+    windowFailures += backend.shedFetchesPerSecond() * seconds;
     windowSeconds += seconds;
     var fetches = new Latencies(window);
     double count = fetches.perSecond();

@@ -51,9 +51,19 @@ public final class BackendObservation {
     return new Latencies(get(Series.FETCH_LATENCY));
   }
 
+  /** Returns the fetches a second that the backend shed, or never answered. */
+  public double shedFetchesPerSecond() {
+    return Math.max(0, perSecond(Counter.FETCH_FAILURES) - perSecond(Counter.FETCH_ERRORS));
+  }
+
+  /** Returns the lookups a second that failed because the backend was slow or had no room. */
+  public double lostLookupsPerSecond() {
+    return Math.max(0, perSecond(Counter.FAILED_LOOKUPS) - perSecond(Counter.LOOKUP_ERRORS));
+  }
+
   /** Returns the lookups a second that failed with no fetch to blame, as held-back ones do. */
   public double heldBackPerSecond() {
-    return Math.max(0, perSecond(Counter.FAILED_LOOKUPS) - perSecond(Counter.FETCH_FAILURES));
+    return Math.max(0, lostLookupsPerSecond() - shedFetchesPerSecond());
   }
 
   /** Returns {@link #heldBackPerSecond} as a part of all the fetches that were wanted. */

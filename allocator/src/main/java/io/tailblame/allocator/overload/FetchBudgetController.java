@@ -69,7 +69,7 @@ final class FetchBudgetController {
    * The fleet's answered fetches in one observation.
    *
    * @param heldPart the part of all wanted fetches that a budget held back
-   * @param failedPerAnswer the fetches that failed for each that was answered
+   * @param failedPerAnswer the fetches that were shed for each that was answered
    */
   private record Load(double perSecond, double meanNanos, double heldPart, double failedPerAnswer) {
     static final Load NONE = new Load(0, 0, 0, 0);
@@ -80,7 +80,7 @@ final class FetchBudgetController {
           answered,
           1000 * (backend.perSecond(Counter.FETCH_MICROS) + 1) / answered,
           paced ? backend.heldPart() : 0,
-          backend.perSecond(Counter.FETCH_FAILURES) / answered);
+          backend.shedFetchesPerSecond() / answered);
     }
 
     double inFlight() {
@@ -122,7 +122,7 @@ final class FetchBudgetController {
     idleSeconds = budget > 0 ? idleSeconds + fleet.seconds() : 0;
     boolean wasLosing = losing;
     double sent = backend.perSecond(Counter.FETCHES);
-    losing = backend.perSecond(Counter.FAILED_LOOKUPS) > LOSING * sent;
+    losing = backend.lostLookupsPerSecond() > LOSING * sent;
     Latencies fetches = backend.fetchLatency();
     double heardSeconds = fleet.seconds() * fleet.coverage();
     if (fleet.ageSeconds() > OLDEST_SECONDS) {
@@ -173,7 +173,8 @@ final class FetchBudgetController {
     // A backend that was still slowing down can make a cut look vain. Undoing it shows the queue.
     boolean queued =
         load.meanNanos > RISEN * vain.meanNanos && load.perSecond < RISEN * vain.perSecond;
-    if (queued || goalRoom > MARGIN || load.failedPerAnswer > LOSING) {
+    boolean shedding = load.failedPerAnswer > LOSING + MARGIN * vain.failedPerAnswer;
+    if (queued || goalRoom > MARGIN || shedding) {
       ownNanos = 0;
     }
     // A usual latency over the goal is likely a queue that has stood since the start.
@@ -195,7 +196,13 @@ final class FetchBudgetController {
     double noise = NOISE_DEVIATIONS / Math.sqrt(uncut.perSecond * heardSeconds);
     boolean lost = 1 - load.perSecond / uncut.perSecond > Math.max(LOST_THROUGHPUT, noise);
     boolean spent = cutting && ownNanos == 0 && MARGIN * goalRoom < 1 && RISEN * room > 1;
-    vainRounds = (lost || spent) && !load.isFailing() ? vainRounds + 1 : 0;
+    // Refusals that a cut does nothing to lessen, as from one lost shard, are not due to load.
+    boolean stillRefused =
+        MARGIN * load.failedPerAnswer > uncut.failedPerAnswer
+            && MARGIN * load.meanNanos > uncut.meanNanos
+            && load.failedPerAnswer < LOSING + MARGIN * uncut.failedPerAnswer;
+    boolean wasVain = load.isFailing() ? lost && stillRefused : lost || spent;
+    vainRounds = wasVain ? vainRounds + 1 : 0;
   }
 
   private double steer(double budget, Load load, double room, double each) {

@@ -34,6 +34,11 @@ class FetchBudgetControllerTest {
   private double networkSeconds;
   private double ageSeconds = 0.5;
 
+  /** The part of its answers that are errors whatever the load, and whether they blame the load. */
+  private double errorPart;
+
+  private boolean errorsBlameLoad;
+
   /** Parts of the wanted fetches, over the last run. */
   private double quickPart;
 
@@ -127,6 +132,23 @@ class FetchBudgetControllerTest {
 
     assertThat(run(10).heldPart).isLessThan(0.15);
     assertThat(run(300).heldPart).isZero();
+  }
+
+  @Test
+  void errorsOfSomeKeysAtASlowBackendStartNothing() {
+    run(30).networkSeconds = 0.2;
+    errorPart = 0.33;
+
+    assertThat(run(60).heldPart).isZero();
+  }
+
+  @Test
+  void refusalsThatNoCutLessensAreSoonLeftAlone() {
+    run(30).networkSeconds = 0.2;
+    errorPart = 0.33;
+    errorsBlameLoad = true;
+
+    assertThat(run(20).run(300).heldPart).isZero();
   }
 
   @Test
@@ -229,20 +251,23 @@ class FetchBudgetControllerTest {
     double waitSeconds =
         served < ceiling ? 0 : Math.min(DEADLINE_SECONDS, allowed / served - bareSeconds);
     double sent = Math.min(WANTED_PER_SECOND, allowed / (bareSeconds + waitSeconds) + 1e-6);
+    double errors = errorPart * served;
     double[] latencies = Latencies.empty();
     for (int i = 0; i < 100; i++) {
       double z = Math.log((i + 0.5) / (99.5 - i)) / 1.7;
       double seconds = serviceSeconds * Math.exp(0.5 * z - 0.125) + networkSeconds + waitSeconds;
-      latencies[LatencyScale.bucket((long) (seconds * 1e9))] += served / 100;
+      latencies[LatencyScale.bucket((long) (seconds * 1e9))] += (served - errors) / 100;
     }
     Map<Counter, Double> rates = new EnumMap<>(Counter.class);
     rates.put(Counter.LOOKUPS, WANTED_PER_SECOND);
     rates.put(Counter.FETCHES, sent);
-    rates.put(Counter.FETCH_MICROS, served * (bareSeconds + waitSeconds) * 1e6);
-    rates.put(Counter.FETCH_FAILURES, sent - served);
+    rates.put(Counter.FETCH_MICROS, (served - errors) * (bareSeconds + waitSeconds) * 1e6);
+    rates.put(Counter.FETCH_FAILURES, sent - served + errors);
+    rates.put(Counter.FETCH_ERRORS, errorsBlameLoad ? 0 : errors);
+    rates.put(Counter.LOOKUP_ERRORS, errorsBlameLoad ? 0 : errors);
     rates.put(
         Counter.FAILED_LOOKUPS,
-        WANTED_PER_SECOND - (bareSeconds + waitSeconds > DEADLINE_SECONDS ? 0 : served));
+        WANTED_PER_SECOND - (bareSeconds + waitSeconds > DEADLINE_SECONDS ? 0 : served - errors));
     return ToyFleet.seen(rates, latencies);
   }
 }

@@ -1,5 +1,7 @@
 package io.tailblame.internal.fetch;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 /**
  * Judges whether this server has lost its way to a backend, so that it can stop fetching for peers
  * that may still have theirs. An overloaded backend is not lost: it answers late, but it answers.
@@ -7,15 +9,13 @@ package io.tailblame.internal.fetch;
  */
 final class BackendReachability {
   private static final long NOT_WAITING = Long.MAX_VALUE;
+  private static final long SLOWEST_FOR_NANOS = SECONDS.toNanos(60);
 
-  private final long deadlineNanos;
   private long silentSinceNanos = NOT_WAITING;
   private long lastTookNanos;
+  private long slowestNanos;
+  private long slowestAtNanos;
   private long nextTrialNanos;
-
-  BackendReachability(long deadlineNanos) {
-    this.deadlineNanos = deadlineNanos;
-  }
 
   void sent(long nowNanos) {
     silentSinceNanos = Math.min(silentSinceNanos, nowNanos);
@@ -26,22 +26,35 @@ final class BackendReachability {
     silentSinceNanos = othersOutstanding ? nowNanos : NOT_WAITING;
   }
 
-  void took(long tookNanos) {
+  /** Notes how long a value took. */
+  void took(long tookNanos, long deadlineNanos, long nowNanos) {
     lastTookNanos = tookNanos;
+    boolean forgotten = nowNanos - slowestAtNanos > SLOWEST_FOR_NANOS;
+    if (tookNanos < deadlineNanos && (forgotten || tookNanos > slowestNanos * 9 / 10)) {
+      slowestNanos = tookNanos;
+      slowestAtNanos = nowNanos;
+    }
   }
 
   /** Becomes true just before a peer repeats its ask, unless the backend is known to be slow. */
-  boolean lost(long nowNanos) {
-    return nowNanos - silentSinceNanos > Math.max(deadlineNanos * 3 / 8, 2 * lastTookNanos);
+  boolean lost(long deadlineNanos, long nowNanos) {
+    long slowNanos = Math.min(lastTookNanos, deadlineNanos);
+    return nowNanos - silentSinceNanos > Math.max(deadlineNanos * 3 / 8, 2 * slowNanos);
   }
 
-  /** Returns how long its last answer took or, before the first, the longest that is of use. */
-  long expectedNanos() {
-    return lastTookNanos > 0 ? lastTookNanos : deadlineNanos;
+  /** Returns whether a fetch that has been out for this long may only be of a slow key. */
+  boolean maySoonAnswer(long outForNanos, long deadlineNanos) {
+    // Past this, a peer that was turned away would have no time for a fetch of its own.
+    return outForNanos < Math.min(slowestNanos, deadlineNanos * 3 / 4);
+  }
+
+  /** Returns how long its last value took, or {@code otherwiseNanos} before the first. */
+  long expectedNanos(long otherwiseNanos) {
+    return lastTookNanos > 0 ? lastTookNanos : otherwiseNanos;
   }
 
   /** Returns true now and then, for a fetch that finds out whether the backend is back. */
-  boolean takeTrial(long nowNanos) {
+  boolean takeTrial(long deadlineNanos, long nowNanos) {
     if (nowNanos < nextTrialNanos) {
       return false;
     }

@@ -11,9 +11,13 @@ import org.jspecify.annotations.Nullable;
 public record Failure(Kind kind, String reason, @Nullable Throwable cause) {
   /** Whose failure it is. */
   public enum Kind {
+    /** An error that says nothing about load. */
     BACKEND,
+    /** The backend had no room or time for the fetch. */
+    BACKEND_BUSY,
     /** This server could not get to the backend. */
     UNREACHED,
+    /** This server had no room or time for it. */
     OVERLOADED,
     REFUSED
   }

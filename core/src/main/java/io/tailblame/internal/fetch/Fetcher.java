@@ -11,7 +11,6 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Concurrency;
-import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -46,12 +45,13 @@ public final class Fetcher {
   private final Concurrency concurrency;
   private final Refetcher refetcher;
   private final Map<Key, Flight> flights = new HashMap<>();
+  private final Map<Key, Long> inherited = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
   private final Set<SourceBatch> sent = new LinkedHashSet<>();
   private final FetchLimiter limiter;
+  private final BackendReachability reachability = new BackendReachability();
   private final RefillLimiter refill = new RefillLimiter();
   private volatile FetchLimits limits;
-  private BackendReachability reachability;
   private int fetchesInFlight;
   private int openBatches;
   private boolean closed;
@@ -73,16 +73,14 @@ public final class Fetcher {
     this.recorder = recorder;
     this.clock = clock;
     this.limiter = new FetchLimiter(clock);
-    this.reachability = new BackendReachability(limits.deadlineNanos());
   }
 
   public FetchLimits limits() {
     return limits;
   }
 
-  public synchronized void change(FetchLimits next) {
+  public void change(FetchLimits next) {
     limits = next;
-    reachability = new BackendReachability(next.deadlineNanos());
   }
 
   public synchronized int fetchesInFlight() {
@@ -122,28 +120,50 @@ public final class Fetcher {
 
   /** Joins a peer's request, unless the peer would do better to fetch for itself. */
   public synchronized boolean joinForPeer(Waiter waiter, long nowNanos, Dispatch dispatch) {
-    if (!reachability.lost(nowNanos)) {
+    long deadlineNanos = limits.deadlineNanos();
+    Flight flight = flights.get(waiter.key);
+    boolean slowKey =
+        flight != null
+            && flight.stage == Stage.SENT
+            && reachability.maySoonAnswer(nowNanos - flight.sentNanos, deadlineNanos);
+    if (slowKey || !reachability.lost(deadlineNanos, nowNanos)) {
       join(waiter, dispatch);
       return true;
     }
-    if (reachability.takeTrial(nowNanos)) {
+    if (reachability.takeTrial(deadlineNanos, nowNanos)) {
       refresh(waiter.key, dispatch);
     }
     return false;
   }
 
+  /** Returns whether the key is being fetched, or is waiting to be. */
+  public synchronized boolean isFetching(Key key) {
+    return flights.containsKey(key);
+  }
+
+  /** Returns whether a new fetch would go at once and, by the last one, be answered in time. */
+  public synchronized boolean isKeepingUp() {
+    return !limiter.isOn()
+        && queued.size() == 0
+        && reachability.expectedNanos(0) < limits.deadlineNanos() * 7 / 10;
+  }
+
   /**
    * Returns whether the waiter would have to sit out a fetch that began too early for it, and may
-   * then have no time left for its own. The margin is for a peer, which waits a fifth of the
-   * deadline before it asks and gives up a tenth early.
+   * then have no time left for its own.
    */
   public synchronized boolean isStuck(Waiter waiter) {
     Flight flight = flights.get(waiter.key);
     return flight != null
         && flight.stage == Stage.SENT
         && flight.sentNanos < waiter.oldestNanos
-        && flight.sentNanos + 2 * reachability.expectedNanos()
-            > waiter.expiresNanos - limits.deadlineNanos() * 7 / 20;
+        && isTooLate(
+            waiter, flight.sentNanos + 2 * reachability.expectedNanos(limits.deadlineNanos()));
+  }
+
+  /** The margin is for a peer, which may wait before it asks and gives up before the deadline. */
+  private boolean isTooLate(Waiter waiter, long answeredNanos) {
+    return answeredNanos > waiter.expiresNanos - limits.deadlineNanos() * 7 / 20;
   }
 
   /**
@@ -180,6 +200,9 @@ public final class Fetcher {
         dispatch.later(batch::expire);
       }
     }
+    inherited
+        .entrySet()
+        .removeIf(it -> nowNanos >= it.getValue() && flights.remove(it.getKey()) != null);
     if (!flights.isEmpty()) {
       for (Flight flight : List.copyOf(flights.values())) {
         if (!flight.stillWanted(nowNanos) && flight.stage == Stage.QUEUED) {
@@ -189,17 +212,38 @@ public final class Fetcher {
     }
     limiter.lapseIfDue(nowNanos);
     drainQueue(dispatch);
-    if (limits.refresh() && !limiter.isOn() && !freshness.hasLostEntries()) {
+    if (!limiter.isOn() && !freshness.hasLostEntries()) {
       refetch(refetcher.takeSpotCheck(limits.deadlineNanos(), nowNanos), dispatch);
     }
     refetchIfIdle(dispatch);
   }
 
-  public synchronized void close(Dispatch dispatch) {
+  /**
+   * Fails every waiter, and cancels every fetch.
+   *
+   * @return the keys that the backend may still be at work on, each with when its lifetime ends
+   */
+  public synchronized Map<Key, Long> close(Dispatch dispatch) {
     closed = true;
+    Map<Key, Long> outstanding = new HashMap<>(inherited);
+    flights.forEach(
+        (key, flight) -> {
+          if (flight.batch != null) {
+            outstanding.put(key, flight.batch.endsNanos(clock.nanos()));
+          }
+        });
     flights.values().forEach(flight -> failWaiters(flight, REMOVED, dispatch));
     sent.forEach(batch -> dispatch.later(batch::expire));
     sent.clear();
+    return outstanding;
+  }
+
+  /** Takes over what {@link #close} returned, before this fetcher is first used. */
+  public synchronized void inherit(Map<Key, Long> outstanding) {
+    inherited.putAll(outstanding);
+    for (Key key : outstanding.keySet()) {
+      flights.computeIfAbsent(key, Flight::new).stage = Stage.LOST;
+    }
   }
 
   /** Sends flights to the backend together, as far as there is room. The rest wait in the queue. */
@@ -228,6 +272,7 @@ public final class Fetcher {
     for (int from = 0, size; from < going; from += size) {
       size = Math.min(going - from, concurrency.keysPerBatch());
       SourceBatch batch = new SourceBatch(this, group.subList(from, from + size));
+      group.subList(from, from + size).forEach(flight -> flight.batch = batch);
       reachability.sent(batch.beganNanos);
       openBatches++;
       sent.add(batch);
@@ -237,12 +282,17 @@ public final class Fetcher {
   }
 
   /** Gives the answer to each waiter for which it is fresh enough, and fetches for the rest. */
-  synchronized void fetched(Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
-    noteAnswer(tookNanos);
+  synchronized void fetched(
+      SourceBatch batch, Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
+    noteAnswer(batch, tookNanos);
     List<Waiter> waiters = flight.waiters;
     for (int i = waiters.size() - 1; i >= 0; i--) {
-      if (waiters.get(i).takes(answer)) {
+      Waiter waiter = waiters.get(i);
+      if (waiter.takes(answer)) {
         dispatch.answer(waiters.remove(i), answer, tookNanos);
+      } else if (isTooLate(waiter, clock.nanos() + tookNanos)
+          && waiter.mayMakeDoWith(answer, clock.nanos())) {
+        dispatch.later(() -> waiter.makeDoWith(answer, tookNanos));
       }
     }
     endFetch(flight, dispatch);
@@ -251,13 +301,13 @@ public final class Fetcher {
 
   /** Takes a fetch's failure. How long that took says nothing of how long a value would. */
   synchronized void fetchFailed(
-      Flight flight, Fault fault, Failure failure, long tookNanos, Dispatch dispatch) {
+      SourceBatch batch, Flight flight, Failure failure, long tookNanos, Dispatch dispatch) {
     long nowNanos = clock.nanos();
-    if (fault != Fault.UNREACHED) {
+    if (failure.kind() != Kind.UNREACHED) {
       reachability.replied(nowNanos, fetchesInFlight > 1);
     }
-    if (fault == Fault.OVERLOAD) {
-      noteLoad(tookNanos, nowNanos);
+    if (failure.kind() == Kind.BACKEND_BUSY) {
+      noteLoad(batch, tookNanos, nowNanos);
     }
     failWaiters(flight, failure, dispatch);
     endFetch(flight, dispatch);
@@ -271,6 +321,7 @@ public final class Fetcher {
 
   /** Ends a fetch, and starts another if any waiter is left. */
   synchronized void endFetch(Flight flight, Dispatch dispatch) {
+    flight.batch = null;
     countInFlight(-1);
     if (!flight.waiters.isEmpty() && flight.stillWanted(clock.nanos())) {
       startOrQueue(flight, dispatch);
@@ -371,18 +422,22 @@ public final class Fetcher {
     flights.remove(flight.key);
   }
 
-  private void noteAnswer(long tookNanos) {
+  private void noteAnswer(SourceBatch batch, long tookNanos) {
     long nowNanos = clock.nanos();
     reachability.replied(nowNanos, fetchesInFlight > 1);
-    reachability.took(tookNanos);
+    reachability.took(tookNanos, limits.deadlineNanos(), nowNanos);
     refetcher.answered(tookNanos, nowNanos);
-    noteLoad(tookNanos, nowNanos);
+    noteLoad(batch, tookNanos, nowNanos);
   }
 
-  private void noteLoad(long tookNanos, long nowNanos) {
+  private void noteLoad(SourceBatch batch, long tookNanos, long nowNanos) {
     limiter.answered(tookNanos, limits.deadlineNanos(), nowNanos);
-    refill.answered(
-        tookNanos, fetchesInFlight, freshness.hasLostEntries(), limits.deadlineNanos(), nowNanos);
+    if (freshness.hasLostEntries()) {
+      refill.answered(tookNanos, !batch.timed, fetchesInFlight, limits.deadlineNanos(), nowNanos);
+    } else {
+      refill.answeredInCalm(tookNanos, nowNanos);
+    }
+    batch.timed = true;
   }
 
   private void countInFlight(int more) {

@@ -22,6 +22,9 @@ final class Flight {
   final List<Waiter> waiters = new ArrayList<>(1);
   Stage stage = Stage.NEW;
 
+  /** The batch in which it is outstanding, if it is. */
+  @Nullable SourceBatch batch;
+
   /** When it was last sent, or just before. */
   long sentNanos;
 

@@ -7,6 +7,7 @@ import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
@@ -42,6 +43,9 @@ final class SourceBatch implements Batch {
 
   /** Whether it takes up some of the source's concurrency. Guarded by the fetcher. */
   boolean open = true;
+
+  /** Whether the fetcher has timed any of its keys. Guarded by the fetcher. */
+  boolean timed;
 
   private volatile int unanswered;
   private boolean lost;
@@ -118,7 +122,7 @@ final class SourceBatch implements Batch {
     }
     Dispatch dispatch = dispatch();
     try {
-      fetcher.fetched(flight, answer, recordEnd(false), dispatch);
+      fetcher.fetched(this, flight, answer, recordEnd(false), dispatch);
       fetcher.homes.fetched(flight.key, value.sizeBytes());
     } finally {
       finish(dispatch);
@@ -139,9 +143,17 @@ final class SourceBatch implements Batch {
   }
 
   private void end(Flight flight, Fault fault, String reason, @Nullable Throwable cause) {
-    Kind kind = fault == Fault.UNREACHED ? Kind.UNREACHED : Kind.BACKEND;
+    Kind kind =
+        switch (fault) {
+          case KEY -> Kind.BACKEND;
+          case OVERLOAD -> Kind.BACKEND_BUSY;
+          case UNREACHED -> Kind.UNREACHED;
+        };
+    if (fault != Fault.OVERLOAD) {
+      fetcher.recorder.count(Counter.FETCH_ERRORS);
+    }
     Dispatch dispatch = dispatch();
-    fetcher.fetchFailed(flight, fault, new Failure(kind, reason, cause), recordEnd(true), dispatch);
+    fetcher.fetchFailed(this, flight, new Failure(kind, reason, cause), recordEnd(true), dispatch);
     finish(dispatch);
   }
 
@@ -178,7 +190,13 @@ final class SourceBatch implements Batch {
   }
 
   boolean overdue(long nowNanos) {
-    return nowNanos - sentNanos - GRACE_NANOS >= lifetimeNanos();
+    return nowNanos >= endsNanos(nowNanos);
+  }
+
+  /** Returns when the backend will have given it up, if it has been sent by now. */
+  long endsNanos(long nowNanos) {
+    long endsNanos = Math.min(sentNanos, nowNanos) + GRACE_NANOS + lifetimeNanos;
+    return endsNanos < 0 ? Long.MAX_VALUE : endsNanos;
   }
 
   /** Cancels what is unanswered, and only then lets those keys be fetched again. */

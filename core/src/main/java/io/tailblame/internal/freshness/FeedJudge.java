@@ -1,5 +1,6 @@
 package io.tailblame.internal.freshness;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -19,21 +20,28 @@ import org.slf4j.LoggerFactory;
 final class FeedJudge {
   private static final Logger LOG = LoggerFactory.getLogger(FeedJudge.class);
 
-  /** One omission may be a row that was mended by hand. This many in a row are a broken feed. */
+  /**
+   * One omission may be a row that was mended by hand, with others that have not been found. A
+   * short spell of disbelief ends every server's copies of them all.
+   */
+  private static final long SHORT_SPELL_NANOS = SECONDS.toNanos(30);
+
+  /** This many omissions in a row are a broken feed. */
   private static final int STRIKES = 3;
 
-  /** Omissions are forgotten, and the feed is believed again, after this long with none. */
-  private static final long CLEAN_NANOS = MINUTES.toNanos(10);
+  /** Omissions are forgotten, and a broken feed is believed again, after this long with none. */
+  static final long CLEAN_NANOS = MINUTES.toNanos(10);
 
-  private static final long PEERS_WORD_NANOS = MINUTES.toNanos(1);
-  private static final long WARN_EVERY_NANOS = SECONDS.toNanos(10);
+  /** A server that has just started hears within this long, before it has served an old entry. */
+  private static final long WARN_EVERY_NANOS = MILLISECONDS.toNanos(500);
+
   private static final int MAX_LOGGED_KEYS = 20;
   private static final int MAX_LOGGED_KEY_CHARS = 200;
 
   private static final String REASON =
       "spot checks found changes that it omitted, so entries last under 2 s. The servers that found"
           + " them have logged the keys. Make the feed name every change; it is believed again"
-          + " after 10 minutes with no omission";
+          + " 30 s after an omission, or 10 minutes after the last of three or more";
 
   private final String backend;
   private final BackendRecorder recorder;
@@ -43,7 +51,7 @@ final class FeedJudge {
 
   private long omissions;
   private long cleanAtNanos;
-  private long peersWordEndsNanos = Long.MIN_VALUE;
+  private long distrustedUntilNanos = Long.MIN_VALUE;
   private long warnAtNanos = Long.MIN_VALUE;
   private Trust trust = Trust.BELIEVED;
 
@@ -55,6 +63,7 @@ final class FeedJudge {
   void omitted(Key key, long nowNanos) {
     omissions++;
     cleanAtNanos = nowNanos + CLEAN_NANOS;
+    distrustUntil(nowNanos + (omissions < STRIKES ? SHORT_SPELL_NANOS : CLEAN_NANOS));
     recorder.count(Counter.OMITTED_CHANGES);
     if (omissions <= MAX_LOGGED_KEYS || Long.bitCount(omissions) == 1) {
       long count = omissions;
@@ -69,15 +78,19 @@ final class FeedJudge {
     }
   }
 
-  /** Returns whether it is time to tell peers that this server has caught the feed. */
+  /** Returns whether it is time to tell peers that the feed is not believed. */
   boolean takeWarning(long nowNanos) {
-    boolean due = trust == Trust.CAUGHT_HERE && nowNanos >= warnAtNanos;
+    boolean due = nowNanos < distrustedUntilNanos && nowNanos >= warnAtNanos;
     warnAtNanos = due ? nowNanos + WARN_EVERY_NANOS : warnAtNanos;
     return due;
   }
 
-  void peerCaughtIt(long nowNanos) {
-    peersWordEndsNanos = nowNanos + PEERS_WORD_NANOS;
+  void distrustUntil(long nanos) {
+    distrustedUntilNanos = Math.max(distrustedUntilNanos, nanos);
+  }
+
+  long distrustedUntilNanos() {
+    return distrustedUntilNanos;
   }
 
   boolean isSuspicious() {
@@ -92,10 +105,7 @@ final class FeedJudge {
     if (nowNanos >= cleanAtNanos) {
       omissions = 0;
     }
-    Trust next =
-        omissions >= STRIKES
-            ? Trust.CAUGHT_HERE
-            : nowNanos < peersWordEndsNanos ? Trust.CAUGHT_BY_PEER : Trust.BELIEVED;
+    Trust next = nowNanos < distrustedUntilNanos ? Trust.CAUGHT : Trust.BELIEVED;
     if (next != trust) {
       trust = next;
       announce();
@@ -109,7 +119,7 @@ final class FeedJudge {
       return;
     }
     recorder.begin(Condition.FEED_NOT_BELIEVED, REASON);
-    String onWhoseWord = trust == Trust.CAUGHT_HERE ? "" : ", on a peer's word";
+    String onWhoseWord = omissions > 0 ? "" : ", on the word of a peer or of an earlier run";
     logLines.add(
         () ->
             LOG.error("The feed of {} is no longer believed{}: {}", backend, onWhoseWord, REASON));

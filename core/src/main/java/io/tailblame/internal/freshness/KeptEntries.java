@@ -32,10 +32,12 @@ public final class KeptEntries {
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
   /**
-   * A hash of the dataset, the feed's epoch and offset, and the count of good entries. Samples
-   * follow.
+   * A hash of the dataset, the feed's epoch and offset, the count of good entries, and how much
+   * longer the feed is not to be believed. Samples follow.
    */
-  private static final int NOTE_BYTES = 4 * Long.BYTES;
+  private static final int NOTE_BYTES = 5 * Long.BYTES;
+
+  private static final int NOTE_FORMAT = 2;
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
@@ -77,6 +79,7 @@ public final class KeptEntries {
       note.position(Long.BYTES);
       freshness.resumeAt(new Position(note.getLong(), note.getLong()));
       recorder.add(Counter.REATTACHED, note.getLong());
+      freshness.checks().distrustFor(note.getLong(), nowNanos);
       recorder.loadSamples(note);
     }
   }
@@ -89,38 +92,44 @@ public final class KeptEntries {
   }
 
   /** Closes the partition, and leaves in it what the next process could prove fresh. */
-  public void keep() {
+  public void keep(long nowNanos) {
+    long distrustNanos = freshness.checks().distrustLeftNanos(nowNanos);
     freshness.whileFeedStandsStill(
         feed -> {
           Position position = feed.position();
-          if (position == null || dataset.isEmpty() || feed.trust() != Trust.BELIEVED) {
+          if (position == null || dataset.isEmpty()) {
             partition.close();
             return;
           }
+          boolean believed = feed.trust() == Trust.BELIEVED && distrustNanos == 0;
           LongAdder good = new LongAdder();
           partition.keep(
               stamp -> {
-                if (!feed.renews(stamp) || Lease.renewalLimitNanos(stamp) != Lease.FOREVER) {
+                if (!believed
+                    || !feed.renews(stamp)
+                    || Lease.renewalLimitNanos(stamp) != Lease.FOREVER) {
                   return SPENT;
                 }
                 good.increment();
                 return GOOD;
               },
-              () -> note(position, good.sum()));
+              () -> note(position, good.sum(), distrustNanos));
         });
   }
 
+  /** A note in any other format is passed over, as if it were of another dataset. */
   private static long hash(String dataset) {
-    return Key.of(dataset).hash();
+    return Key.of(NOTE_FORMAT + "\n" + dataset).hash();
   }
 
-  private byte[] note(Position position, long entries) {
+  private byte[] note(Position position, long entries, long distrustNanos) {
     ByteBuffer samples = recorder.saveSamples();
     return ByteBuffer.allocate(NOTE_BYTES + samples.remaining())
         .putLong(hash(dataset))
         .putLong(position.epoch())
         .putLong(position.offset())
         .putLong(entries)
+        .putLong(distrustNanos)
         .put(samples)
         .array();
   }

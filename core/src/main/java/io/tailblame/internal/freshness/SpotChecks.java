@@ -207,14 +207,32 @@ public final class SpotChecks {
     return judge.takeWarning(nowNanos) ? News.FEED_CAUGHT : checked ? News.CHECKED : null;
   }
 
-  /** Takes a peer's news. Its check counts as this server's, which starts its wait again. */
-  public synchronized void hear(News news, long nowNanos) {
-    if (news == News.FEED_CAUGHT) {
-      judge.peerCaughtIt(nowNanos);
-    } else {
-      sharedAtTick = busyTicks;
-      restartWait();
+  /** Counts a peer's check as this server's, which starts its wait again. */
+  public synchronized void peerChecked() {
+    sharedAtTick = busyTicks;
+    restartWait();
+  }
+
+  /** Returns when the feed may be believed again, which is in the past if it is now. */
+  public synchronized long distrustedUntilNanos() {
+    return judge.distrustedUntilNanos();
+  }
+
+  /** Takes on a verdict that was reached elsewhere. */
+  public synchronized void distrustUntil(long nanos) {
+    judge.distrustUntil(nanos);
+  }
+
+  /** Does the same for one that has this long left to run, as read from a frame or a file. */
+  public void distrustFor(long leftNanos, long nowNanos) {
+    if (leftNanos > 0) {
+      distrustUntil(nowNanos + Math.min(leftNanos, FeedJudge.CLEAN_NANOS));
     }
+  }
+
+  /** Returns how long the verdict has left to run, or 0 if there is none. */
+  public long distrustLeftNanos(long nowNanos) {
+    return Math.max(nowNanos, distrustedUntilNanos()) - nowNanos;
   }
 
   /**

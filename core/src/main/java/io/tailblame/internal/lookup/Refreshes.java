@@ -4,7 +4,6 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.freshness.Evidenced;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.peer.Search;
 import io.tailblame.internal.stats.Counter;
@@ -45,11 +44,7 @@ public final class Refreshes {
 
   private final class Refresh extends Search {
     Refresh(Key key, long nowNanos) {
-      super(
-          backend,
-          key,
-          nowNanos + backend.deadlineNanos() - Lease.NANOS,
-          nowNanos + backend.deadlineNanos());
+      super(backend, key, nowNanos - backend.maxAgeNanos(), nowNanos + backend.deadlineNanos());
     }
 
     @Override

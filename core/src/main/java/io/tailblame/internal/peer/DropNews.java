@@ -16,7 +16,7 @@ record DropNews(Members members, PeerNetwork network, Frame frame) {
     frame.begin(MessageKind.DROP);
     frame.putKey(backend, key);
     for (Peer home : members.holders().homes(key, HOMES)) {
-      if (home != members.self && home.knowsDrops()) {
+      if (home != members.self && home.knowsFormatTwo()) {
         network.send(home.name, frame);
       }
     }

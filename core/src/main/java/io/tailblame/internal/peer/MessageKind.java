@@ -47,7 +47,10 @@ public enum MessageKind {
   /** A hint that must be answered with a pull, however empty, before the next is sent. */
   TRANSFER,
 
-  /** Has a backend that the sender has spot-checked, and whether it has caught the feed (1). */
+  /**
+   * Has a backend that the sender has spot-checked, whether the feed has been caught (1) and, since
+   * format 2, for how long it is not to be believed (8).
+   */
   SPOT_CHECK,
   /** Has a backend, and a key that the sender has dropped. Since format 2. */
   DROP;

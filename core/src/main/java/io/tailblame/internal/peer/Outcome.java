@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.fetch.Failure;
 import io.tailblame.source.Position;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -27,11 +28,15 @@ record Outcome(
     @Nullable Value value,
     long ageNanos,
     @Nullable Position goodAt,
-    @Nullable String failure) {
+    @Nullable Failure failure) {
   private static final byte DECLINED = 0;
   private static final byte FAILED = 1;
   private static final byte NOT_FOUND = 2;
   private static final byte FOUND = 3;
+
+  /** Failed, because the backend had no room or time. Since format 2. */
+  private static final byte BUSY = 4;
+
   private static final int FIELDS_BYTES = 36;
   private static final int MAX_REASON_CHARS = 1024;
 
@@ -41,9 +46,10 @@ record Outcome(
     if (code == DECLINED) {
       return new Outcome(index, null, 0, null, null);
     }
-    if (code == FAILED) {
+    if (code == FAILED || code == BUSY) {
       byte[] reason = Frame.readBytes(in, in.getShort(), Short.MAX_VALUE);
-      return new Outcome(index, null, 0, null, new String(reason, UTF_8));
+      Failure.Kind kind = code == BUSY ? Failure.Kind.BACKEND_BUSY : Failure.Kind.BACKEND;
+      return new Outcome(index, null, 0, null, new Failure(kind, new String(reason, UTF_8)));
     }
     int length = in.getInt();
     int sizeBytes = in.getInt();
@@ -124,10 +130,10 @@ record Outcome(
       restart(DECLINED, 0);
     }
 
-    void failed(String reason) {
+    void failed(String reason, boolean busy) {
       byte[] text =
           reason.substring(0, Math.min(reason.length(), MAX_REASON_CHARS)).getBytes(UTF_8);
-      restart(FAILED, text.length).putShort((short) text.length).put(text);
+      restart(busy ? BUSY : FAILED, text.length).putShort((short) text.length).put(text);
     }
 
     /** Takes back what has been written of this outcome. */

@@ -1,5 +1,7 @@
 package io.tailblame.internal.peer;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A server of the cell, and what has been heard of it. Guarded by the pool's lock. */
@@ -29,6 +31,9 @@ final class Peer {
   /** When the ping that it has yet to answer was sent. */
   long pingedNanos = NO_PING;
 
+  /** By backend id, how many asks in a row it has been too slow to fetch for. */
+  final Map<Long, Integer> lateAsks = new HashMap<>();
+
   /** The ask that is being put together for it. */
   @Nullable Ask forming;
 
@@ -36,8 +41,8 @@ final class Peer {
     this.name = name;
   }
 
-  /** Returns whether it takes a drop, and makes a real fetch for a second ask. */
-  boolean knowsDrops() {
+  /** Format 2 has drops and busy outcomes, and makes a real fetch for a second ask. */
+  boolean knowsFormatTwo() {
     return format >= 2;
   }
 }

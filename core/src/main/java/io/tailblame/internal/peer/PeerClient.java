@@ -22,6 +22,10 @@ import java.util.function.LongConsumer;
  * homes within a few milliseconds, until it answers a ping promptly. The second is waited for, and
  * pinged meanwhile, since bypassing it would double the load on a backend that is in trouble. An
  * ask that is given up may still be answered first, as its fetch has a head start on any other.
+ *
+ * <p>A key that its home declines goes to its next home, so that a cell still fetches it about
+ * once. A home whose fetches keep ending too late, while this server's do not, has a slow route to
+ * the backend: what it lacks is fetched here as well.
  */
 final class PeerClient {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
@@ -31,6 +35,8 @@ final class PeerClient {
 
   /** The most peers that are tried for a second fetch of one key. */
   private static final int MAX_SECOND_ASKS = 4;
+
+  private static final int LATE_ASKS_OF_A_SLOW_HOME = 3;
 
   private final Members members;
   private final PeerNetwork network;
@@ -69,7 +75,7 @@ final class PeerClient {
   /** Lines a search up for the next peer that it has not tried, beside the fetch that it awaits. */
   void askSecond(Search search, long nowNanos) {
     List<Peer> others = members.holders().homes(search.key, MAX_SECOND_ASKS + 1);
-    others.removeIf(peer -> peer == members.self || !peer.knowsDrops());
+    others.removeIf(peer -> peer == members.self || !peer.knowsFormatTwo());
     if (search.waiting(nowNanos) && search.asks < Math.min(others.size(), MAX_SECOND_ASKS)) {
       ask(MessageKind.SECOND_ASK, others.get(search.asks), search, nowNanos);
     }
@@ -138,11 +144,17 @@ final class PeerClient {
     while (in.hasRemaining()) {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());
+      if (search != null && fetched && wasFetchedInTime(search, outcome, backendNanos)) {
+        ask.peer.lateAsks.remove(search.pooled.id);
+      }
       if (search != null && !takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
         goWithout(ask, search, outcome, nowNanos, dispatch);
       } else if (search != null && !fetched && ask.kind == MessageKind.ASK) {
         search.pooled.recorder.count(Counter.PEER_HITS);
       }
+    }
+    if (first && ask.awaited && !ask.peer.lateAsks.isEmpty()) {
+      fetchBesideSlowHome(ask, nowNanos, dispatch);
     }
     if (ask.answered()) {
       ask.awaited = false;
@@ -150,7 +162,26 @@ final class PeerClient {
     }
   }
 
-  /** Stores a peer's value, and returns whether it answers the search. */
+  private static void fetchBesideSlowHome(Ask ask, long nowNanos, Dispatch dispatch) {
+    for (Search search : ask.waiting(nowNanos)) {
+      if (ask.peer.lateAsks.getOrDefault(search.pooled.id, 0) >= LATE_ASKS_OF_A_SLOW_HOME
+          && search.pooled.fetcher().isKeepingUp()) {
+        bypass(ask, search, nowNanos, dispatch);
+      }
+    }
+  }
+
+  /** An ask may have joined its fetch late, so the value's age counts as well as the wait. */
+  private static boolean wasFetchedInTime(Search search, Outcome outcome, long backendNanos) {
+    return outcome.value() != null && outcome.ageNanos() < lateNanos(search) - backendNanos;
+  }
+
+  /** A search that has waited for this long is about to fail. Its second repeat is then due. */
+  private static long lateNanos(Search search) {
+    return search.pooled.deadlineNanos() * 4 / 5;
+  }
+
+  /** Stores a peer's value, and returns whether it is of use to the search. */
   private static boolean takeValue(
       Ask ask,
       Search search,
@@ -164,7 +195,11 @@ final class PeerClient {
     }
     Evidenced answer = search.keep(ask.arrival(value, outcome, nowNanos));
     if (!search.takes(answer)) {
-      return false;
+      boolean mayDo = backendNanos > 0 && search.mayMakeDoWith(answer, nowNanos);
+      if (mayDo) {
+        dispatch.later(() -> search.makeDoWith(answer, backendNanos));
+      }
+      return mayDo;
     }
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
     dispatch.answer(search, answer, backendNanos);
@@ -173,17 +208,28 @@ final class PeerClient {
 
   private void goWithout(
       Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
-    String failure = outcome.failure();
+    Failure failure = outcome.failure();
     if (!search.waiting(nowNanos)) {
       return;
     }
     if (ask.kind == MessageKind.SECOND_ASK && failure == null) {
       askSecond(search, nowNanos);
     } else if (ask.awaited && failure == null) {
-      bypass(ask, search, nowNanos, dispatch);
+      afterDecline(ask, search, nowNanos, dispatch);
     } else if (ask.awaited && failure != null) {
-      search.pooled.retries.afterRefusal(
-          search, new Failure(Failure.Kind.BACKEND, failure), nowNanos, dispatch);
+      search.pooled.retries.afterRefusal(search, failure, nowNanos, dispatch);
+    }
+  }
+
+  private void afterDecline(Ask ask, Search search, long nowNanos, Dispatch dispatch) {
+    List<Peer> homes = members.holders().homes(search.key, 2);
+    homes.remove(ask.peer);
+    if (search.declined || homes.isEmpty() || homes.get(0) == members.self) {
+      bypass(ask, search, nowNanos, dispatch);
+    } else {
+      search.declined = true;
+      search.peerNanos += nowNanos - ask.sentNanos;
+      ask(MessageKind.ASK, homes.get(0), search, nowNanos);
     }
   }
 
@@ -254,6 +300,10 @@ final class PeerClient {
   private void giveUp(Ask ask, boolean repeat, long nowNanos, Dispatch dispatch) {
     ask.awaited = false;
     for (Search search : ask.waiting(nowNanos)) {
+      if (ask.acknowledged() && nowNanos - search.firstAskedNanos >= lateNanos(search)) {
+        ask.peer.lateAsks.merge(
+            search.pooled.id, 1, (was, one) -> Math.min(was + one, LATE_ASKS_OF_A_SLOW_HOME));
+      }
       boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
       if (repeat || (early && !ask.peer.prompt)) {
         search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);

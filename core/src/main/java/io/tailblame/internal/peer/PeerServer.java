@@ -36,14 +36,28 @@ final class PeerServer {
   private final Frame frame;
   private final Outcome.Writer out;
   private final Spares spares;
+  private final Members members;
 
-  PeerServer(Object lock, Clock clock, PeerNetwork network, Frame frame, Spares spares) {
+  /** Until then, a peer may be waiting for a fetch that this server has taken on. */
+  private long owingUntilNanos;
+
+  private boolean stopping;
+
+  PeerServer(
+      Object lock, Clock clock, PeerNetwork network, Frame frame, Spares spares, Members members) {
     this.lock = lock;
     this.clock = clock;
     this.network = network;
     this.frame = frame;
     this.out = new Outcome.Writer(frame);
     this.spares = spares;
+    this.members = members;
+  }
+
+  /** Starts no more fetches for peers, and returns when the last will have been answered. */
+  long stopFetching() {
+    stopping = true;
+    return owingUntilNanos;
   }
 
   void onAsk(
@@ -98,7 +112,9 @@ final class PeerServer {
     Waiter waiter =
         new PeerWaiter(request, index, key, oldestNanos, nowNanos + backend.deadlineNanos());
     boolean stuck = request.kind() == MessageKind.SECOND_ASK && backend.fetcher().isStuck(waiter);
-    if (!stuck && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
+    boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
+    if (!stuck && !leftToPeer && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
+      owingUntilNanos = stopping ? owingUntilNanos : Math.max(owingUntilNanos, waiter.expiresNanos);
       out.omit();
     } else {
       out.declined();
@@ -172,11 +188,18 @@ final class PeerServer {
     }
 
     @Override
+    public void makeDoWith(Evidenced answer, long backendNanos) {
+      answer(answer, backendNanos);
+    }
+
+    @Override
     public void fail(Failure failure) {
       synchronized (lock) {
         begin();
-        if (failure.kind() == Failure.Kind.BACKEND) {
-          out.failed(failure.reason());
+        boolean busy = failure.kind() == Failure.Kind.BACKEND_BUSY;
+        if (busy || failure.kind() == Failure.Kind.BACKEND) {
+          Peer peer = members.get(request.from());
+          out.failed(failure.reason(), busy && peer != null && peer.knowsFormatTwo());
         } else {
           out.declined();
         }

@@ -10,6 +10,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
 /**
@@ -56,7 +57,7 @@ public final class Pool {
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, network, frame);
     drops = new DropNews(members, network, frame);
-    server = new PeerServer(lock, scheduler, network, frame, spares);
+    server = new PeerServer(lock, scheduler, network, frame, spares, members);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
   }
@@ -196,14 +197,30 @@ public final class Pool {
     return lifecycle.serving;
   }
 
-  /** Gives this server's entries to their next homes, and completes within about 15 s. */
+  /**
+   * Gives this server's entries to their next homes, and finishes the fetches that peers are
+   * waiting for. It completes within about 17 s.
+   */
   public CompletionStage<Void> handOver() {
     owned(
         (nowNanos, dispatch) -> {
           lifecycle.leave(backends.all, nowNanos, dispatch);
           advance(nowNanos, dispatch);
         });
-    return lifecycle.handedOver;
+    return lifecycle.handedOver.thenCompose(unused -> finishFetches());
+  }
+
+  private CompletionStage<Void> finishFetches() {
+    CompletableFuture<Void> finished = new CompletableFuture<>();
+    synchronized (lock) {
+      long waitNanos = server.stopFetching() - scheduler.nanos();
+      if (closed || waitNanos <= 0) {
+        finished.complete(null);
+      } else {
+        scheduler.schedule(waitNanos, () -> finished.complete(null));
+      }
+    }
+    return finished;
   }
 
   /** Stops its timers. Searches that were waiting for peers turn to their backends. */

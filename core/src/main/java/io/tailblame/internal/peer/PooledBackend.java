@@ -35,6 +35,7 @@ public final class PooledBackend implements KeyHomes {
 
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
+  private volatile long maxAgeNanos;
 
   /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
   public PooledBackend(
@@ -95,8 +96,17 @@ public final class PooledBackend implements KeyHomes {
       return false;
     }
     // Without a feed each refresh is an extra fetch, so the entry first serves most of its time.
-    long ageNanos = hasFeed ? CHANGED_REFRESH_AGE_NANOS : (Lease.NANOS - deadlineNanos()) * 3 / 4;
+    long ageNanos = hasFeed ? CHANGED_REFRESH_AGE_NANOS : maxAgeNanos * 3 / 4;
     return nowNanos - Lease.evidenceNanos(entry.stamp()) > ageNanos;
+  }
+
+  /** Returns how old an entry may be for a hit. The longest deadline of any backend decides it. */
+  public long maxAgeNanos() {
+    return maxAgeNanos;
+  }
+
+  public void limitAge(long nanos) {
+    maxAgeNanos = nanos;
   }
 
   public long deadlineNanos() {

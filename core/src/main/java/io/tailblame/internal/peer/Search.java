@@ -22,6 +22,9 @@ public abstract class Search extends Waiter {
   /** How many times it has been sent to a peer. */
   int asks;
 
+  /** Whether a home has declined it. */
+  boolean declined;
+
   protected Search(PooledBackend pooled, Key key, long oldestNanos, long expiresNanos) {
     super(key, oldestNanos, expiresNanos);
     this.pooled = pooled;

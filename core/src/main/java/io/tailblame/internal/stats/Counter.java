@@ -83,7 +83,11 @@ public enum Counter {
   TAKEN_FROM_PEERS,
 
   /** Entries offered to a new home, because servers changed or a backend gained spares. */
-  HANDED_OVER;
+  HANDED_OVER,
+  /** Those of {@link #FETCH_FAILURES} that say nothing about the backend's load. */
+  FETCH_ERRORS,
+  /** Those of {@link #FAILED_LOOKUPS} that say nothing about the backend's load. */
+  LOOKUP_ERRORS;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -121,7 +125,16 @@ public enum Counter {
   /** Returns false for one that is shown only as part of another figure, such as a hit ratio. */
   public boolean isShown() {
     return switch (this) {
-      case LOOKUPS, HITS, COPY_LOOKUPS, FETCHES_ENDED, FETCH_MICROS, HOPS, HOP_MICROS -> false;
+      case LOOKUPS,
+          HITS,
+          COPY_LOOKUPS,
+          FETCHES_ENDED,
+          FETCH_MICROS,
+          HOPS,
+          HOP_MICROS,
+          FETCH_ERRORS,
+          LOOKUP_ERRORS ->
+          false;
       default -> true;
     };
   }

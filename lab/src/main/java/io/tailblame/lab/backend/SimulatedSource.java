@@ -10,6 +10,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
@@ -63,7 +64,7 @@ public final class SimulatedSource implements Source, AutoCloseable {
     int expectedBytes = HEADING_BYTES + USUAL_KEY_BYTES * batch.keys().size();
     if (current == null || !current.send(expectedBytes, out -> write(number, batch, out))) {
       sent.remove(number);
-      batch.failAll("not connected to the backend");
+      batch.failAll(Fault.UNREACHED, "not connected to the backend");
     }
   }
 
@@ -99,7 +100,8 @@ public final class SimulatedSource implements Source, AutoCloseable {
       switch (type) {
         case Messages.FOUND -> waiting.batch.answer(place, Value.wrap(ByteBufUtil.getBytes(frame)));
         case Messages.ABSENT -> waiting.batch.answer(place, Value.NOT_FOUND);
-        default -> waiting.batch.fail(place, "queued at the backend for too long");
+        default ->
+            waiting.batch.fail(place, Fault.OVERLOAD, "queued at the backend for too long", null);
       }
     }
 

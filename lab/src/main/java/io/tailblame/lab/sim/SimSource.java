@@ -12,6 +12,7 @@ import io.tailblame.lab.traffic.Workers;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import java.util.List;
@@ -78,7 +79,7 @@ final class SimSource implements Source, ChangeFeed {
             arrivalNanos + server.world.scenario.deadlineNanos() + HOP_NANOS,
             () -> {
               watched.end();
-              batch.fail(place, "it queued for longer than the deadline");
+              batch.fail(place, Fault.OVERLOAD, "it queued for longer than the deadline", null);
             });
       } else if (readyNanos == WorkerQueue.SILENT) {
         process.at(arrivalNanos + batch.lifetimeNanos() + HOP_NANOS, watched::end);

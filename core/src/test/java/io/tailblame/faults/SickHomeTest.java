@@ -1,0 +1,148 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Batch;
+import io.tailblame.source.Fault;
+import io.tailblame.source.Source;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What befalls one server's way to a backend fails no lookup on the others. */
+class SickHomeTest {
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+  private final Server asker = start("a");
+  private final Server other = start("c");
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1900})
+  void itsConnectionsFail(int afterMs) {
+    Source cutOff =
+        new Source() {
+          @Override
+          public void fetch(Batch batch) {
+            time.after(afterMs * MS, () -> batch.failAll(Fault.UNREACHED, "cannot connect"));
+          }
+
+          @Override
+          public String dataset() {
+            return origin.name;
+          }
+        };
+    cell.start("b", settings -> settings.withSource(cutOff));
+    cell.join();
+
+    assertThat(readFor(20 * SECOND, step -> "k" + step)).allMatch(this::served);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itIsRefusedWhileSomeKeysFailEverywhere(boolean oneHotKey) {
+    start("b").refused = 1;
+    cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));
+    cell.join();
+
+    List<Read> reads =
+        readFor(
+            20 * SECOND,
+            step -> oneHotKey && step % 4 > 0 ? "bad" : (step % 50 == 0 ? "bad" : "k") + step);
+
+    assertThat(reads).allMatch(read -> served(read) || read.key.startsWith("bad"));
+  }
+
+  @Test
+  void itsAnswersComeTooLateAndThenRecover() {
+    Server home = start("b");
+    cell.join();
+    home.fetchReplies.delay(600 * MS, 0);
+    readFor(SECOND, step -> "first" + step);
+
+    assertThat(readFor(10 * SECOND, step -> "k" + step)).allMatch(this::served);
+
+    home.fetchReplies.heal();
+    readFor(SECOND, step -> "healing" + step);
+    int before = fetches();
+    List<Read> reads = readFor(2 * SECOND, step -> "healed" + step);
+    assertThat(fetches() - before).isLessThan(reads.size() * 102 / 100);
+  }
+
+  @Test
+  void aBackendThatIsTooSlowForEveryServerIsNotAskedTwice() {
+    start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(600 * MS, 0));
+    readFor(2 * SECOND, step -> "first" + step);
+    int before = fetches();
+
+    List<Read> reads = readFor(5 * SECOND, step -> "k" + step);
+
+    assertThat(fetches() - before).isLessThan(reads.size() * 102 / 100);
+  }
+
+  @Test
+  void itStopsCleanlyInTheMiddleOfSlowFetches() {
+    Server leaver = start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(300 * MS, 0));
+    time.after(2 * SECOND, () -> leaver.pool.handOver().thenRun(leaver.host::kill));
+
+    assertThat(readFor(5 * SECOND, step -> "k" + step)).allMatch(this::served);
+    assertThat(leaver.host.stoppedSince(time.now())).isTrue();
+  }
+
+  @Test
+  void aHerdOnASlowKeyIsNotTakenForALostBackend() {
+    List.of("b", "d").forEach(this::start);
+    cell.join();
+    List<Integer> fetchesOfEach = new ArrayList<>();
+
+    for (int herd = 0; herd < 40; herd++) {
+      cell.servers.values().forEach(server -> server.fetchReplies.heal());
+      String prefix = "quick" + herd + "-";
+      readFor(200 * MS, step -> prefix + step);
+      cell.servers.values().forEach(server -> server.fetchReplies.delay(300 * MS, 0));
+      int before = fetches();
+      for (Server server : cell.servers.values()) {
+        server.send(origin, "slow" + herd);
+      }
+      time.pass(240 * MS);
+      fetchesOfEach.add(fetches() - before);
+      time.pass(400 * MS);
+    }
+
+    assertThat(fetchesOfEach.stream().filter(fetches -> fetches == 1).count())
+        .isGreaterThanOrEqualTo(36);
+  }
+
+  private Server start(String name) {
+    return cell.start(name, settings -> settings);
+  }
+
+  /** Reads on the two healthy servers in turn, 200 times a second. */
+  private List<Read> readFor(long nanos, IntFunction<String> keyAt) {
+    List<Read> reads = new ArrayList<>();
+    for (int step = 0; step < nanos / (5 * MS); step++) {
+      reads.addAll((step % 3 == 0 ? other : asker).send(origin, keyAt.apply(step)));
+      time.pass(5 * MS);
+    }
+    time.pass(500 * MS);
+    return reads;
+  }
+
+  private boolean served(Read read) {
+    return read.content.equals("v0");
+  }
+
+  private int fetches() {
+    return cell.servers.values().stream().mapToInt(server -> server.fetches).sum();
+  }
+}

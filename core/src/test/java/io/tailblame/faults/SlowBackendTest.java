@@ -1,0 +1,138 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.engine.Miss;
+import io.tailblame.engine.Round;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Source;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A backend that is slow, but has no queue and answers within the deadline. */
+class SlowBackendTest {
+  private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
+  private static final UnaryOperator<BackendSettings> PATIENT =
+      settings -> settings.withFeed(null).withDeadlineNanos(1500 * MS);
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+
+  @ParameterizedTest(name = "pooled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLookupThatJoinsAFetchLateIsServed(boolean pooled) {
+    Server server = cell.start("a", PATIENT);
+    if (pooled) {
+      cell.start("b", PATIENT);
+    }
+    cell.join();
+    cell.servers.values().forEach(each -> each.fetchReplies.delay(1100 * MS, 0));
+    List<Read> reads = new ArrayList<>();
+
+    for (int step = 0; step < 300; step++) {
+      reads.addAll(server.send(origin, KEY));
+      time.pass(50 * MS);
+    }
+    time.pass(2 * SECOND);
+
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+  }
+
+  @Test
+  void butNotWithAValueThatWouldGrowStaleWhileItsPageWaitsForAnother() {
+    Server server = cell.start("a", PATIENT);
+    server.fetchReplies.delay(1100 * MS, 0);
+    server.send(origin, KEY);
+    time.pass(800 * MS);
+
+    Round round = server.engine.openPage().round();
+    Miss joined = round.lookup(server.backend(origin), Key.of(KEY), new HeapSink());
+    round.lookup(server.backend(origin), Key.of("other"), new HeapSink());
+    round.send(() -> {});
+    time.pass(1200 * MS);
+
+    assertThat(joined.value()).isNull();
+  }
+
+  @Test
+  void anotherBackendsLongDeadlineDoesNotStopRefreshes() {
+    Origin patient = cell.addOrigin("reports");
+    Server server =
+        cell.start(
+            "a",
+            settings ->
+                settings.name().equals(patient.name)
+                    ? settings.withDeadlineNanos(SECOND)
+                    : settings.withFeed(null));
+    server.fetchReplies.delay(200 * MS, 0);
+    server.read(origin, "hot");
+
+    for (int step = 0; step < 500; step++) {
+      assertThat(server.read(origin, "hot").hit).isTrue();
+      time.pass(10 * MS);
+    }
+  }
+
+  @ParameterizedTest(name = "{0} keys a page")
+  @ValueSource(ints = {1, 10})
+  void aLatencyTailIsNotTakenForAQueueWhenTheFeedIsSilent(int keysAPage) {
+    Source tailed =
+        batch -> {
+          long nanos = cell.random.nextDouble() < 0.15 ? 300 * MS : 5 * MS;
+          for (int i = 0; i < batch.keys().size(); i++) {
+            int index = i;
+            Value value = origin.value(batch.keys().get(i).toString());
+            time.after(nanos, () -> batch.answer(index, value));
+          }
+        };
+    Server server = cell.start("a", settings -> settings.withSource(tailed));
+    List<Read> reads = new ArrayList<>();
+
+    for (int spell = 0; spell < 5; spell++) {
+      server.feedReplies.heal();
+      missFor(server, 2 * SECOND, keysAPage, reads);
+      server.feedReplies.hold();
+      missFor(server, 8 * SECOND, keysAPage, reads);
+    }
+    time.pass(SECOND);
+
+    assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("With no peer, a fresh read waits for the key's fetch and then for its own")
+  void aFreshReadBehindAnotherFetchIsServedWithNoPeer() {
+    Server server = cell.start("a", settings -> settings);
+    server.fetchReplies.delay(300 * MS, 0);
+    server.send(origin, KEY);
+    time.pass(10 * MS);
+
+    Read fresh = server.sendFresh(origin, KEY);
+    time.pass(SECOND);
+
+    assertThat(fresh.content).isEqualTo("v0");
+  }
+
+  /** Makes 500 misses a second. */
+  private void missFor(Server server, long nanos, int keysAPage, List<Read> reads) {
+    for (long spent = 0; spent < nanos; spent += 2 * MS * keysAPage) {
+      String[] keys = new String[keysAPage];
+      Arrays.setAll(keys, i -> "k" + (reads.size() + i));
+      reads.addAll(server.send(origin, keys));
+      time.pass(2 * MS * keysAPage);
+    }
+  }
+}
