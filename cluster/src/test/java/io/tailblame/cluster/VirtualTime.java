@@ -12,6 +12,7 @@ public final class VirtualTime implements Scheduler {
       new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::order));
   private long nanos;
   private long scheduled;
+  private long wokeNanos = Long.MIN_VALUE;
 
   @Override
   public long nanos() {
@@ -23,6 +24,16 @@ public final class VirtualTime implements Scheduler {
     Task task = new Task(nanos + delayNanos, scheduled++, work);
     tasks.add(task);
     return () -> tasks.remove(task);
+  }
+
+  @Override
+  public long wokeNanos() {
+    return wokeNanos;
+  }
+
+  /** Says that the clock has just stood still for some time. */
+  public void wake() {
+    wokeNanos = nanos;
   }
 
   public void runMillis(long millis) {

@@ -56,7 +56,7 @@ public final class Round {
     this.scheduler = scheduler;
     this.trace = trace;
     this.beganNanos = beganNanos;
-    this.oldestNanos = beganNanos - maxAgeNanos;
+    this.oldestNanos = Math.max(beganNanos - maxAgeNanos, scheduler.wokeNanos());
     this.oldestHitNanos = beganNanos;
   }
 

@@ -313,7 +313,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     if (mirrorClock == null) {
       return 0;
     }
-    return confirmedNanos == NEVER
+    return confirmedNanos == NEVER || confirmedNanos < mirrorClock.wokeNanos()
         ? Changes.NO_EVIDENCE
         : Math.max(0, mirrorClock.nanos() - confirmedNanos);
   }

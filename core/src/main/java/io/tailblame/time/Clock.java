@@ -9,8 +9,27 @@ public interface Clock {
   /** Returns nanoseconds since some start in the past: never negative, and never decreasing. */
   long nanos();
 
+  /**
+   * Returns its reading when it was last found to have stood still, as through a suspend or a VM
+   * snapshot, or {@link Long#MIN_VALUE}. Nobody knows how long ago an earlier reading was. A clock
+   * that wraps another must pass the call on.
+   */
+  default long wokeNanos() {
+    return Long.MIN_VALUE;
+  }
+
   private static Clock system() {
-    long origin = System.nanoTime();
-    return () -> System.nanoTime() - origin;
+    MachineClock machine = new MachineClock(System::nanoTime, System::currentTimeMillis);
+    return new Clock() {
+      @Override
+      public long nanos() {
+        return machine.nanos();
+      }
+
+      @Override
+      public long wokeNanos() {
+        return machine.wokeNanos();
+      }
+    };
   }
 }

@@ -24,6 +24,11 @@ public final class SystemScheduler implements Scheduler, AutoCloseable {
   }
 
   @Override
+  public long wokeNanos() {
+    return SYSTEM.wokeNanos();
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     Future<?> future = Tasks.schedule(executor, delayNanos, NANOSECONDS, task);
     return () -> future.cancel(false);

@@ -78,6 +78,21 @@ class EngineTroubleTest {
         .isPositive();
   }
 
+  @Test
+  void aFetchWithALongLifetimeDoesNotKeepLaterOnesFromEnding() {
+    Origin origin = cell.addOrigin("stock");
+    Server server = cell.start("a", settings -> settings.withFetchLifetimeNanos(120 * SECOND));
+    server.fetchRequests.lose(1);
+    server.read(origin, "hung");
+    server.engine.changeBackend(server.backend(origin).settings().withFetchLifetimeNanos(SECOND));
+    server.read(origin, "later");
+
+    server.fetchRequests.heal();
+    time.pass(2 * SECOND);
+
+    assertThat(server.read(origin, "later").content).isEqualTo("v0");
+  }
+
   private Miss lookUp(Engine engine, Backend backend) {
     Round round = engine.openPage().round();
     Miss miss = round.lookup(backend, Key.of("k"), new HeapSink());

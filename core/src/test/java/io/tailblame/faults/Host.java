@@ -15,6 +15,8 @@ final class Host implements Scheduler {
   private boolean paused;
   private boolean dead;
   private long resumedNanos = -1;
+  private long uncountedNanos;
+  private long wokeNanos = Long.MIN_VALUE;
 
   Host(Time time, double speed) {
     this.time = time;
@@ -24,7 +26,7 @@ final class Host implements Scheduler {
 
   @Override
   public long nanos() {
-    return (long) ((time.now() - startedNanos) * speed);
+    return (long) ((time.now() - startedNanos - uncountedNanos) * speed);
   }
 
   @Override
@@ -55,6 +57,26 @@ final class Host implements Scheduler {
     backlog.clear();
     Collections.shuffle(tasks, random);
     tasks.forEach(this::run);
+  }
+
+  /** Lets time pass that its clock does not count, and leaves it paused. */
+  void suspendFor(long nanos) {
+    pause();
+    time.pass(nanos + Time.MS);
+    uncountedNanos += nanos;
+    wokeNanos = nanos();
+  }
+
+  /** Wakes up, and runs one task before anything that was waiting. */
+  void resumeWith(Runnable first, Random random) {
+    paused = false;
+    first.run();
+    resume(random);
+  }
+
+  @Override
+  public long wokeNanos() {
+    return wokeNanos;
   }
 
   void kill() {

@@ -15,7 +15,6 @@ import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -24,8 +23,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** A backend that is slow, but has no queue and answers within the deadline. */
 class SlowBackendTest {
   private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
-  private static final UnaryOperator<BackendSettings> PATIENT =
-      settings -> settings.withFeed(null).withDeadlineNanos(1500 * MS);
 
   private final Cell cell = new Cell(1);
   private final Time time = cell.time;
@@ -34,9 +31,9 @@ class SlowBackendTest {
   @ParameterizedTest(name = "pooled: {0}")
   @ValueSource(booleans = {false, true})
   void aLookupThatJoinsAFetchLateIsServed(boolean pooled) {
-    Server server = cell.start("a", PATIENT);
+    Server server = cell.start("a", SlowBackendTest::patient);
     if (pooled) {
-      cell.start("b", PATIENT);
+      cell.start("b", SlowBackendTest::patient);
     }
     cell.join();
     cell.servers.values().forEach(each -> each.fetchReplies.delay(1100 * MS, 0));
@@ -53,7 +50,7 @@ class SlowBackendTest {
 
   @Test
   void butNotWithAValueThatWouldGrowStaleWhileItsPageWaitsForAnother() {
-    Server server = cell.start("a", PATIENT);
+    Server server = cell.start("a", SlowBackendTest::patient);
     server.fetchReplies.delay(1100 * MS, 0);
     server.send(origin, KEY);
     time.pass(800 * MS);
@@ -124,6 +121,10 @@ class SlowBackendTest {
     time.pass(SECOND);
 
     assertThat(fresh.content).isEqualTo("v0");
+  }
+
+  private static BackendSettings patient(BackendSettings settings) {
+    return settings.withFeed(null).withDeadlineNanos(1500 * MS);
   }
 
   /** Makes 500 misses a second. */

@@ -32,6 +32,11 @@ final class LoopScheduler implements Scheduler {
   }
 
   @Override
+  public long wokeNanos() {
+    return others.wokeNanos();
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     for (EventExecutor loop : loops) {
       if (loop.inEventLoop() && !loop.isShuttingDown()) {

@@ -74,7 +74,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
       return CompletableFuture.completedFuture(reset);
     }
     Position head = log.head();
-    Changes changes = log.read(since, scheduler.nanos());
+    Changes changes = log.read(since, scheduler);
     if (changes == null) {
       return ChangeFeed.ask(upstream, since);
     }

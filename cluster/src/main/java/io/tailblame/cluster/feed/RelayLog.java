@@ -3,6 +3,7 @@ package io.tailblame.cluster.feed;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +80,7 @@ final class RelayLog {
    * Returns the changes after a position, or null if it does not reach back to there. A reader that
    * is ahead stays where it is, and the evidence holds only if its position is in this history.
    */
-  synchronized @Nullable Changes read(@Nullable Position since, long nowNanos) {
+  synchronized @Nullable Changes read(@Nullable Position since, Clock clock) {
     if (head == null) {
       return null;
     }
@@ -90,7 +91,9 @@ final class RelayLog {
       return null;
     }
     long ageNanos =
-        confirmedNanos == NEVER ? Changes.NO_EVIDENCE : Math.max(0, nowNanos - confirmedNanos);
+        confirmedNanos == NEVER || confirmedNanos < clock.wokeNanos()
+            ? Changes.NO_EVIDENCE
+            : Math.max(0, clock.nanos() - confirmedNanos);
     Position to = since.covers(head) ? since : head;
     if (segments.isEmpty() || segments.lastKey() <= since.offset()) {
       return new Changes(since, to, PackedKeys.NONE, ageNanos, false);

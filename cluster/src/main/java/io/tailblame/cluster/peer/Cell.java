@@ -102,6 +102,11 @@ public final class Cell implements AutoCloseable {
       }
 
       @Override
+      public long wokeNanos() {
+        return clock.wokeNanos();
+      }
+
+      @Override
       public Timer schedule(long delayNanos, Runnable task) {
         Future<?> timer = loop.schedule(() -> Tasks.runLogged(task), delayNanos, NANOSECONDS);
         return () -> timer.cancel(false);

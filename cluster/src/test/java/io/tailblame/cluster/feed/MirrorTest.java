@@ -55,6 +55,18 @@ class MirrorTest {
   }
 
   @Test
+  void aRelayThatWasSuspendedVouchesForNothingUntilItHasAskedAgain() {
+    Mirror relay = relay();
+    time.runMillis(1050);
+
+    time.wake();
+    assertThat(relay.changesSince(START).join().ageNanos()).isEqualTo(Changes.NO_EVIDENCE);
+
+    time.runMillis(200);
+    assertThat(relay.changesSince(START).join().ageNanos()).isLessThan(MILLISECONDS.toNanos(200));
+  }
+
+  @Test
   void aCutOffRelayNeverSaysNoChangesFreshly() {
     Mirror relay = relay();
     time.runMillis(1000);
@@ -131,17 +143,17 @@ class MirrorTest {
     quiet.restartAt(START);
     busy.restartAt(START);
     quiet.append(new Position(1, 5), keys);
-    assertThat(quiet.read(new Position(1, 3), 0).keys()).hasSize(1);
+    assertThat(quiet.read(new Position(1, 3), time).keys()).hasSize(1);
     for (int offset = 1; offset <= 20; offset++) {
       busy.append(new Position(1, offset), keys);
     }
     quiet.trim();
     busy.trim();
 
-    assertThat(quiet.read(new Position(1, 3), 0)).isNull();
-    assertThat(quiet.read(new Position(1, 5), 0).keys()).isEmpty();
-    assertThat(busy.read(new Position(1, 9), 0)).isNull();
-    assertThat(busy.read(new Position(1, 10), 0).keys()).hasSize(10);
+    assertThat(quiet.read(new Position(1, 3), time)).isNull();
+    assertThat(quiet.read(new Position(1, 5), time).keys()).isEmpty();
+    assertThat(busy.read(new Position(1, 9), time)).isNull();
+    assertThat(busy.read(new Position(1, 10), time).keys()).hasSize(10);
   }
 
   @Test
@@ -222,7 +234,7 @@ class MirrorTest {
       log.append(new Position(1, offset), keys);
     }
 
-    assertThat(log.read(START, 0).to()).isEqualTo(new Position(1, 7));
+    assertThat(log.read(START, time).to()).isEqualTo(new Position(1, 7));
   }
 
   @Test

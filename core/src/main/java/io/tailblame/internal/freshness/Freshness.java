@@ -106,7 +106,7 @@ public final class Freshness {
   /** Reads the key's entry, and copies its value, however old, into {@code sink}. */
   public Reading read(Key key, ValueSink sink) {
     FeedState before = feed;
-    Reading entry = new Reading(before, partition.read(key, sink));
+    Reading entry = reading(before, partition.read(key, sink));
     if (checks.picker.wants(key) && entry.renewed()) {
       checks.picker.offer(key);
     }
@@ -124,7 +124,9 @@ public final class Freshness {
       return arrival.unrenewable();
     }
     FeedState before = feed;
-    boolean renewable = missedNoChange(key, arrival, before);
+    boolean mayHaveEnded =
+        spanNanos != Lease.FOREVER && isFromBeforeWaking(arrival.evidenceNanos());
+    boolean renewable = !mayHaveEnded && missedNoChange(key, arrival, before);
     long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
     Evidenced best = arrival.with(before.vouchFor(arrival.value(), stamp));
     Reading held = new Reading(before, partition.stamp(key));
@@ -207,7 +209,22 @@ public final class Freshness {
   /** Reads for the pool's own upkeep, which is no use of the key. */
   public Reading peek(Key key, ValueSink sink) {
     FeedState before = feed;
-    return new Reading(before, partition.peek(key, sink));
+    return reading(before, partition.peek(key, sink));
+  }
+
+  /** A time to live may have run out while the clock stood still. */
+  private Reading reading(FeedState before, long stamp) {
+    boolean mayHaveEnded =
+        stamp != Partition.ABSENT
+            && Lease.renewable(stamp)
+            && Lease.renewalLimitNanos(stamp) != Lease.FOREVER
+            && isFromBeforeWaking(Lease.evidenceNanos(stamp));
+    return new Reading(before, mayHaveEnded ? Lease.stamp(Lease.evidenceNanos(stamp), 0) : stamp);
+  }
+
+  /** Returns whether the clock has stood still since this reading of it. */
+  public boolean isFromBeforeWaking(long nanos) {
+    return nanos < clock.wokeNanos();
   }
 
   /** See {@link Partition#holdsCopy}. */

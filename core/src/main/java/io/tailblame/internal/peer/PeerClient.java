@@ -190,7 +190,7 @@ final class PeerClient {
       long nowNanos,
       Dispatch dispatch) {
     Value value = outcome.value();
-    if (value == null) {
+    if (value == null || search.pooled.freshness.isFromBeforeWaking(ask.sentNanos)) {
       return false;
     }
     Evidenced answer = search.keep(ask.arrival(value, outcome, nowNanos));

@@ -68,6 +68,7 @@ final class PeerServer {
       long nowNanos,
       Dispatch dispatch) {
     Request request = new Request(from, in.getLong(), kind, nowNanos);
+    long mostAgeNanos = nowNanos - Math.max(nowNanos - Lease.NANOS, clock.wokeNanos());
     beginReply(request);
     for (int index = 0; in.hasRemaining(); index++) {
       Frame.checkCount(index);
@@ -77,7 +78,7 @@ final class PeerServer {
       }
       PooledBackend backend = backends.get(in.getLong());
       Key key = Frame.readKey(in);
-      long oldestNanos = nowNanos - Math.max(0, Math.min(in.getLong(), Lease.NANOS));
+      long oldestNanos = nowNanos - Math.max(0, Math.min(in.getLong(), mostAgeNanos));
       out.start(index);
       if (backend == null) {
         out.declined();

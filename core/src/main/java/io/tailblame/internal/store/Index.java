@@ -5,6 +5,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 
 /**
  * One partition's hash table of {@link Slot}s, in the arena. A bucket is a cache line of eight. A
@@ -25,6 +26,12 @@ final class Index extends Region {
 
   private static final VarHandle VERSION = MethodHandles.arrayElementVarHandle(int[].class);
   private static final int VERSIONS = 256;
+
+  private static final int STRIPES = 16;
+  private static final int INTS_A_CACHE_LINE = 16;
+
+  /** How many readers are inside {@link #tryReplace}, in stripes by thread. */
+  private final AtomicIntegerArray replacing = new AtomicIntegerArray(STRIPES * INTS_A_CACHE_LINE);
 
   private final int[] versions = new int[VERSIONS];
   private final Slabs slabs;
@@ -151,6 +158,32 @@ final class Index extends Region {
     advanceVersion(Slot.tag(slot) & (VERSIONS - 1));
   }
 
+  /**
+   * Lets a reader change a slot's history, unless the slot or the layout has changed since it
+   * looked. Its address may by then be among value bytes, which could happen to match the slot.
+   */
+  void tryReplace(long seenLayout, long address, long expected, long slot) {
+    int stripe = (int) (Thread.currentThread().getId() % STRIPES) * INTS_A_CACHE_LINE;
+    replacing.incrementAndGet(stripe);
+    try {
+      if (layout == seenLayout) {
+        memory.tryReplaceWord(address, expected, slot);
+      }
+    } finally {
+      replacing.decrementAndGet(stripe);
+    }
+  }
+
+  /** Waits for the readers that may have missed the latest change of layout. */
+  @SuppressWarnings("ThreadPriorityCheck") // The reader may be waiting for this core.
+  private void awaitReplacements() {
+    for (int stripe = 0; stripe < replacing.length(); stripe += INTS_A_CACHE_LINE) {
+      while (replacing.get(stripe) != 0) {
+        Thread.yield();
+      }
+    }
+  }
+
   /** Moves a live slot to a position that holds no live one. */
   void move(long from, long to) {
     replace(to, get(from));
@@ -202,12 +235,8 @@ final class Index extends Region {
 
   /** Drops the buckets from {@code buckets} on, whose live slots must have been copied or freed. */
   void truncate(int buckets) {
-    long end = start(buckets());
     setBuckets(buckets);
-    // A reader may be about to count a use here, and must not find its slot among value bytes.
-    for (long position = start(buckets); position < end; position += Long.BYTES) {
-      set(position, Slot.EMPTY);
-    }
+    awaitReplacements();
     setLength(start(buckets));
   }
 

@@ -58,13 +58,13 @@ final class Reader {
         if (slab != null && slab.hasKey(Slot.ordinal(slot), key)) {
           long stamp = slab.read(Slot.ordinal(slot), key.length(), sink);
           if (isUse) {
-            countUse(address, slot);
+            countUse(layout, address, slot);
           }
           return stamp;
         }
         if (isUse && Slot.isGhostOf(slot, hash)) {
           // Two keys can look alike as ghosts, so this one may yet be live in a later slot.
-          countUse(address, slot);
+          countUse(layout, address, slot);
         }
       }
     }
@@ -73,10 +73,10 @@ final class Reader {
   }
 
   /** A race loses the use, which does no harm. */
-  private void countUse(long address, long slot) {
+  private void countUse(long layout, long address, long slot) {
     int history = Slot.history(slot);
     if (History.canCountUse(history)) {
-      memory.tryReplaceWord(address, slot, Slot.withHistory(slot, History.used(history)));
+      index.tryReplace(layout, address, slot, Slot.withHistory(slot, History.used(history)));
     }
   }
 }

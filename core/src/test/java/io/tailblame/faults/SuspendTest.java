@@ -1,0 +1,83 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Source;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A server's clock stands still while its machine is suspended, and the backend moves on. */
+class SuspendTest {
+  private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+
+  @ParameterizedTest(name = "with a feed: {0}")
+  @ValueSource(booleans = {true, false})
+  void itServesNoEntryOnEvidenceFromBefore(boolean withFeed) {
+    Server server = cell.start("a", settings -> withFeed ? settings : settings.withFeed(null));
+    time.pass(SECOND);
+    server.read(origin, KEY);
+    suspendAcrossAWrite(server);
+
+    List<Read> reads = new ArrayList<>();
+    server.host.resumeWith(() -> reads.addAll(server.send(origin, KEY)), cell.random);
+    time.pass(10 * MS);
+
+    assertThat(reads.get(0).content).isEqualTo("v1");
+  }
+
+  @Test
+  void norGivesOneToAPeer() {
+    Server asker = cell.start("a", settings -> settings.withFeed(null));
+    Server home = cell.start("b", settings -> settings.withFeed(null));
+    cell.join();
+    home.read(origin, KEY);
+    suspendAcrossAWrite(home);
+
+    home.host.resume(cell.random);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void itsFeedRevivesWhatDidNotChange() {
+    Server server = cell.start("a", settings -> settings);
+    time.pass(SECOND);
+    server.read(origin, "same");
+    suspendAcrossAWrite(server);
+
+    server.host.resume(cell.random);
+    time.pass(300 * MS);
+
+    assertThat(server.read(origin, "same").hit).isTrue();
+  }
+
+  @Test
+  void butNotAValueWithATimeToLive() {
+    Source expiring = batch -> batch.answerExpiring(0, origin.value(KEY), 30 * SECOND);
+    Server server = cell.start("a", settings -> settings.withSource(expiring));
+    time.pass(SECOND);
+    server.read(origin, KEY);
+    time.after(30 * SECOND, () -> origin.writeUnannounced(KEY));
+    server.host.suspendFor(60 * SECOND);
+
+    server.host.resume(cell.random);
+    time.pass(300 * MS);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  private void suspendAcrossAWrite(Server server) {
+    time.after(SECOND, () -> origin.write(KEY));
+    server.host.suspendFor(60 * SECOND);
+  }
+}

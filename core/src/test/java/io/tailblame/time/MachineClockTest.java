@@ -1,0 +1,58 @@
+package io.tailblame.time;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class MachineClockTest {
+  private static final long MS = 1_000_000;
+
+  private long monotonicNanos = -77 * MS;
+  private long wallMillis = 1_800_000_000_000L;
+
+  /** How long the reading thread is held up after each look at the monotonic clock. */
+  private long heldUpMillis;
+
+  private final MachineClock clock = new MachineClock(this::readMonotonic, () -> wallMillis);
+
+  @Test
+  void itNoticesASuspendAtOnceAndRemembersWhen() {
+    pass(10);
+    wallMillis += 3000;
+    assertThat(clock.wokeNanos()).isEqualTo(10 * MS);
+
+    pass(5000);
+    assertThat(clock.wokeNanos()).isEqualTo(10 * MS);
+  }
+
+  @Test
+  void andOneThatFollowsAStepBack() {
+    wallMillis -= 3_600_000;
+    pass(300);
+    assertThat(clock.wokeNanos()).isEqualTo(Long.MIN_VALUE);
+
+    wallMillis += 3000;
+    assertThat(clock.wokeNanos()).isEqualTo(300 * MS);
+  }
+
+  @Test
+  void driftAndPausesAreNoSuspend() {
+    for (int step = 0; step < 1000; step++) {
+      pass(250);
+      wallMillis++;
+      heldUpMillis = step % 7 == 0 ? 5000 : 0;
+      assertThat(clock.wokeNanos()).isEqualTo(Long.MIN_VALUE);
+    }
+  }
+
+  private long readMonotonic() {
+    long read = monotonicNanos;
+    pass(heldUpMillis);
+    return read;
+  }
+
+  private void pass(long millis) {
+    monotonicNanos += millis * MS;
+    wallMillis += millis;
+  }
+}
