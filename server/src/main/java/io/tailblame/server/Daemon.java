@@ -3,16 +3,19 @@ package io.tailblame.server;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.FleetWatcher;
 import io.tailblame.server.net.HttpPort;
 import io.tailblame.server.status.Json;
 import io.tailblame.server.status.Prometheus;
 import io.tailblame.time.SystemScheduler;
+import java.io.IOException;
 import java.net.InetAddress;
-import java.net.UnknownHostException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CountDownLatch;
@@ -26,6 +29,7 @@ import picocli.CommandLine.Parameters;
 /** The flags, start and stop that the long-running commands have in common. */
 abstract class Daemon implements Callable<Integer> {
   private static final int MAX_THREADS = 256;
+  private static final Path HOST_NAME = Path.of("/proc/sys/kernel/hostname");
 
   @Parameters(paramLabel = "FILE", description = "The fleet file.")
   private Path file = Path.of("");
@@ -80,24 +84,55 @@ abstract class Daemon implements Callable<Integer> {
     }
   }
 
+  /**
+   * Refuses a file that a process with these flags could not start from. It opens nothing, and is
+   * also given each edit, so that a fault is seen before a restart finds it.
+   */
+  void checkStart(Fleet fleet) {
+    fleet.security().checkAllowed(listen());
+    if (http != null) {
+      fleet.security().checkAllowed(http);
+    }
+  }
+
   @Override
   public Integer call() throws InterruptedException {
-    Logger log = LoggerFactory.getLogger(Daemon.class);
-    Running running = open();
-    Runnable stop =
-        () -> {
-          log.info("Stopping");
-          running.close();
-          log.info("Stopped");
-        };
-    Runtime.getRuntime().addShutdownHook(new Thread(stop, "tailblame-stop"));
+    QueuedLog log = QueuedLog.install();
+    CompletableFuture<Running> started = new CompletableFuture<>();
+    Thread stop = new Thread(() -> stop(started, log), "tailblame-stop");
+    Runtime.getRuntime().addShutdownHook(stop);
+    try {
+      started.complete(open());
+    } catch (RuntimeException | Error e) {
+      log.close();
+      started.cancel(false);
+      throw e;
+    }
+    Running running = started.join();
     running.ready().toCompletableFuture().join();
-    System.out.println(
-        "ready on "
-            + running.address()
-            + (running.http() == null ? "" : " http " + running.http()));
+    if (!stop.isAlive()) {
+      System.out.println(
+          "ready on "
+              + running.address()
+              + (running.http() == null ? "" : " http " + running.http()));
+    }
     new CountDownLatch(1).await();
     return 0;
+  }
+
+  /**
+   * It lets a start finish, since a cache that has been reattached is kept only by a clean stop.
+   */
+  private static void stop(CompletableFuture<Running> started, QueuedLog log) {
+    Logger logger = LoggerFactory.getLogger(Daemon.class);
+    try (log) {
+      Running running = started.join();
+      logger.info("Stopping");
+      running.close();
+      logger.info("Stopped");
+    } catch (CancellationException failedToStart) {
+      // What it had opened is closed already.
+    }
   }
 
   Running open() {
@@ -110,7 +145,7 @@ abstract class Daemon implements Callable<Integer> {
     if (loops < 1 || loops > MAX_THREADS) {
       throw new ConfigException("--threads takes a number from 1 to " + MAX_THREADS);
     }
-    watcher.first().security().checkBind(listen());
+    checkStart(watcher.first());
     Network network = resources.own(new Network(watcher.first().security(), loops));
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     Resources roleResources = resources.own(new Resources());
@@ -119,7 +154,7 @@ abstract class Daemon implements Callable<Integer> {
     if (httpAddress != null) {
       httpAddress = serveHttp(httpAddress, role, watcher, resources, roleResources);
     }
-    roleResources.own(watcher).watch(role::apply);
+    roleResources.own(watcher).watch(role::apply, this::checkStart);
     return new Running(role.address(), httpAddress, role.ready(), resources);
   }
 
@@ -149,13 +184,17 @@ abstract class Daemon implements Callable<Integer> {
   }
 
   private String id() {
-    if (id == null) {
-      try {
-        return InetAddress.getLocalHost().getHostName() + ":" + listen().port();
-      } catch (UnknownHostException e) {
-        throw new ConfigException("this host's name does not resolve; name the process with --id");
-      }
+    return id == null ? hostName() + ":" + listen().port() : id;
+  }
+
+  /** Java gives the name only if it resolves, and Linux gives it regardless. */
+  private static String hostName() {
+    try {
+      return Files.exists(HOST_NAME)
+          ? Files.readString(HOST_NAME).strip()
+          : InetAddress.getLocalHost().getHostName();
+    } catch (IOException e) {
+      throw new ConfigException("cannot find this host's name; name the process with --id");
     }
-    return id;
   }
 }

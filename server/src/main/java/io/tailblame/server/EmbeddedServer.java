@@ -56,7 +56,7 @@ public final class EmbeddedServer implements AutoCloseable {
               return built.engine();
             });
     cache = Objects.requireNonNull(opened.get());
-    resources.own(watcher).watch(server::apply);
+    resources.own(watcher).watch(server::apply, options::checkStart);
     server.ready().toCompletableFuture().join();
   }
 

@@ -52,7 +52,11 @@ final class OpenBackends implements AutoCloseable {
     Map<String, Plan> plans = new LinkedHashMap<>();
     for (BackendConfig config : fleet.backends().values()) {
       Connector connector = config.connector();
-      FeedRoute route = config.route(connector, !node.fleet().relays().isEmpty());
+      FeedRoute route = config.route(connector, !fleet.relays().isEmpty());
+      if (route == FeedRoute.RELAY && node.fleet().relays().isEmpty()) {
+        // The edit lists relays, which this process dials only after a restart.
+        route = connector.feed() == FeedRoute.DIRECT ? FeedRoute.DIRECT : FeedRoute.NONE;
+      }
       plans.put(config.name(), new Plan(config, connector, route));
     }
     return plans;

@@ -1,6 +1,8 @@
 package io.tailblame.server;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.server.config.ConfigException;
+import io.tailblame.server.config.Fleet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -20,6 +22,15 @@ final class RelayCommand extends Daemon {
   @Override
   Address listen() {
     return listen;
+  }
+
+  @Override
+  void checkStart(Fleet fleet) {
+    super.checkStart(fleet);
+    if (fleet.relays().isEmpty()) {
+      throw new ConfigException(
+          "no server would read this relay; list it under relays in the file");
+    }
   }
 
   @Override

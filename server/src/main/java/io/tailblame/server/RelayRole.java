@@ -7,7 +7,6 @@ import io.tailblame.cluster.feed.Mirror;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.OpenBackends.Plan;
-import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
@@ -41,10 +40,6 @@ final class RelayRole implements Role {
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
 
   RelayRole(Node node, Address listen) {
-    if (node.fleet().relays().isEmpty()) {
-      throw new ConfigException(
-          "no server would read this relay; list it under relays in the file");
-    }
     Map<String, Plan> plans = OpenBackends.plan(node, node.fleet());
     this.node = node;
     node.network().identify(Identity.ofRelay(node.fleet().controllers()));

@@ -79,9 +79,16 @@ final class ServerCommand extends Daemon {
 
   @Override
   Role start(Node node) {
-    return new ServerRole(
-        node,
-        new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "--"),
-        listen);
+    return new ServerRole(node, options(), listen);
+  }
+
+  @Override
+  void checkStart(Fleet fleet) {
+    super.checkStart(fleet);
+    options().checkStart(fleet);
+  }
+
+  private ServerOptions options() {
+    return new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "--");
   }
 }

@@ -40,6 +40,15 @@ record ServerOptions(
     return bytes;
   }
 
+  /** Refuses a file that a server with these options could not start from. */
+  void checkStart(Fleet fleet) {
+    capacityBytes(fleet);
+    CellSettings pooling = pooling(fleet);
+    if (pooling != null) {
+      fleet.security().checkAllowed(pooling.listen());
+    }
+  }
+
   FleetSettings membership(Node node) {
     return new FleetSettings(node.id(), node.fleet().controllers(), state, pooling(node.fleet()));
   }

@@ -18,6 +18,13 @@ final class CapturedLog implements AutoCloseable {
     return bytes.toString(UTF_8);
   }
 
+  /** Runs a step during which nothing can be written. */
+  void whileStalled(Runnable step) {
+    synchronized (bytes) {
+      step.run();
+    }
+  }
+
   @Override
   public void close() {
     System.setErr(usual);

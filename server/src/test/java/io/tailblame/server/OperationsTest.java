@@ -32,6 +32,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import picocli.CommandLine;
 
@@ -165,6 +166,41 @@ class OperationsTest {
 
     eventually(() -> "right".equals(client.call("GET", "b:1")));
     assertThat(client.call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "cache: 16MB | cache: 4000GB | does not fit",
+        "relays: [1] | # | this feed needs a relay",
+        "east: [] | west: [] | one of the file's cells",
+        "secret: | # | without a secret"
+      })
+  void anEditThatTheNextStartWouldRefuseIsNotShownAsInForce(String was, String now, String why)
+      throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
+    write(backend("a", ", feed: relay") + "relays: [1]\ncells: {east: []}\nsecret: " + SECRET);
+    Running server = start(new ServerCommand(), "--http 0 --cell east --peer-listen 0.0.0.0:0");
+    Path file = Path.of(file());
+    String good = Files.readString(file);
+
+    Files.writeString(file, good.replace(was, now));
+    eventually(() -> get(server, "/metrics", "Bearer " + SECRET).body().contains("in_force 0"));
+    assertThat(log.text()).contains(why);
+
+    Files.writeString(file, good);
+    eventually(() -> get(server, "/metrics", "Bearer " + SECRET).body().contains("in_force 1"));
+  }
+
+  @Test
+  void aBackendThatIsAddedWithItsRelaysIsServedBeforeTheRestart() throws Exception {
+    write(backend("a", ""));
+    RawClient client = running.own(new RawClient(start(new ServerCommand(), "").address().port()));
+
+    write(backend("a", "") + backend("b", "").replace("'}", "', offers: relay}") + "relays: [1]");
+
+    eventually(() -> "b1".equals(client.call("GET", "b:1")));
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -20,13 +21,22 @@ public final class Shelf implements Source {
 
   private final Map<Key, Value> values = new ConcurrentHashMap<>();
   private final List<Batch> held = new ArrayList<>();
+  private final String dataset;
   private boolean holding;
   private volatile String failure;
 
-  /** Each shelf holds other data. */
+  /** Holds other data than any other shelf. */
+  public Shelf() {
+    this(UUID.randomUUID().toString());
+  }
+
+  Shelf(String dataset) {
+    this.dataset = dataset;
+  }
+
   @Override
   public String dataset() {
-    return toString();
+    return dataset;
   }
 
   public void put(String key, String value) {

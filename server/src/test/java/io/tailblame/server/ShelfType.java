@@ -15,7 +15,7 @@ public final class ShelfType implements SourceType {
   private static final Map<String, Shelf> SHELVES = new ConcurrentHashMap<>();
 
   public static Shelf shelf(String label) {
-    return SHELVES.computeIfAbsent(label, unused -> new Shelf());
+    return SHELVES.computeIfAbsent(label, unused -> new Shelf(label));
   }
 
   @Override

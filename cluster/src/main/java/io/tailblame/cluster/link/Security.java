@@ -26,8 +26,12 @@ public final class Security {
 
   private static final String HMAC = "HmacSHA256";
 
-  /** What is left of {@code $NAME} in a fleet file, or of an unset {@code ${NAME}} in Spring. */
-  private static final Pattern UNFILLED = Pattern.compile("\\$[A-Z][A-Z0-9_]*|\\$\\{[\\w.-]+}");
+  /**
+   * What is left of {@code $NAME} or {@code $(NAME)} in a fleet file, or of an unset {@code
+   * ${NAME}} in Spring.
+   */
+  private static final Pattern UNFILLED =
+      Pattern.compile("\\$[A-Z][A-Z0-9_]*|\\$\\{.*}|\\$\\(.*\\)");
 
   /** The one that it proves itself with, if any, and then any other that it accepts. */
   private final List<byte[]> secrets;
@@ -136,6 +140,13 @@ public final class Security {
           "refusing to listen on " + address + " without a secret: set one, or use 127.0.0.1");
     }
     return resolved;
+  }
+
+  /** Refuses an address that needs a secret, if there is none. Only then does it look a name up. */
+  public void checkAllowed(Address address) {
+    if (!hasSecret()) {
+      checkBind(address);
+    }
   }
 
   boolean allows(InetSocketAddress resolved) {

@@ -7,6 +7,7 @@ import java.net.Inet4Address;
 import java.net.InetAddress;
 import java.net.NetworkInterface;
 import java.net.SocketException;
+import java.net.UnknownHostException;
 import java.util.List;
 
 /** Finds the address at which other machines most likely reach this one. */
@@ -24,7 +25,7 @@ final class OwnAddress {
   static InetAddress find() {
     try {
       return choose(
-          InetAddress.getLocalHost(),
+          ofHostName(),
           NetworkInterface.networkInterfaces()
               .map(
                   each ->
@@ -33,6 +34,15 @@ final class OwnAddress {
     } catch (IOException e) {
       throw new IllegalArgumentException(
           "cannot find this host's address, so give the one that peers should dial: " + e, e);
+    }
+  }
+
+  /** A name that does not resolve says as little as one that means loopback. */
+  private static InetAddress ofHostName() {
+    try {
+      return InetAddress.getLocalHost();
+    } catch (UnknownHostException e) {
+      return InetAddress.getLoopbackAddress();
     }
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * choices ignore case, and treat {@code -} and {@code _} alike.
  */
 public final class Field {
-  private static final Pattern VARIABLE = Pattern.compile("\\$\\$\\{|\\$\\{(\\w+)}");
+  private static final Pattern VARIABLE = Pattern.compile("\\$\\$\\{|\\$\\{(?:(\\w+)})?");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
 
@@ -138,6 +138,10 @@ public final class Field {
         .matcher(typed)
         .replaceAll(
             match -> {
+              if (match.group().equals("${")) {
+                throw error(
+                    "write a variable as ${NAME}, with no default, or $${ for a literal ${");
+              }
               String value = match.group(1) == null ? "${" : environment.get(match.group(1));
               if (value == null) {
                 throw error("the environment variable " + match.group(1) + " is not set; set it");

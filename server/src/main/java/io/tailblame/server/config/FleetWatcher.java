@@ -48,13 +48,16 @@ public final class FleetWatcher implements AutoCloseable {
     return problem;
   }
 
-  /** Gives each edit to {@code apply}, which may refuse it with a {@link ConfigException}. */
+  /**
+   * Gives each edit to {@code apply}, which may refuse it with a {@link ConfigException}, and then
+   * to {@code checkStart}, which throws if the next start would refuse it.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // Closing stops the thread.
-  public void watch(Consumer<Fleet> apply) {
-    Tasks.repeat(thread, POLL_MILLIS, POLL_MILLIS, MILLISECONDS, () -> poll(apply));
+  public void watch(Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
+    Tasks.repeat(thread, POLL_MILLIS, POLL_MILLIS, MILLISECONDS, () -> poll(apply, checkStart));
   }
 
-  void poll(Consumer<Fleet> apply) {
+  void poll(Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
     try {
       byte[] before = seen;
       seen = Yaml.load(file);
@@ -62,7 +65,7 @@ public final class FleetWatcher implements AutoCloseable {
         tried = seen;
         Fleet edited = Fleet.parse(file, seen, System.getenv());
         apply.accept(edited);
-        problem = "";
+        problem = problemAtRestart(edited, checkStart);
         LOG.info("Applied an edit of {}", file);
         for (String field : first.changesNeedingRestart(edited)) {
           LOG.warn("The change to '{}' takes effect at the next restart", field);
@@ -75,6 +78,16 @@ public final class FleetWatcher implements AutoCloseable {
       }
       problem = message;
       tried = new byte[] {0};
+    }
+  }
+
+  private static String problemAtRestart(Fleet edited, Consumer<Fleet> checkStart) {
+    try {
+      checkStart.accept(edited);
+      return "";
+    } catch (ConfigException | IllegalArgumentException e) {
+      LOG.error("With these flags, the next start will refuse the file: {}", e.getMessage());
+      return String.valueOf(e.getMessage());
     }
   }
 

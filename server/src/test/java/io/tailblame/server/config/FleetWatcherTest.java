@@ -28,12 +28,12 @@ class FleetWatcherTest {
         };
 
     Files.writeString(file, FILE + "goal: 1s\n");
-    watcher.poll(broken);
-    watcher.poll(broken);
+    watcher.poll(broken, fleet -> {});
+    watcher.poll(broken, fleet -> {});
     assertThat(watcher.problem()).contains("a jar has gone");
 
     List<Fleet> applied = new ArrayList<>();
-    watcher.poll(applied::add);
+    watcher.poll(applied::add, fleet -> {});
     assertThat(applied).extracting(Fleet::goalNanos).containsExactly(1_000_000_000L);
     assertThat(watcher.problem()).isEmpty();
   }

@@ -82,6 +82,11 @@ class YamlTest {
         Arguments.of(FILE + "controllers: [a]", "controllers[0]: cannot use 'a'"),
         Arguments.of(
             FILE + "secret: ${UNSET}", "secret: the environment variable UNSET is not set"),
+        Arguments.of(FILE + "secret: ${SECRET:?required}", "secret: write a variable as ${NAME}"),
+        Arguments.of(FILE + "secret: $(TAILBLAME_SECRET)", "the name of a variable"),
+        Arguments.of(FILE.replace("010", "${TENANT:-shop}:"), "write a variable as ${NAME}"),
+        Arguments.of(FILE.replace("010", "${app.tenant}"), "write a variable as ${NAME}"),
+        Arguments.of(FILE.replace("010", "${SECRET"), "write a variable as ${NAME}"),
         Arguments.of(FILE + "tls: {certificate: c.pem}", "tls.certificate: cannot read c.pem"),
         Arguments.of(
             FILE.replace("'010'", "a, lable: b"), "f.yaml:8: backends[0].source.lable: unknown"),

@@ -1,0 +1,109 @@
+package io.tailblame.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.tailblame.sources.testkit.Child;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A server as a process of its own, under a supervisor that is not on its best behaviour. */
+@EnabledOnOs(OS.LINUX)
+class StartAndStopTest {
+  private static final Duration LONG = Duration.ofMinutes(1);
+
+  @TempDir(factory = ReattachTest.InSharedMemory.class)
+  Path place;
+
+  private final Resources running = new Resources();
+  private Path output;
+
+  @BeforeEach
+  void writeFile() throws IOException {
+    output = place.resolve("output");
+    Files.writeString(
+        place.resolve("fleet.yaml"),
+        "{cache: 8MB, deadline: 1.5s, backends: [{name: a, type: shelf, source: {label: a}}]}");
+  }
+
+  @AfterEach
+  void stop() {
+    running.close();
+  }
+
+  @Test
+  void aStopInTheMiddleOfAStartKeepsTheCache() throws Exception {
+    Process first = launch("exec \"$@\" 2>&1", "--id=s");
+    assertThat(connect().call("GET", "a:1")).isNull();
+    terminate(first);
+
+    Process second = launch("exec \"$@\" 2>&1", "--id=s");
+    await().atMost(LONG).until(() -> output().contains("Reattached"));
+    terminate(second);
+
+    launch("exec \"$@\" 2>&1", "--id=s");
+    assertThat(connect().call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
+  }
+
+  @Test
+  void aLogThatNobodyReadsHoldsUpNeitherLookupsNorAStop() throws Exception {
+    Process server = launch("timeout 1 cat /dev/zero >&2; exec \"$@\"", "--id=s");
+
+    assertThat(connect().call("GET", "a:1")).isNull();
+    terminate(server);
+  }
+
+  @Test
+  void aHostWhoseNameDoesNotResolveStillStarts() throws Exception {
+    Files.writeString(place.resolve("hosts"), "");
+    Files.writeString(
+        place.resolve("fleet.yaml"), "secret: 0123456789abcdef\ncache: 8MB\nbackends: []");
+    String hostName = Programs.run("uname", "-n").strip();
+
+    launch(
+        "JAVA_TOOL_OPTIONS=-Djdk.net.hosts.file=hosts exec \"$@\" 2>&1", "--peer-listen=0.0.0.0:0");
+
+    await().atMost(LONG).until(() -> output().matches("(?s).*(ready on|tailblame: ).*"));
+    assertThat(output()).contains("Server " + hostName + ":0 has", "ready on");
+  }
+
+  /** Runs a shell script, whose arguments are the server's command. */
+  private Process launch(String script, String flag) throws IOException {
+    List<String> command = new ArrayList<>(List.of("sh", "-c", script, "sh"));
+    command.addAll(Child.java(Main.class));
+    command.addAll(List.of("server", "fleet.yaml", "--listen=0", "--shared-memory=" + place, flag));
+    ProcessBuilder builder = new ProcessBuilder(command).directory(place.toFile());
+    builder.environment().remove("JAVA_TOOL_OPTIONS");
+    Process process = builder.redirectOutput(output.toFile()).start();
+    running.own(() -> process.destroyForcibly().waitFor());
+    return process;
+  }
+
+  private RawClient connect() throws IOException {
+    await().atMost(LONG).until(() -> output().matches("(?s).*ready on \\S+\n.*"));
+    String port = output().replaceAll("(?s).*ready on \\S+:(\\d+).*", "$1");
+    return running.own(new RawClient(Integer.parseInt(port)));
+  }
+
+  private static void terminate(Process server) throws InterruptedException {
+    server.toHandle().destroy();
+    assertThat(server.waitFor(LONG.toSeconds(), SECONDS)).isTrue();
+    assertThat(server.exitValue()).isEqualTo(143);
+  }
+
+  private String output() throws IOException {
+    return new String(Files.readAllBytes(output), UTF_8);
+  }
+}
