@@ -1,5 +1,7 @@
 package io.tailblame.lab;
 
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.assignableTo;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
@@ -9,6 +11,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.tailblame.time.Clock;
+import java.io.IOException;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
 
@@ -70,12 +73,15 @@ class ArchitectureTest {
     slices().matching("io.(**)").should().beFreeOfCycles().check(CODE);
   }
 
+  /** They may name the exceptions that an app's loader throws when its own socket fails. */
   @Test
   void theCoreAndTheAllocatorOpenNoSocket() {
     noClasses()
         .that(resideInAnyPackage(CORE).or(resideInAnyPackage(ALLOCATOR)))
         .should()
-        .dependOnClassesThat(resideInAnyPackage("java.net..", "java.nio.channels..", "io.netty.."))
+        .dependOnClassesThat(
+            resideInAnyPackage("java.net..", "java.nio.channels..", "io.netty..")
+                .and(not(assignableTo(IOException.class))))
         .check(CODE);
   }
 
