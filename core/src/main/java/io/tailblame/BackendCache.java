@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * One backend's values, read through the cache. Any thread may call any method.
@@ -27,8 +28,8 @@ import java.util.function.Function;
  */
 public final class BackendCache<V> {
   final Tailblame cache;
-  final Codec<V> codec;
   final Callbacks callbacks;
+  private final Codec<V> codec;
   private final Backend first;
 
   /** Whether it stands for whichever backend has its name, or for the first alone. */
@@ -90,15 +91,27 @@ public final class BackendCache<V> {
 
   /** Decodes a value whose bytes nobody else holds. */
   Optional<V> decode(Value value) {
-    return value.found() ? Optional.of(codec.decode(value.bytes())) : Optional.empty();
+    return value.found() ? decodeWith(() -> codec.decode(value.bytes())) : Optional.empty();
   }
 
   /** Decodes the value of a miss that has ended, or throws its failure. */
   Optional<V> decode(Miss miss) {
     Value shared = miss.valueOrThrow();
     return shared.found()
-        ? Optional.of(codec.decodeBorrowed(shared.bytes(), shared.bytes().length))
+        ? decodeBorrowed(shared.bytes(), shared.bytes().length)
         : Optional.empty();
+  }
+
+  Optional<V> decodeBorrowed(byte[] buffer, int length) {
+    return decodeWith(() -> codec.decodeBorrowed(buffer, length));
+  }
+
+  private Optional<V> decodeWith(Supplier<V> decoder) {
+    try {
+      return Optional.of(decoder.get());
+    } catch (Throwable cause) {
+      throw LookupException.undecodable(name(), cause);
+    }
   }
 
   private <T> CompletableFuture<T> inPage(Function<Page, CompletableFuture<T>> lookup) {

@@ -1,5 +1,6 @@
 package io.tailblame;
 
+import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import java.lang.ref.WeakReference;
 import java.nio.ByteBuffer;
@@ -61,12 +62,11 @@ final class HitBuffer implements ValueSink, AutoCloseable {
   }
 
   /** Decodes the value of the last hit. */
-  <V> Optional<V> decode(Codec<V> codec) {
+  <V> Optional<V> decode(BackendCache<V> from) {
     if (!found) {
       return Optional.empty();
     }
-    return Optional.of(
-        bytes == kept ? codec.decodeBorrowed(bytes, filledBytes) : codec.decode(bytes));
+    return bytes == kept ? from.decodeBorrowed(bytes, filledBytes) : from.decode(Value.wrap(bytes));
   }
 
   @Override

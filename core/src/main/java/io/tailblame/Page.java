@@ -73,7 +73,7 @@ public final class Page implements AutoCloseable {
         }
       }
       try {
-        return CompletableFuture.completedFuture(hit.decode(from.codec));
+        return CompletableFuture.completedFuture(hit.decode(from));
       } catch (Throwable failure) {
         return CompletableFuture.failedFuture(failure);
       }

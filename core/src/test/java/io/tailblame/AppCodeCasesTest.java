@@ -32,6 +32,7 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,7 +42,7 @@ import org.junit.jupiter.api.Timeout.ThreadMode;
  * Whatever the app's code throws, blocks on or looks up, it hurts only its own lookup. Code that
  * blocks here does so until the test ends, so a lookup that waited for it would never return.
  */
-@Timeout(value = 60, threadMode = ThreadMode.SEPARATE_THREAD)
+@Timeout(value = 30, threadMode = ThreadMode.SEPARATE_THREAD)
 @SuppressWarnings("FutureReturnValueIgnored")
 class AppCodeCasesTest {
   /** Not a future, since a fork-join pool would see that wait and add a thread. */
@@ -98,8 +99,29 @@ class AppCodeCasesTest {
         backend("flaky", codec(text -> text, text -> after(once, text))).build(key -> key);
 
     assertThatThrownBy(() -> flaky.getAsync("a").thenApply(Optional::isPresent).join())
+        .cause()
+        .isInstanceOf(LookupException.class)
         .hasCause(checked);
     assertThat(flaky.get("a")).contains("a");
+  }
+
+  @Test
+  void aValueThatCannotBeDecodedFailsAsAnyLookupDoes() {
+    BackendCache<String> numbers =
+        backend("numbers", codec(text -> text, text -> Integer.valueOf(text).toString()))
+            .build(key -> "n/a");
+    List<ThrowingCallable> missHitBulkAndFresh =
+        List.of(
+            () -> numbers.get("a"),
+            () -> numbers.get("a"),
+            () -> numbers.getAll(List.of("a")),
+            () -> numbers.getFresh("a"));
+
+    for (ThrowingCallable lookup : missHitBulkAndFresh) {
+      assertThatThrownBy(lookup)
+          .isInstanceOf(LookupException.class)
+          .hasCauseInstanceOf(NumberFormatException.class);
+    }
   }
 
   @Test

@@ -9,7 +9,7 @@ public final class LookupException extends RuntimeException {
     /** No fresh value came in time. */
     DEADLINE,
 
-    /** The backend gave an error, or could not be reached. */
+    /** The backend gave an error or a value that cannot be decoded, or could not be reached. */
     BACKEND,
 
     /** Too many misses were already waiting for the backend, or the server is falling behind. */
@@ -31,6 +31,11 @@ public final class LookupException extends RuntimeException {
   LookupException(Kind kind, String backend, String reason, @Nullable Throwable cause) {
     super("backend " + backend + ": " + reason, cause, false, false);
     this.kind = kind;
+  }
+
+  /** Returns the failure of a lookup whose codec threw {@code cause} as it decoded the value. */
+  public static LookupException undecodable(String backend, Throwable cause) {
+    return new LookupException(Kind.BACKEND, backend, "the value could not be decoded", cause);
   }
 
   public Kind kind() {

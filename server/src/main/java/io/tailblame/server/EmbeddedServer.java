@@ -136,14 +136,22 @@ public final class EmbeddedServer implements AutoCloseable {
      * several machines needs this to pool.
      */
     public Builder peerListen(String address) {
-      this.peerListen = Address.parse(address);
+      this.peerListen = parse("peerListen", address);
       return this;
     }
 
     /** Sets where they should dial, if that is not where it listens. */
     public Builder advertise(String address) {
-      this.advertise = Address.parse(address);
+      this.advertise = parse("advertise", address);
       return this;
+    }
+
+    private static Address parse(String option, String address) {
+      try {
+        return Address.parse(address);
+      } catch (IllegalArgumentException e) {
+        throw new ConfigException(option + ": " + e.getMessage());
+      }
     }
 
     /**

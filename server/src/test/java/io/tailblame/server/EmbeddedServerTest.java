@@ -85,6 +85,9 @@ class EmbeddedServerTest {
     assertThatThrownBy(() -> EmbeddedServer.builder(file(), "app").peerListen("0.0.0.0:0").open())
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining("without a secret");
+    assertThatThrownBy(() -> EmbeddedServer.builder(file(), "app").peerListen("a:b").open())
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith("peerListen: ");
 
     EmbeddedServer server = running.own(EmbeddedServer.builder(file(), "app").open());
     assertThatThrownBy(() -> server.cache().existingBackend("b", Codec.utf8()))

@@ -7,7 +7,6 @@ import static java.util.Optional.ofNullable;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.tailblame.Tailblame;
 import io.tailblame.cluster.feed.FeedClient;
-import io.tailblame.metrics.CacheMetrics;
 import io.tailblame.server.EmbeddedServer;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
@@ -124,11 +123,9 @@ public class TailblameAutoConfiguration {
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(MeterRegistry.class)
   static class Metrics {
-    /** Binds late, once the app's beans have added their backends. */
     @Bean
-    SmartInitializingSingleton tailblameMetrics(
-        Tailblame cache, ObjectProvider<MeterRegistry> registries) {
-      return () -> registries.ifUnique(new CacheMetrics(cache.engine())::bindTo);
+    BackendMeters tailblameMetrics(Tailblame cache, ObjectProvider<MeterRegistry> registries) {
+      return new BackendMeters(cache.engine(), registries);
     }
   }
 

@@ -55,6 +55,20 @@ class TailblameAutoConfigurationTest {
                     .isNotEmpty());
   }
 
+  @Test
+  void publishesMetersForABackendThatIsAddedLater() {
+    app.withBean(SimpleMeterRegistry.class)
+        .run(
+            context -> {
+              new Reviews(context.getBean(Tailblame.class));
+              var meters = context.getBean(SimpleMeterRegistry.class).find("cache.gets");
+              for (int tries = 0; tries < 400 && meters.meters().isEmpty(); tries++) {
+                Thread.sleep(50);
+              }
+              assertThat(meters.tag("cache", "reviews").meters()).isNotEmpty();
+            });
+  }
+
   static class Reviews {
     Reviews(Tailblame cache) {
       cache.backend("reviews", Codec.utf8()).build(key -> key);
