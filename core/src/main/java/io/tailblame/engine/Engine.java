@@ -19,9 +19,11 @@ import io.tailblame.policy.Policy;
 import io.tailblame.policy.Share;
 import io.tailblame.time.Scheduler;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,10 @@ public final class Engine implements AutoCloseable {
   private volatile Map<String, Backend> backends = Map.of();
   private volatile long maxAgeNanos = Lease.NANOS;
   private volatile Policy policy = Policy.INITIAL;
+
+  /** Those whose own setting explains why the policy does not pool them, and so may overrule it. */
+  private final Set<String> unpooledHere = new HashSet<>();
+
   private volatile @Nullable Pool pool;
   private volatile Scheduler sendTimers;
   private volatile boolean closed;
@@ -137,7 +143,11 @@ public final class Engine implements AutoCloseable {
     for (Backend backend : next.values()) {
       longestDeadlineNanos = Math.max(longestDeadlineNanos, backend.settings.deadlineNanos());
       Share share = policy.allocation().shares().get(backend.name());
-      boolean pooled = backend.settings.pooled() && (share == null || share.pooled());
+      if (!backend.settings.pooled()) {
+        unpooledHere.add(backend.name());
+      }
+      boolean vetoed = share != null && !share.pooled() && !unpooledHere.contains(backend.name());
+      boolean pooled = backend.settings.pooled() && !vetoed;
       backend.pooled.poolThrough(pooled ? current : null);
       backend.refetcher.prefetch(share != null && share.prefetched());
     }
@@ -194,6 +204,7 @@ public final class Engine implements AutoCloseable {
       }
       store.allocate(next.allocation());
       policy = next;
+      unpooledHere.clear();
       publish(backends);
       Map<String, Float> budgets = next.allocation().fetchBudgets();
       backends.forEach(

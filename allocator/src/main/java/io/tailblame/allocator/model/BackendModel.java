@@ -49,6 +49,8 @@ public final class BackendModel implements Inheritable {
 
   double copyBytes;
 
+  private double skew = 1;
+
   /**
    * What a plain cache would give it: the larger of an equal share and its part of a shared one.
    */
@@ -87,6 +89,7 @@ public final class BackendModel implements Inheritable {
         (backend.heldBytes() - homeBytes - copyBytes) / seconds, heardSeconds, recent);
     homeBytes = Math.max(0, backend.heldBytes() - backend.copyBytes());
     copyBytes = backend.copyBytes();
+    skew = backend.skew(fleet.capacityBytes());
 
     speed.learn(backend, seconds, fleet.isMostlyHeard(), paced);
     slowdowns.learn(speed.slowdown(), seconds);
@@ -139,6 +142,11 @@ public final class BackendModel implements Inheritable {
 
   public double copyBytes() {
     return copyBytes;
+  }
+
+  /** See {@link BackendObservation#skew}. */
+  public double skew() {
+    return skew;
   }
 
   public double slowSpells() {

@@ -3,6 +3,7 @@ package io.tailblame.allocator.observe;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
@@ -17,6 +18,9 @@ public final class BackendObservation {
   final double[][] series = new double[Series.values().length][];
   double heldBytes;
   double copyBytes;
+
+  /** The most that any one server's sampled keys would take, in multiples of its own capacity. */
+  double greatestDemand;
 
   double fetchesInFlight;
   long feedAgeNanos = -1;
@@ -82,6 +86,12 @@ public final class BackendObservation {
   /** Returns the capacity that it occupies on the mean server. */
   public double heldBytes() {
     return heldBytes;
+  }
+
+  /** Returns how many times the mean server's part of its cache the neediest server could use. */
+  public double skew(double meanCapacityBytes) {
+    double meanDemand = Arrays.stream(get(Series.HOME_BYTES)).sum() / meanCapacityBytes;
+    return meanDemand > 0 ? Math.max(1, greatestDemand / meanDemand) : 1;
   }
 
   /** Returns the part of {@link #heldBytes} that holds copies. */

@@ -37,7 +37,10 @@ final class FleetSum {
     failedPages += Math.max(0, to.failedPages() - from.failedPages()) * perSecond;
     addGrowth(blockedByPeers, from.blockedByPeers(), to.blockedByPeers(), perSecond);
     addGrowth(blockedOutside, from.blockedOutside(), to.blockedOutside(), perSecond);
-    to.backends().forEach((name, now) -> add(name, from.backends().get(name), now, perSecond));
+    to.backends()
+        .forEach(
+            (name, now) ->
+                add(name, from.backends().get(name), now, perSecond, to.capacityBytes()));
     double itsPages = addGrowth(pages, from.pages(), to.pages(), perSecond);
     heardPages += itsPages;
     return itsPages;
@@ -80,13 +83,21 @@ final class FleetSum {
   }
 
   private void add(
-      String name, @Nullable BackendMeasurements from, BackendMeasurements to, double perSecond) {
+      String name,
+      @Nullable BackendMeasurements from,
+      BackendMeasurements to,
+      double perSecond,
+      long itsCapacityBytes) {
     BackendObservation sum = backends.computeIfAbsent(name, unused -> new BackendObservation());
     BackendMeasurements base = from != null && from.opening() == to.opening() ? from : null;
     addGrowth(sum.counters, base == null ? Counts.NONE : base.counters(), to.counters(), perSecond);
     for (Series which : SERIES) {
       Counts before = base != null && which.isCumulative() ? base.get(which) : Counts.NONE;
-      addGrowth(sum.get(which), before, to.get(which), which.isCumulative() ? perSecond : 1);
+      double added =
+          addGrowth(sum.get(which), before, to.get(which), which.isCumulative() ? perSecond : 1);
+      if (which == Series.HOME_BYTES) {
+        sum.greatestDemand = Math.max(sum.greatestDemand, added / Math.max(1, itsCapacityBytes));
+      }
     }
     sum.heldBytes += (double) to.usage().heldBytes();
     sum.copyBytes += (double) to.usage().copyBytes();

@@ -36,9 +36,6 @@ public final class BudgetedAllocator implements Allocator {
   @Override
   public void configure(AllocatorSettings next) {
     space.configure(next);
-    if (next.goalNanos() != settings.goalNanos()) {
-      throttles.clear();
-    }
     settings = next;
   }
 
@@ -59,8 +56,8 @@ public final class BudgetedAllocator implements Allocator {
                 before = 0; // An earlier controller's, which may have lapsed long ago.
               }
               FetchBudgetController throttle =
-                  throttles.computeIfAbsent(
-                      name, n -> new FetchBudgetController((double) settings.goalNanos()));
+                  throttles.computeIfAbsent(name, n -> new FetchBudgetController());
+              throttle.aimAt(settings.goalNanos(), settings.rule(name).deadlineNanos());
               float budget = (float) throttle.next(before, backend, observation);
               if (settings.pacing() && budget > 0 && Float.isFinite(budget)) {
                 budgets.put(name, (float) Math.max(LEAST_BUDGET, budget));

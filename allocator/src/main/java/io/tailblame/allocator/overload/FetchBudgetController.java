@@ -15,11 +15,11 @@ import io.tailblame.internal.stats.Counter;
  * it holds nothing back.
  *
  * <p>Holding fetches back from a backend that is merely slow would only fail them, and one round of
- * latencies cannot tell a flat delay from a queue. But a delay comes in one step, while a queue
- * builds. So a budget starts when latencies are bunched and still rising, or when many misses are
- * failing already. Two signs show that there is no queue to cut: fewer fetches are in flight than
- * the backend is known to have workers for, or a cut has cost throughput. Such a cut is undone, and
- * the latency is taken as the backend's own.
+ * latencies cannot tell a flat delay from a queue. Nor can several, if the delay grows. So a budget
+ * starts only when latencies are bunched, still rising and about to fail lookups anyway, or when
+ * many misses are failing already. Two signs show that there is no queue to cut: fewer fetches are
+ * in flight than the backend is known to have workers for, or a cut has cost throughput. Such a cut
+ * is undone, and the latency is taken as the backend's own.
  */
 final class FetchBudgetController {
   /** It starts when this part of the misses fail twice in a row, and most answers are late. */
@@ -33,6 +33,12 @@ final class FetchBudgetController {
 
   /** The part of the fetches sent that may miss the goal. */
   private static final double LATE = 0.04;
+
+  /** The goal is at most this part of the deadline, or a steered queue would fail every lookup. */
+  private static final double SAFE_OF_DEADLINE = 0.8;
+
+  /** A miss times out a tenth early. */
+  private static final double FAILING_OF_DEADLINE = 0.9;
 
   /** A cut is vain if throughput falls by this part, and by more than its noise. */
   private static final double LOST_THROUGHPUT = 0.15;
@@ -93,7 +99,12 @@ final class FetchBudgetController {
   }
 
   private final LatencyModel speed = new LatencyModel();
-  private final double goalNanos;
+  private double goalNanos;
+
+  /** The latency at which lookups fail. If that is not known, the goal stands for it. */
+  private double failingNanos;
+
+  private double lastMedianNanos;
   private boolean losing;
   private double idleSeconds;
 
@@ -112,8 +123,14 @@ final class FetchBudgetController {
   /** A mean latency that cuts have failed to lower, with a margin; or 0. */
   private double ownNanos;
 
-  FetchBudgetController(double goalNanos) {
-    this.goalNanos = goalNanos;
+  /** Takes the fleet's goal, and the backend's deadline or 0. */
+  void aimAt(long fleetGoalNanos, long deadlineNanos) {
+    boolean known = deadlineNanos > 0;
+    goalNanos =
+        known
+            ? Math.min((double) fleetGoalNanos, SAFE_OF_DEADLINE * deadlineNanos)
+            : fleetGoalNanos;
+    failingNanos = known ? FAILING_OF_DEADLINE * deadlineNanos : goalNanos;
   }
 
   /** Takes the budget in force and returns the next. A budget of 0 is no limit. */
@@ -153,19 +170,29 @@ final class FetchBudgetController {
       return steer(budget, load, room, each);
     }
     boolean late = fetches.quantileNanos(0.5) > goalNanos;
-    boolean overloaded = losing && wasLosing && late && (speed.isQueueing() || load.isFailing());
+    // A queue that is older than this controller passes for the usual latency.
+    boolean standing = speed.usualNanos() > goalNanos && fetches.quantileNanos(0.5) > failingNanos;
+    boolean overloaded =
+        losing && wasLosing && late && (speed.isQueueing() || load.isFailing() || standing);
     // Fetches that were sent and never answered may be from a stall that is over.
     return (building || overloaded) && room < 1
         ? each * room * Math.max(1, sent / load.perSecond)
         : 0;
   }
 
-  /** Takes a round's latencies, and returns whether a queue has built up over several rounds. */
+  /**
+   * Takes a round's latencies, and returns whether a queue has built up over several rounds, and
+   * would fail lookups by the next.
+   */
   private boolean isBuilding(Latencies fetches) {
     double medianNanos = fetches.quantileNanos(0.5);
     boolean raised = medianNanos > RAISED * speed.usualNanos();
     spellNanos = raised ? Math.min(spellNanos, medianNanos) : Double.POSITIVE_INFINITY;
-    return speed.isQueueing() && medianNanos > BUILT * spellNanos;
+    double riseNanos = Math.max(0, medianNanos - lastMedianNanos);
+    lastMedianNanos = medianNanos;
+    return speed.isQueueing()
+        && medianNanos > BUILT * spellNanos
+        && fetches.quantileNanos(1 - LATE) + riseNanos > failingNanos;
   }
 
   /** Takes a round, and returns the factor by which its load could change with next to no queue. */

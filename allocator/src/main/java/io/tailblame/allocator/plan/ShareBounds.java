@@ -49,6 +49,7 @@ final class ShareBounds {
   /** It may hold this many times the space that is of use, since the curve is from a sample. */
   private static final double SLACK = 2;
 
+  private static final double SKEW_WITHIN_SLACK = 1.5;
   private static final double SLACK_OF_CACHE = 0.01;
 
   /** Costs look at these multiples of the fetches, to see past a flat stretch to a steep one. */
@@ -194,7 +195,8 @@ final class ShareBounds {
    */
   double most(double copies) {
     double enough = fetchRatio(1) * (1 + NEGLIGIBLE_CUT);
-    double useful = smallestWith(enough, 0, 1);
+    // The curve is the mean server's, and a smaller or busier one needs a larger part of its cache.
+    double useful = smallestWith(enough, 0, 1) * Math.max(1, model.skew() / SKEW_WITHIN_SLACK);
     int homes = pooled ? Redundancy.needed(1 / Math.max(1e-6, enough)) : 1;
     return Math.min(rule.ceiling(), (SLACK + homes - 1) * useful + SLACK_OF_CACHE + copies);
   }

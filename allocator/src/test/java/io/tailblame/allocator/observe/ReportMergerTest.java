@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Measurements;
@@ -30,6 +31,8 @@ class ReportMergerTest {
     final BackendRecorder reviews = recorder.open("reviews");
     final BackendRecorder stock = recorder.open("stock");
 
+    Store store = STORE;
+
     Server(String name, long incarnation, int second) {
       this.name = name;
       this.incarnation = incarnation;
@@ -51,7 +54,7 @@ class ReportMergerTest {
     }
 
     boolean report(int second) {
-      Measurements measured = recorder.measure(STORE, second * SECOND);
+      Measurements measured = recorder.measure(store, second * SECOND);
       return merger.accept(name, incarnation, second, measured, 0, second * SECOND);
     }
   }
@@ -68,6 +71,25 @@ class ReportMergerTest {
     assertThat(fleet.p99Nanos()).isCloseTo(200e6, withinPercentage(10));
     assertThat(fleet.blame(fleet.backends().get("reviews").blocked())).isCloseTo(1, within(1e-9));
     assertThat(fleet.blame(fleet.backends().get("stock").blocked())).isZero();
+  }
+
+  @Test
+  void seesHowMuchMoreOfItsCacheTheSmallestServerNeeds() {
+    var small = new Server("small", 1, 0);
+    var large = new Server("large", 1, 0);
+    large.store = ArenaStore.sizesOnly(7 * (64 << 20));
+    for (Server server : List.of(small, large)) {
+      for (int i = 0; i < 1000; i++) {
+        PageTrace page = server.recorder.startPage();
+        page.lookup(server.stock, Key.of("k" + i % 100).hash(), Tier.HOME, 1000);
+        page.finish(MS, false);
+      }
+      server.report(1);
+    }
+
+    Observation fleet = merger.observe(SECOND);
+
+    assertThat(fleet.backends().get("stock").skew(fleet.capacityBytes())).isCloseTo(4, within(0.1));
   }
 
   @Test

@@ -40,6 +40,7 @@ public final class ToyFleet {
     public double peerHitRatio = -1;
     public double failing;
     public double copyPart;
+    public double skew = 1;
     public double fetchesPerSecond;
     public double heldPart = -1;
   }
@@ -151,6 +152,7 @@ public final class ToyFleet {
       int bucket = LatencyScale.bucket((long) nanos + (queued ? 500 * MS : 0));
       seen.get(Series.FETCH_LATENCY)[bucket] += served / 100;
     }
+    seen.greatestDemand = backend.skew * backend.dataBytes / CAPACITY_BYTES;
     seen.copyBytes = backend.copyPart * CAPACITY_BYTES;
     seen.counters[Counter.LOOKUPS.index()] = PAGES_PER_SECOND;
     seen.counters[Counter.FETCHES.index()] = fetches;

@@ -1,7 +1,6 @@
 package io.tailblame.allocator.overload;
 
 import static io.tailblame.allocator.observe.ToyFleet.MS;
-import static io.tailblame.allocator.observe.ToyFleet.SETTINGS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.allocator.Allocators;
@@ -10,6 +9,8 @@ import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.observe.ToyFleet;
 import io.tailblame.allocator.plan.Allocator;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.allocator.plan.Decision;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.LatencyScale;
@@ -27,12 +28,17 @@ class FetchBudgetControllerTest {
   private static final double WANTED_PER_SECOND = 2000;
   private static final double DEADLINE_SECONDS = 0.5;
 
+  private static final AllocatorSettings SETTINGS = withDeadline(ToyFleet.SETTINGS);
+
   private Allocator allocator = Allocators.create("shared-lru", SETTINGS);
   private Decision last = Decision.keep(Allocation.SHARED);
   private double workers = 40;
   private double serviceSeconds = 0.005;
   private double networkSeconds;
   private double ageSeconds = 0.5;
+
+  /** If not, a full queue holds the senders up, and all that is sent is answered. */
+  private boolean sheds = true;
 
   /** The part of its answers that are errors whatever the load, and whether they blame the load. */
   private double errorPart;
@@ -120,7 +126,7 @@ class FetchBudgetControllerTest {
   void aQueueThatIsBuildingGetsABudgetBeforeAnyLookupFails() {
     run(30).networkSeconds = 0.06;
     assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
-    networkSeconds = 0.18;
+    networkSeconds = 0.3;
 
     assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
   }
@@ -149,6 +155,44 @@ class FetchBudgetControllerTest {
     errorsBlameLoad = true;
 
     assertThat(run(20).run(300).heldPart).isZero();
+  }
+
+  @Test
+  void aDelayThatGrowsButStaysInsideTheDeadlineLosesNoLookup() {
+    run(30);
+    for (int second = 1; second <= 30; second++) {
+      networkSeconds = Math.min(0.3, 0.0375 * second);
+      assertThat(run(1).heldPart).isZero();
+    }
+  }
+
+  @Test
+  void aGoalOverTheDeadlineStillLeavesTheSentFetchesInTime() {
+    allocator = Allocators.create("shared-lru", withDeadline(AllocatorSettings.of(1000 * MS)));
+    run(30).serviceSeconds = 0.025;
+
+    assertThat(run(20).observe().lostLookupsPerSecond()).isLessThan(0.25 * WANTED_PER_SECOND);
+  }
+
+  @Test
+  void aQueueThatIsOlderThanTheControllerGetsABudget() {
+    serviceSeconds = 0.025;
+    sheds = false;
+
+    run(20);
+    for (int second = 0; second < 60; second++) {
+      assertThat(run(1).observe().lostLookupsPerSecond()).isLessThan(0.25 * WANTED_PER_SECOND);
+    }
+  }
+
+  @Test
+  void pacingThatIsTurnedOnInAnOverloadKnowsWhatIsUsual() {
+    allocator.configure(SETTINGS.withPacing(false));
+    run(30).serviceSeconds = 0.025;
+    sheds = false;
+    run(10).allocator.configure(SETTINGS);
+
+    assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
   }
 
   @Test
@@ -225,6 +269,11 @@ class FetchBudgetControllerTest {
     assertThat(run(30).heldPart).isZero();
   }
 
+  private static AllocatorSettings withDeadline(AllocatorSettings settings) {
+    return settings.withRule(
+        "a", BackendRule.FREE.withDeadlineNanos((long) (1e9 * DEADLINE_SECONDS)));
+  }
+
   private FetchBudgetControllerTest run(int seconds) {
     quickPart = 0;
     heldPart = 0;
@@ -250,7 +299,8 @@ class FetchBudgetControllerTest {
     double served = Math.min(Math.min(WANTED_PER_SECOND, ceiling), allowed / bareSeconds);
     double waitSeconds =
         served < ceiling ? 0 : Math.min(DEADLINE_SECONDS, allowed / served - bareSeconds);
-    double sent = Math.min(WANTED_PER_SECOND, allowed / (bareSeconds + waitSeconds) + 1e-6);
+    double sent =
+        Math.min(sheds ? WANTED_PER_SECOND : served, allowed / (bareSeconds + waitSeconds) + 1e-6);
     double errors = errorPart * served;
     double[] latencies = Latencies.empty();
     for (int i = 0; i < 100; i++) {

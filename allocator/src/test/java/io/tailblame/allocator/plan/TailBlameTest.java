@@ -74,6 +74,16 @@ class TailBlameTest {
   }
 
   @Test
+  void letsASlowBackendHoldWhatItNeedsOnTheSmallestServer() {
+    ToyFleet.Backend stock = fleet.backend("stock");
+    stock.dataBytes = 0.08 * ToyFleet.CAPACITY_BYTES;
+    stock.medianNanos = 200 * MS;
+    stock.skew = 5;
+
+    assertThat(fleet.run(60).terms("stock").mostMillionths()).isGreaterThan(400_000);
+  }
+
+  @Test
   void prefetchesBeforeAnySpellButOnlyWhereLookupsHitAndSpaceCannotHelp() {
     fleet.backend("stock").dataBytes = 0.001 * ToyFleet.CAPACITY_BYTES;
     fleet.backend("stock").incurable = 0.1;

@@ -252,7 +252,12 @@ public final class SimulateCommand implements Callable<Integer> {
               .withRobinHood(RunFlags.nanos("--tax-period", taxPeriod), tax);
       for (BackendSpec backend : scenario.backends()) {
         double share = shares.getOrDefault(backend.name(), 0.0);
-        settings = settings.withRule(backend.name(), BackendRule.FREE.withStaticShare(share));
+        settings =
+            settings.withRule(
+                backend.name(),
+                BackendRule.FREE
+                    .withStaticShare(share)
+                    .withDeadlineNanos(scenario.deadlineNanos()));
       }
       return settings;
     } catch (IllegalArgumentException e) {

@@ -50,7 +50,10 @@ public final class BackendConfig {
     fetchLifetimeNanos =
         item.get("fetch_lifetime").ifPresent(field -> field.durationNanos("1ms", "10m"));
     refresh = item.get("refresh").or("true").flag();
-    rule = readRule(item).withPooled(item.get("pool").or("true").flag() && fleetPools);
+    rule =
+        readRule(item)
+            .withDeadlineNanos(deadlineNanos)
+            .withPooled(item.get("pool").or("true").flag() && fleetPools);
   }
 
   public String name() {

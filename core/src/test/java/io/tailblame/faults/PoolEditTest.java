@@ -1,0 +1,41 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PoolEditTest {
+  private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
+
+  private final Cell cell = new Cell(1);
+  private final Origin origin = cell.addOrigin("stock");
+
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 1"})
+  void turningPoolingOnOverrulesAPolicyThatOnlyEchoedTheOldSetting(boolean wasOn, int ownFetches) {
+    Server asker = cell.start("a", settings -> settings.withPooled(wasOn));
+    Server home = cell.start("b", settings -> settings.withPooled(wasOn));
+    cell.join();
+    var unpooled =
+        new Allocation(Allocation.Mode.HARD, Map.of("stock", new Share(Share.WHOLE, 0, false)));
+    for (Server server : List.of(asker, home)) {
+      server.engine.apply(new Policy(new PolicyVersion(1, "c", 1), unpooled));
+      BackendSettings settings = server.backend(origin).settings();
+      server.engine.removeBackend(origin.name);
+      server.engine.addBackend(settings.withPooled(true));
+    }
+    cell.time.pass(5 * SECOND);
+    asker.read(origin, KEY);
+
+    assertThat(asker.fetches).isEqualTo(ownFetches);
+  }
+}
