@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.Condition;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +32,9 @@ final class Lifecycle {
 
   private final Members members;
   private final Rebalancer rebalancer;
-  private final boolean warm;
+
+  /** Whether it came back with its entries, and so has no need to wait for them. */
+  private boolean warm;
 
   /** The backends that it had when it last showed its peers that it needed filling. */
   private List<PooledBackend> offered = List.of();
@@ -40,11 +43,10 @@ final class Lifecycle {
   private long enteredNanos;
   private long gatheringNanos = NOT_YET;
 
-  /** A {@code warm} server already has its entries, so it has no need to wait for them. */
-  Lifecycle(Members members, Rebalancer rebalancer, boolean warm, long nowNanos) {
+  Lifecycle(Members members, Rebalancer rebalancer, boolean hasEntries, long nowNanos) {
     this.members = members;
     this.rebalancer = rebalancer;
-    this.warm = warm;
+    this.warm = hasEntries;
     this.enteredNanos = nowNanos;
   }
 
@@ -53,6 +55,7 @@ final class Lifecycle {
     Phase phase = members.self.phase;
     if (phase == Phase.STARTING && (gathered(backends, nowNanos) || spentNanos > MAX_START_NANOS)) {
       offered = backends;
+      warm &= backends.stream().allMatch(Lifecycle::keptItsEntries);
       enter(warm || owing() == 0 ? Phase.SERVING : Phase.FILLING, backends, nowNanos, dispatch);
     } else if (phase == Phase.FILLING && (owing() == 0 || spentNanos > MAX_FILL_NANOS)) {
       enter(Phase.SERVING, backends, nowNanos, dispatch);
@@ -88,6 +91,11 @@ final class Lifecycle {
     } else if (phase != Phase.LEAVING) {
       dispatch.later(() -> handedOver.complete(null));
     }
+  }
+
+  /** A feed that began or was reset in this process renews nothing that the last one left. */
+  private static boolean keptItsEntries(PooledBackend backend) {
+    return !backend.hasFeed || backend.freshness.feed().firstNanos() == Lease.NO_EVIDENCE;
   }
 
   private boolean gathered(List<PooledBackend> backends, long nowNanos) {

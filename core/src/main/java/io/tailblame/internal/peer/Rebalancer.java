@@ -6,6 +6,7 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.store.Scan;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -167,6 +168,9 @@ final class Rebalancer {
     Map<Peer, Transfer> transfers = current.transfers();
     Scan scan = current.scan();
     transfers.keySet().removeIf(peer -> members.isGone(peer, nowNanos));
+    if (members.self.phase == Phase.LEAVING) {
+      passOverStalled(transfers.values());
+    }
     for (int i = 0; i < SCANS_A_STEP && !scan.done(); i++) {
       if (transfers.values().stream().anyMatch(Transfer::full)) {
         break;
@@ -176,6 +180,13 @@ final class Rebalancer {
     transfers.values().forEach(transfer -> transfer.send(scan.done(), network, frame, nowNanos));
     if (scan.done() && transfers.values().stream().allMatch(Transfer::done)) {
       finish(current, before);
+    }
+  }
+
+  /** A server that leaves has little time, which one peer must not spend for the others. */
+  private static void passOverStalled(Collection<Transfer> transfers) {
+    if (!transfers.stream().allMatch(Transfer::stalled)) {
+      transfers.stream().filter(each -> each.stalled() && each.full()).forEach(Transfer::discard);
     }
   }
 

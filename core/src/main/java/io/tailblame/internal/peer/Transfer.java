@@ -18,6 +18,7 @@ final class Transfer {
   private static final int ENTRY_BYTES = 512;
 
   private static final long TIMEOUT_NANOS = MILLISECONDS.toNanos(500);
+  private static final int TIMEOUTS_TO_STALL = 2;
   private static final int WAITING_BATCHES = 8;
   private static final int MIN_WAITING = 16;
   private static final long NONE_OUT = Long.MIN_VALUE;
@@ -28,6 +29,7 @@ final class Transfer {
   private long waitingBytes;
   private long sentNanos = NONE_OUT;
   private long nextNanos;
+  private int timeouts;
 
   Transfer(Peer to, int batchBytes) {
     this.to = to;
@@ -43,11 +45,23 @@ final class Transfer {
     return waitingBytes >= (long) WAITING_BATCHES * batchBytes && waiting.size() >= MIN_WAITING;
   }
 
+  /** Returns whether the peer has left the last few batches unanswered. */
+  boolean stalled() {
+    return timeouts >= TIMEOUTS_TO_STALL;
+  }
+
+  /** Gives up on what has not been sent. */
+  void discard() {
+    waiting.clear();
+    waitingBytes = 0;
+  }
+
   boolean done() {
     return waiting.isEmpty() && sentNanos == NONE_OUT;
   }
 
   void pulled(long nowNanos) {
+    timeouts = 0;
     if (sentNanos != NONE_OUT) {
       nextNanos = nowNanos + (nowNanos - sentNanos);
       sentNanos = NONE_OUT;
@@ -57,6 +71,7 @@ final class Transfer {
   /** Sends a batch if one is due. Only the {@code last} may be short. */
   void send(boolean last, PeerNetwork network, Frame frame, long nowNanos) {
     if (sentNanos != NONE_OUT && nowNanos - sentNanos > TIMEOUT_NANOS) {
+      timeouts++;
       sentNanos = NONE_OUT;
     }
     if (sentNanos != NONE_OUT || nowNanos < nextNanos || waitingBytes < (last ? 1 : batchBytes)) {

@@ -1,0 +1,120 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.store.ArenaStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which entries outlast a server's clean stop and start. */
+class DeployTest {
+  private static final List<String> NAMES = List.of("a", "b", "c");
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("stock");
+
+  @Test
+  void aServerWhoseFeedWasResetIsFilledBeforeItServes() {
+    start(Server.CAPACITY_BYTES);
+    cell.servers.forEach((name, server) -> server.feeds = each -> each.ownLog(name));
+    time.pass(3 * SECOND);
+    List<String> keys = keys("k", 2000);
+    read("a", keys);
+    time.pass(SECOND);
+
+    ArenaStore kept = stop("b");
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    back.feeds = each -> each.ownLog("b again");
+    cell.servers.values().forEach(server -> server.pool.setMembers(cell.servers.keySet()));
+    while (!back.pool.serving().toCompletableFuture().isDone()) {
+      time.pass(Time.MS);
+    }
+    back.send(origin, keys.toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(back.fetches).isLessThan(10);
+  }
+
+  @Test
+  void aPeerThatTakesNoEntriesHoldsUpNoOthers() {
+    start(Server.CAPACITY_BYTES);
+    Server a = cell.servers.get("a");
+    Server b = cell.servers.get("b");
+    List<String> handed =
+        keys("k", 200_000).stream().filter(key -> b.pool.isHome(Key.of(key))).toList();
+    read("b", handed);
+    cell.servers.get("c").pool.setMembers(List.of("a")); // It cannot dial b, but answers its pings.
+
+    stop("b");
+
+    List<String> taken = handed.stream().filter(key -> a.pool.isHome(Key.of(key))).toList();
+    time.pass(3 * SECOND);
+    int before = a.fetches;
+    read("a", taken);
+    assertThat(taken).hasSizeGreaterThan(15_000);
+    assertThat(a.fetches - before).isLessThan(100);
+  }
+
+  @Test
+  @ExpectedToFail("hits do not advance the store's time, so a hot key counts as few uses")
+  void largeHotKeysOutlastARollingDeploy() {
+    start(1 << 19);
+    List<String> small = keys("k", 30_000);
+    List<String> hot = keys("h".repeat(1000), 30);
+    for (int round = 0; round < 8; round++) {
+      NAMES.forEach(name -> read(name, small));
+    }
+    for (int round = 0; round < 600; round++) {
+      NAMES.forEach(name -> read(name, hot));
+    }
+    long[] before = NAMES.stream().mapToLong(name -> read(name, hot)).toArray();
+
+    for (String name : NAMES) {
+      cell.start(name, 1, stop(name), settings -> settings);
+      cell.join();
+      time.pass(3 * SECOND);
+    }
+
+    for (int i = 0; i < before.length; i++) {
+      long now = read(NAMES.get(i), hot);
+      assertThat(10 * now).isGreaterThanOrEqualTo(9 * before[i]);
+    }
+  }
+
+  private void start(long capacityBytes) {
+    NAMES.forEach(name -> cell.start(name, 1, new ArenaStore(capacityBytes), settings -> settings));
+    cell.join();
+  }
+
+  private ArenaStore stop(String name) {
+    CompletableFuture<Void> done = cell.servers.get(name).pool.handOver().toCompletableFuture();
+    while (!done.isDone()) {
+      time.pass(SECOND / 10);
+    }
+    ArenaStore kept = cell.servers.remove(name).stop();
+    cell.join();
+    return kept;
+  }
+
+  private static List<String> keys(String prefix, int count) {
+    return IntStream.range(0, count).mapToObj(rank -> prefix + rank).toList();
+  }
+
+  /** Reads the keys in pages, and returns how many were hits. */
+  private long read(String server, List<String> keys) {
+    long hits = 0;
+    for (int from = 0; from < keys.size(); from += 100) {
+      List<String> page = keys.subList(from, Math.min(keys.size(), from + 100));
+      List<Server.Read> reads = cell.servers.get(server).send(origin, page.toArray(String[]::new));
+      time.pass(5 * Time.MS);
+      hits += reads.stream().filter(read -> read.hit).count();
+    }
+    return hits;
+  }
+}
