@@ -164,14 +164,17 @@ final class ShareBounds {
   /**
    * Returns the least that its backend can bear it to hold by the next step, with these copies.
    *
-   * @param seconds the time from its reports to the next step, less for what was not heard
+   * @param seconds the time to the next step, less for what was not heard
+   * @param ageSeconds the time since its reports, likewise. What it held then may have shrunk
+   *     since, but its guarantee is known as it is now.
    * @param yielding whether an idle floor is waiting. Its guarantee then falls even if nothing is
    *     taken, or a floor that is never filled would never be granted.
    */
-  double bearable(double seconds, double copies, boolean yielding) {
+  double bearable(double seconds, double ageSeconds, double copies, boolean yielding) {
     // Space that was only lent past a ceiling is not protected, unless the ceiling is new.
     double lawful = yielding ? guaranteed : Math.max(rule.ceiling(), guaranteed);
-    double homes = shrunk(Math.min(held, Math.max(0, lawful - copies)), seconds);
+    double allowed = Math.max(0, lawful - copies);
+    double homes = allowed < held ? shrunk(allowed, seconds) : shrunk(held, seconds + ageSeconds);
     return Math.max(granted(), Math.min(lawful, Math.max(least, homes) + copies));
   }
 

@@ -44,9 +44,11 @@ final class ShareSolver {
     double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
     copies = each(i -> bounds.get(i).copiesToward(sold[count + i], pace * observation.seconds()));
 
-    double seconds = pace * (observation.seconds() + observation.ageSeconds());
+    double seconds = pace * observation.seconds();
+    double ageSeconds = pace * observation.ageSeconds();
     boolean floorWaits = bounds.stream().anyMatch(ShareBounds::awaitsIdleFloor);
-    double[] bearable = each(i -> bounds.get(i).bearable(seconds, copies[i], floorWaits));
+    double[] bearable =
+        each(i -> bounds.get(i).bearable(seconds, ageSeconds, copies[i], floorWaits));
     least = each(i -> Math.max(bearable[i], bounds.get(i).rule.floor()));
     // If floors ask for more than donors can bear in one step, the floors wait.
     cutToWhole(least, i -> bearable[i]);

@@ -28,8 +28,11 @@ public final class TailBlame implements Allocator {
   /** Nor is it if no cost would change by this factor. */
   private static final double LEAST_COST_CHANGE = 1.05;
 
+  private static final double REPEATED = 0.9;
+
   private AllocatorSettings settings;
   private final FleetModel fleet = new FleetModel();
+  private double lastAgeSeconds = Double.POSITIVE_INFINITY;
 
   public TailBlame(AllocatorSettings settings) {
     this.settings = settings;
@@ -46,8 +49,13 @@ public final class TailBlame implements Allocator {
     if (split.size() == 0) {
       return Decision.keep(current);
     }
-    if (observation.pages().perSecond() * observation.seconds() * observation.capacityBytes()
-        <= 0) {
+    // Reports that have only grown older are the last ones over again.
+    boolean repeated = observation.ageSeconds() - lastAgeSeconds > REPEATED * observation.seconds();
+    lastAgeSeconds =
+        observation.serversHeard() > 0 ? observation.ageSeconds() : Double.POSITIVE_INFINITY;
+    if (repeated
+        || observation.pages().perSecond() * observation.seconds() * observation.capacityBytes()
+            <= 0) {
       return withoutNews(split, observation, current);
     }
     FleetForecast outlook =

@@ -50,6 +50,7 @@ public final class ToyFleet {
   public Allocation allocation = Allocation.SHARED;
   public Decision last;
   public double coverage = 1;
+  public double ageSeconds = 0.5;
 
   public ToyFleet(String policy, AllocatorSettings settings, String... names) {
     allocator = Allocators.create(policy, settings);
@@ -124,7 +125,17 @@ public final class ToyFleet {
     var none = new Latencies(Latencies.empty());
     int heard = (int) Math.round(40 * coverage);
     return new Observation(
-        1, 40, heard, coverage, 0.5, CAPACITY_BYTES, new Latencies(pages), 0, none, none, observed);
+        1,
+        40,
+        heard,
+        coverage,
+        ageSeconds,
+        CAPACITY_BYTES,
+        new Latencies(pages),
+        0,
+        none,
+        none,
+        observed);
   }
 
   private static BackendObservation observe(Backend backend, double part) {

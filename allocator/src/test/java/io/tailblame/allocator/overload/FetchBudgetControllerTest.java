@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backend with 40 workers, as a fluid, behind 40 servers that keep to their budgets. */
 class FetchBudgetControllerTest {
@@ -162,6 +163,16 @@ class FetchBudgetControllerTest {
     run(30);
     for (int second = 1; second <= 30; second++) {
       networkSeconds = Math.min(0.3, 0.0375 * second);
+      assertThat(run(1).heldPart).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a delay that is about to reach the deadline cannot be told from a queue")
+  void aDelayThatGrowsToJustInsideTheDeadlineLosesNoLookup() {
+    run(30);
+    for (int second = 1; second <= 30; second++) {
+      networkSeconds = Math.min(0.42, 0.105 * second);
       assertThat(run(1).heldPart).isZero();
     }
   }

@@ -49,6 +49,25 @@ class MissingNewsTest {
   }
 
   @Test
+  void andThroughRoundsThatOnlyRepeatTheLastReports() {
+    fleet.run(60).allocator.configure(CAPPED);
+    Allocation approaching = fleet.run(3).allocation;
+    for (int round = 0; round < 3; round++) {
+      fleet.ageSeconds += 1;
+      assertThat(fleet.run(1).allocation).isEqualTo(approaching);
+    }
+  }
+
+  @Test
+  void lateReportsDoNotHurryACeiling() {
+    fleet.ageSeconds = 10;
+    fleet.run(60).allocator.configure(CAPPED);
+    int before = fleet.run(5).terms("stock").leastMillionths();
+
+    assertThat(before - fleet.run(1).terms("stock").leastMillionths()).isBetween(1, 10_000);
+  }
+
+  @Test
   void anIdleFleetTakesACeilingAtOnceIfThatEvictsNothing() {
     fleet.run(60).allocator.configure(CAPPED);
     fleet.backend("stock").filledPart = 0.1;
