@@ -15,6 +15,8 @@ import io.tailblame.internal.stats.BackendMeasurements;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Source;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -233,6 +236,21 @@ class SpotCheckTest {
     origin.writeUnannounced("quiet");
     time.pass(2 * SECOND + MS);
     assertThat(server.read(origin, "quiet").content).isEqualTo("v1");
+  }
+
+  @Test
+  void serversThatEncodeAMapInDifferentOrdersDoNotAccuseItsFeed() {
+    writesAStep = 0;
+    for (String json : List.of("{a:1,b:2,c:3}", "{c:3,a:1,b:2}", "{b:2,c:3,a:1}")) {
+      Value encoded = Value.wrap(json.getBytes(StandardCharsets.UTF_8));
+      Source source =
+          batch -> IntStream.range(0, batch.keys().size()).forEach(i -> batch.answer(i, encoded));
+      start(1, settings -> settings.withSource(source.withDatasetPart("1")));
+    }
+    run(400);
+
+    assertThat(count(Counter.SPOT_CHECKS)).isGreaterThan(5);
+    assertThat(count(Counter.OMITTED_CHANGES)).isZero();
   }
 
   @Test
