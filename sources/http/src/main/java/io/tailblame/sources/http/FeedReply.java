@@ -16,9 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a feed's reply as it arrives, and holds only its keys. For one thread at a time.
  *
- * <p>The keys are charged to the feed's allowance. If a reply of the usual size has no room, others
- * hold the memory for now, and it is asked for again. A larger one may never fit, so it becomes a
- * reset.
+ * <p>The keys are charged to the feed's allowance, at the first line as far as their size is known.
+ * So of many large replies some are read whole, where all might have got half way. If one of the
+ * usual count has no room, others hold the memory for now, and it is asked for again. A larger one
+ * may never fit, so it becomes a reset.
  */
 final class FeedReply {
   private static final int KEY_OVERHEAD_BYTES = 80;
@@ -28,7 +29,7 @@ final class FeedReply {
 
   private static final Pattern HEAD =
       Pattern.compile(
-          "%s (%s|%s|%s) (\\S+) (0|[1-9]\\d{0,17})"
+          "%s (%s|%s|%s) (\\S+) (0|[1-9]\\d{0,14})"
               .formatted(Protocol.FEED_FORMAT, Protocol.CURRENT, Protocol.MORE, Protocol.RESET));
 
   /**
@@ -43,12 +44,19 @@ final class FeedReply {
   private final List<Key> keys = new ArrayList<>();
   private final StringBuilder line = new StringBuilder();
   private @Nullable Head head;
+  private long sizeBytes;
   private long count;
+  private long keyBytes;
   private @Nullable Changes overflow;
 
   FeedReply(@Nullable Position since, Allowance allowance) {
     this.since = since;
     this.room = new Tally(allowance);
+  }
+
+  /** Takes the reply's length, or a negative number if that is not known. */
+  void expect(long lengthBytes) {
+    sizeBytes = Math.max(0, lengthBytes);
   }
 
   /** Reads on. Returns a reset if the keys do not fit, and the rest is then not wanted. */
@@ -74,6 +82,9 @@ final class FeedReply {
   private void onLine(String text) throws Refusal {
     if (head == null) {
       head = parseHead(text);
+      if (head.from() != null) {
+        makeRoom(head, Math.min(sizeBytes, head.count() * Key.MAX_BYTES));
+      }
     } else if (++count > head.count()) {
       throw malformed();
     } else if (head.from() != null && text.length() < MAX_LINE_BYTES) {
@@ -102,17 +113,24 @@ final class FeedReply {
   }
 
   private void keep(Key key, Head head) throws Refusal {
-    if (key.length() > Key.MAX_BYTES) {
+    if (key.length() <= Key.MAX_BYTES) {
+      keyBytes += key.length();
+      makeRoom(head, keyBytes);
+      keys.add(key);
+    }
+  }
+
+  /** Makes room for all the keys, if they have this many bytes between them. */
+  private void makeRoom(Head head, long bytes) throws Refusal {
+    long moreBytes = head.count() * KEY_OVERHEAD_BYTES + bytes - room.bytes();
+    if (moreBytes <= 0 || room.tryAdd(moreBytes)) {
       return;
     }
-    if (room.tryAdd(key.length() + KEY_OVERHEAD_BYTES)) {
-      keys.add(key);
-    } else if (head.count() <= Changes.MAX_KEYS) {
+    if (head.count() <= Changes.MAX_KEYS) {
       throw new Refusal("the heap has no room for the feed's reply just now");
-    } else {
-      String reason = "one reply named %d keys, too many to hold; send up to %d at a time";
-      overflow = Changes.startAt(head.to(), reason.formatted(head.count(), Changes.MAX_KEYS));
     }
+    String reason = "one reply named %d keys, too many to hold; send up to %d at a time";
+    overflow = Changes.startAt(head.to(), reason.formatted(head.count(), Changes.MAX_KEYS));
   }
 
   /** Returns the answer. Its count shows a reply that was cut short where HTTP would not. */

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -68,6 +69,7 @@ final class HttpFeed implements OpenFeed {
       }
       requireUncached(response);
       Codings.NONE.require(response);
+      reply.expect(HttpUtil.getContentLength(response, -1L));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.reply;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +10,7 @@ import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.Refusal;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +49,23 @@ class LargeFeedReplyTest {
 
     assertThat(changes.from()).isEqualTo(START);
     assertThat(changes.keys()).isEmpty();
+  }
+
+  @Test
+  void aReplyOfKnownLengthTakesAllItsRoomAtItsFirstLine() throws Refusal {
+    FeedReply reply = new FeedReply(START, new Allowance(budget));
+    reply.expect(1 << 20);
+    reply.read(US_ASCII.encode("tailblame-changes/1 current 7:1 2000\n"));
+
+    assertThat(budget.freeBytes()).isLessThan(BUDGET_BYTES - (1 << 20));
+  }
+
+  @Test
+  void oneOfUnknownLengthTakesItAsItComes() throws Refusal {
+    FeedReply reply = new FeedReply(START, new Allowance(budget));
+    reply.read(US_ASCII.encode("tailblame-changes/1 current 7:1 10000\n"));
+
+    assertThat(reply.read(US_ASCII.encode(("k".repeat(1000) + "\n").repeat(5000))).from()).isNull();
   }
 
   private Changes poll(int count, String key) {
