@@ -3,6 +3,7 @@ package io.tailblame.sources.redis;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.sources.support.Lookout;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import java.io.IOException;
 import java.util.List;
@@ -24,9 +25,15 @@ final class Primary {
 
   final HostAndPort address;
   final JedisClientConfig config;
+  final NameWatch name;
   private final Lookout<RunId> reached = new Lookout<>(LOOK_EVERY_NANOS, this::look);
 
   Primary(HostAndPort address, JedisClientConfig config) {
+    this(address, config, new NameWatch(address.getHost()));
+  }
+
+  Primary(HostAndPort address, JedisClientConfig config, NameWatch name) {
+    this.name = name;
     this.address = address;
     this.config = config;
   }

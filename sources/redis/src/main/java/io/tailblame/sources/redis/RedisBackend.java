@@ -6,7 +6,6 @@ import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.Authority;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
-import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.time.Clock;
@@ -86,9 +85,9 @@ public final class RedisBackend {
   }
 
   OpenSource openSource(Allowance allowance) {
-    var links = RedisLink.opener(primary(), prefix.getBytes(UTF_8), allowance);
-    NameWatch name = new NameWatch(authority.host());
-    var threads = new FetchThreads("tailblame-redis", dataset(), connections, name.links(links));
+    Primary primary = primary();
+    var links = primary.name.links(RedisLink.opener(primary, prefix.getBytes(UTF_8), allowance));
+    var threads = new FetchThreads("tailblame-redis", dataset(), connections, links);
     threads.warmUp();
     return new RedisSource(threads, feedDataset());
   }
@@ -113,8 +112,7 @@ public final class RedisBackend {
     Allowance allowance = new Allowance();
     Follower.Sessions sessions =
         log -> new Tracking(primary, keyPrefix, log, allowance, Clock.SYSTEM);
-    NameWatch name = new NameWatch(authority.host());
-    return new RedisFeed(Follower.start(url.toString(), name.sessions(sessions)), feedDataset());
+    return new RedisFeed(Follower.start(url.toString(), sessions), feedDataset());
   }
 
   private Primary primary() {

@@ -70,6 +70,9 @@ final class Tracking implements Follower.Session {
   @Override
   public void catchUp() throws Refusal, InterruptedException {
     Subscriber redis = requireNonNull(connection);
+    if (primary.name.hasLost(redis.remote)) {
+      throw new Refusal("its name has moved to another address");
+    }
     if (primary.hasMovedFrom(requireNonNull(runId))) {
       throw new Refusal("its address now leads to another primary");
     }

@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Ends long-lived connections once their host's name has lost an address that it had as they
- * opened. Any thread may call it. A lookup that fails changes nothing.
+ * Tells long-lived connections when their host's name has moved away from them. Any thread may call
+ * it. A lookup that fails changes nothing.
  */
 public final class NameWatch {
   /** Most lookups are answered from the JVM's cache. */
@@ -22,7 +22,7 @@ public final class NameWatch {
 
   /** Finds a name's addresses. */
   @FunctionalInterface
-  interface Resolver {
+  public interface Resolver {
     InetAddress[] resolve(String host) throws UnknownHostException;
   }
 
@@ -32,7 +32,11 @@ public final class NameWatch {
   private final Lookout<List<InetAddress>> addresses;
 
   public NameWatch(String... hosts) {
-    this(InetAddress::getAllByName, Lookout.PATIENCE_NANOS, hosts);
+    this(InetAddress::getAllByName, hosts);
+  }
+
+  public NameWatch(Resolver resolver, String... hosts) {
+    this(resolver, Lookout.PATIENCE_NANOS, hosts);
   }
 
   NameWatch(Resolver resolver, long patienceNanos, String... hosts) {
@@ -47,7 +51,10 @@ public final class NameWatch {
     return known != null && !known.isEmpty() && !known.contains(address);
   }
 
-  /** Returns a connector whose links are left behind by a move, and so are replaced. */
+  /**
+   * Returns a connector whose links are replaced once the name has lost any address that it had as
+   * they opened. A driver may not say which one it took, and a link is cheap to replace.
+   */
   public Callable<FetchThreads.Link> links(Callable<FetchThreads.Link> connector) {
     return () -> {
       List<InetAddress> then = lookUp();
@@ -76,40 +83,6 @@ public final class NameWatch {
         @Override
         public void close() {
           link.close();
-        }
-      };
-    };
-  }
-
-  /** Returns sessions that fail after a move, and so are started again. */
-  public Follower.Sessions sessions(Follower.Sessions sessions) {
-    return log -> {
-      Follower.Session session = sessions.create(log);
-      return new Follower.Session() {
-        private List<InetAddress> then = List.of();
-
-        @Override
-        public void start() throws Exception {
-          then = lookUp();
-          session.start();
-        }
-
-        @Override
-        public void catchUp() throws Exception {
-          if (hasLostAny(then)) {
-            throw new Refusal("its name has moved to another address");
-          }
-          session.catchUp();
-        }
-
-        @Override
-        public long vouchesUpTo(long beganNanos) {
-          return session.vouchesUpTo(beganNanos);
-        }
-
-        @Override
-        public void close() {
-          session.close();
         }
       };
     };
