@@ -8,6 +8,6 @@
 
 **Fix.** They are kept for 1 s, or 0.5 s after `Keep-Alive: timeout=1`. A request is still never sent again: silence does not prove that it was not taken. So one can still cross a close that comes at any time, as at a proxy's reload.
 
-**Cost.** A quiet backend opens more connections. Since that makes a silent address in a name costlier, one that took no connection is tried last for a minute.
+**Cost.** A quiet backend opens more connections.
 
-**Test.** `FaultyConnectionsTest.aConnectionIsNotReusedWhenItsServiceMayBeAboutToCloseIt`, and `DeadAddressesTest`.
+**Test.** `FaultyConnectionsTest.aConnectionIsNotReusedWhenItsServiceMayBeAboutToCloseIt`.

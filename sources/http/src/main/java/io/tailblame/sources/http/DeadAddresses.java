@@ -11,7 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * The addresses that have lately taken no connection. Any thread may call it.
  *
- * <p>A silent one takes a fetch's whole deadline to give up on, so it is tried last.
+ * <p>A silent one would delay every new connection, so it is tried last.
  */
 final class DeadAddresses {
   private static final long REMEMBER_NANOS = SECONDS.toNanos(60);

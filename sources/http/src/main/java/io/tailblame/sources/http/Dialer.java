@@ -18,6 +18,7 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.tailblame.sources.support.NameWatch.Resolver;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -42,18 +43,28 @@ import org.jspecify.annotations.Nullable;
 final class Dialer implements AutoCloseable {
   private static final int CONNECT_MILLIS = 2000;
 
+  /** With several addresses, each first gets this long, so that a silent one fails no lookup. */
+  private static final int FIRST_TRY_MILLIS = 200;
+
+  private record Attempt(InetAddress address, int timeoutMillis) {}
+
   /** What a connection reads in one turn of its loop, so that a flood cannot hold up the pages. */
   private static final int BYTES_A_TURN = 128 << 10;
 
   private final EventLoopGroup loops;
   private final Class<? extends SocketChannel> channelType;
+  private final Resolver resolver;
   private final DeadAddresses dead = new DeadAddresses();
 
   /** Its queue holds at most one task for each connection. */
   private final ThreadPoolExecutor helper;
 
   private Dialer(
-      EventLoopGroup loops, Class<? extends SocketChannel> channelType, boolean ownsLoops) {
+      EventLoopGroup loops,
+      Class<? extends SocketChannel> channelType,
+      boolean ownsLoops,
+      Resolver resolver) {
+    this.resolver = resolver;
     this.loops = loops;
     this.channelType = channelType;
     helper =
@@ -77,14 +88,18 @@ final class Dialer implements AutoCloseable {
   }
 
   static Dialer on(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-    return new Dialer(loops, channelType, false);
+    return new Dialer(loops, channelType, false, InetAddress::getAllByName);
+  }
+
+  static Dialer onItsOwnLoop() {
+    return resolvingWith(InetAddress::getAllByName);
   }
 
   @SuppressWarnings("deprecation") // Netty 4.1, which Spring Boot 3 brings, has no other way.
-  static Dialer onItsOwnLoop() {
+  static Dialer resolvingWith(Resolver resolver) {
     DefaultThreadFactory thread = new DefaultThreadFactory("tailblame-http", true);
     EventLoopGroup loop = new NioEventLoopGroup(1, thread);
-    return new Dialer(loop, NioSocketChannel.class, true);
+    return new Dialer(loop, NioSocketChannel.class, true, resolver);
   }
 
   /** Returns the loop that the caller is on, if it is on one of ours. */
@@ -111,7 +126,12 @@ final class Dialer implements AutoCloseable {
           try {
             List<InetAddress> addresses =
                 dead.putLast(resolve(origin.host(), turn), Clock.SYSTEM.nanos());
-            connect(loop, addresses, origin.port(), origin.secure() ? tls(origin) : null, opened);
+            connect(
+                loop,
+                attemptsAt(addresses),
+                origin.port(),
+                origin.secure() ? tls(origin) : null,
+                opened);
           } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
             opened.setFailure(e);
           }
@@ -119,11 +139,20 @@ final class Dialer implements AutoCloseable {
     return opened;
   }
 
-  private static List<InetAddress> resolve(String host, int turn) throws IOException {
-    List<InetAddress> all = new ArrayList<>(List.of(InetAddress.getAllByName(host)));
+  private List<InetAddress> resolve(String host, int turn) throws IOException {
+    List<InetAddress> all = new ArrayList<>(List.of(resolver.resolve(host)));
     long preferred = all.stream().takeWhile(all.get(0).getClass()::isInstance).count();
     Collections.rotate(all.subList(0, (int) preferred), turn);
     return all;
+  }
+
+  private static List<Attempt> attemptsAt(List<InetAddress> addresses) {
+    List<Attempt> attempts = new ArrayList<>();
+    if (addresses.size() > 1) {
+      addresses.forEach(address -> attempts.add(new Attempt(address, FIRST_TRY_MILLIS)));
+    }
+    addresses.forEach(address -> attempts.add(new Attempt(address, CONNECT_MILLIS)));
+    return attempts;
   }
 
   private static SSLEngine tls(Origin origin) throws NoSuchAlgorithmException {
@@ -138,7 +167,7 @@ final class Dialer implements AutoCloseable {
   @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
   private void connect(
       EventLoop loop,
-      List<InetAddress> addresses,
+      List<Attempt> attempts,
       int port,
       @Nullable SSLEngine tls,
       Promise<Channel> opened) {
@@ -149,21 +178,21 @@ final class Dialer implements AutoCloseable {
         new Bootstrap()
             .group(loop)
             .channel(channelType)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, attempts.get(0).timeoutMillis())
             .option(
                 ChannelOption.RCVBUF_ALLOCATOR,
                 new FixedRecvByteBufAllocator(BYTES_A_TURN).maxMessagesPerRead(1))
             .handler(new UntilOpened(opened))
-            .connect(addresses.get(0), port);
+            .connect(attempts.get(0).address(), port);
     connecting.addListener(
         done -> {
           if (done.isSuccess()) {
             secure(connecting.channel(), tls, opened);
             return;
           }
-          dead.add(addresses.get(0), Clock.SYSTEM.nanos());
-          if (addresses.size() > 1) {
-            connect(loop, addresses.subList(1, addresses.size()), port, tls, opened);
+          dead.add(attempts.get(0).address(), Clock.SYSTEM.nanos());
+          if (attempts.size() > 1) {
+            connect(loop, attempts.subList(1, attempts.size()), port, tls, opened);
           } else {
             opened.setFailure(done.cause());
           }

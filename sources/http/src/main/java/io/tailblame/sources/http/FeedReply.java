@@ -1,5 +1,7 @@
 package io.tailblame.sources.http;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.Tally;
@@ -42,7 +44,8 @@ final class FeedReply {
   private final @Nullable Position since;
   private final Tally room;
   private final List<Key> keys = new ArrayList<>();
-  private final StringBuilder line = new StringBuilder();
+  private final byte[] line = new byte[MAX_LINE_BYTES + 1];
+  private int lineLength;
   private @Nullable Head head;
   private long sizeBytes;
   private long count;
@@ -62,20 +65,20 @@ final class FeedReply {
   /** Reads on. Returns a reset if the keys do not fit, and the rest is then not wanted. */
   @Nullable Changes read(ByteBuffer content) throws Refusal {
     while (overflow == null && content.hasRemaining()) {
-      char next = (char) (content.get() & 0xff);
+      byte next = content.get();
       if (next == '\n') {
         onLine(takeLine());
-      } else if (line.length() <= MAX_LINE_BYTES) {
-        line.append(next);
+      } else if (lineLength < line.length) {
+        line[lineLength++] = next;
       }
     }
     return overflow;
   }
 
   private String takeLine() {
-    boolean crLf = !line.isEmpty() && line.charAt(line.length() - 1) == '\r';
-    String text = line.substring(0, line.length() - (crLf ? 1 : 0));
-    line.setLength(0);
+    boolean crLf = lineLength > 0 && line[lineLength - 1] == '\r';
+    String text = new String(line, 0, lineLength - (crLf ? 1 : 0), ISO_8859_1);
+    lineLength = 0;
     return text;
   }
 
@@ -135,7 +138,7 @@ final class FeedReply {
 
   /** Returns the answer. Its count shows a reply that was cut short where HTTP would not. */
   Changes end() throws Refusal {
-    if (head == null || count != head.count() || !line.isEmpty()) {
+    if (head == null || count != head.count() || lineLength > 0) {
       throw malformed();
     }
     return head.from() == null

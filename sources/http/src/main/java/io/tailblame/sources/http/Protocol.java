@@ -39,7 +39,7 @@ final class Protocol {
   static String unescape(String escaped) throws Refusal {
     try {
       if (escaped.chars().allMatch(c -> c > ' ' && c < 0x7f && c != '+')) {
-        return URLDecoder.decode(escaped, UTF_8);
+        return escaped.indexOf('%') < 0 ? escaped : URLDecoder.decode(escaped, UTF_8);
       }
     } catch (IllegalArgumentException e) {
       // Refused below.
