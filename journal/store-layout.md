@@ -51,9 +51,6 @@ one touch was some 150 instructions, so only about two were in flight at once, a
 second bucket, slab, segment table, the entry's lines) is a short loop over the whole page. Hits went from 6.5 to 9.8
 million a second on four threads of a busy machine.
 
-## A risk that remains
+## A race in counting uses
 
-A reader counts a use with a compare-and-swap on the slot that it just read. If the index shrank in between and the
-segment now holds values, the swap could alter a value whose eight bytes at that spot equal the old slot exactly.
-Buckets are zeroed before they are released, so leftovers cannot match. It needs a 64-bit coincidence and a reader
-stalled through a resize. Ruling it out would take a separate table of counters, and so another cache miss on every hit.
+A reader's compare-and-swap could land in memory that the index had given back. See [known-R10-use-counter](bugs/known-R10-use-counter.md).

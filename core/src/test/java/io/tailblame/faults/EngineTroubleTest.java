@@ -16,10 +16,13 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A failure inside the engine, or at a backend, leaves nothing behind that outlasts it. */
 class EngineTroubleTest {
@@ -91,6 +94,26 @@ class EngineTroubleTest {
     time.pass(2 * SECOND);
 
     assertThat(server.read(origin, "later").content).isEqualTo("v0");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KEY, 1", "UNREACHED, 1", "OVERLOAD, 0"})
+  void onlyFailuresThatShowLoadAreReportedAsSuch(Fault fault, long errors) {
+    Origin origin = cell.addOrigin("stock");
+    Source failing = batch -> batch.failAll(fault, "no");
+    Server asker = cell.start("a", settings -> settings.withSource(failing));
+    cell.start("b", settings -> settings.withSource(failing));
+    cell.join();
+    String key = PeerCasesTest.keyWithHome("b", "a", "b");
+
+    asker.read(origin, key);
+    asker.read(origin, key);
+
+    var counts = asker.engine.measure().backends().get("stock");
+    assertThat(counts.count(Counter.FAILED_LOOKUPS)).isEqualTo(2);
+    assertThat(counts.count(Counter.LOOKUP_ERRORS)).isEqualTo(2 * errors);
+    assertThat(counts.count(Counter.FETCH_ERRORS))
+        .isEqualTo(counts.count(Counter.FETCHES) * errors);
   }
 
   private Miss lookUp(Engine engine, Backend backend) {

@@ -12,6 +12,7 @@ final class Host implements Scheduler {
   private final long startedNanos;
   private final double speed;
   private final List<Runnable> backlog = new ArrayList<>();
+  boolean noticesSuspends = true;
   private boolean paused;
   private boolean dead;
   private long resumedNanos = -1;
@@ -64,7 +65,7 @@ final class Host implements Scheduler {
     pause();
     time.pass(nanos + Time.MS);
     uncountedNanos += nanos;
-    wokeNanos = nanos();
+    wokeNanos = noticesSuspends ? nanos() : wokeNanos;
   }
 
   /** Wakes up, and runs one task before anything that was waiting. */

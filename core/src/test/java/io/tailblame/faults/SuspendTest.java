@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server's clock stands still while its machine is suspended, and the backend moves on. */
 class SuspendTest {
@@ -72,6 +73,19 @@ class SuspendTest {
 
     server.host.resume(cell.random);
     time.pass(300 * MS);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  @ExpectedToFail("A restored machine whose wall clock stood still too serves entries from before")
+  void norWhenNoClockShowsTheSuspend() {
+    Server server = cell.start("a", settings -> settings.withFeed(null));
+    server.read(origin, KEY);
+    server.host.noticesSuspends = false;
+    suspendAcrossAWrite(server);
+
+    server.host.resume(cell.random);
 
     assertThat(server.read(origin, KEY).content).isEqualTo("v1");
   }

@@ -85,7 +85,7 @@ public final class Cell implements AutoCloseable {
               (addresses, handler) -> network.dial(loop, addresses, protocol, self, handler),
               new Links(true));
     }
-    sweeps = network.loops().scheduleWithFixedDelay(membership::forgetDeparted, 1, 1, MINUTES);
+    sweeps = Tasks.repeat(network.loops(), 1, 1, MINUTES, membership::forgetDeparted);
   }
 
   /** Starts to pool an engine. It waits for no peer. */
@@ -235,10 +235,27 @@ public final class Cell implements AutoCloseable {
         case Records.ECHO, Records.FULL_ECHO ->
             router.echoed(link, number, kind == Records.FULL_ECHO);
         case Records.HELLO ->
-            membership.discover(
-                link.peer.name, Wire.readAddress(frame.slice(frame.readerIndex(), length)));
+            welcome(link, Wire.readAddress(frame.slice(frame.readerIndex(), length)));
+        case Records.MEMBER -> {
+          ByteBuf member = frame.slice(frame.readerIndex(), length);
+          membership.hearOf(Wire.readText(member), Wire.readAddress(member));
+        }
         default -> throw new IllegalArgumentException("there is no record of kind " + kind);
       }
+    }
+
+    /** Names the others to a server that has dialled in. They learn of it when it dials them. */
+    private void welcome(PeerLink link, Address address) {
+      membership.discover(link.peer.name, address);
+      for (PeerLink other : open.values()) {
+        if (other.advertised != null && link.link.format() >= 2) {
+          ByteBuf member = Unpooled.buffer();
+          Wire.writeText(member, other.peer.name);
+          Wire.writeAddress(member, other.advertised);
+          router.send(link, Records.MEMBER, 0, member);
+        }
+      }
+      link.advertised = address;
     }
 
     @Override

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param advertise where they should dial, if that is not {@code listen}. For a server that listens
  *     on every interface, the default is the address of its host name or, if that is loopback, of
  *     its first interface.
- * @param seeds some or all of the cell, this server included or not. Controllers supply the rest.
+ * @param seeds some or all of the cell, this server included or not. They and the controllers name
+ *     the rest.
  */
 public record CellSettings(
     String name, Address listen, @Nullable Address advertise, List<Address> seeds) {

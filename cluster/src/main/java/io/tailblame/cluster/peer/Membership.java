@@ -19,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides whom a server dials: its seeds, and whoever a controller or a dialling peer has named.
- * Any thread may call it.
+ * Decides whom a server dials: its seeds, and whoever a controller or a peer has named. Any thread
+ * may call it.
  *
  * <p>Nobody says that a peer has left. It is dialled until it has been neither linked nor named for
  * ten minutes, so a cell holds together, and takes a restarted server back, with no controller. The
@@ -73,6 +73,14 @@ final class Membership {
     } else if (!warned) {
       warned = true;
       LOG.error("The cell has over {} servers, so some are left out: split it", Pool.MAX_MEMBERS);
+    }
+  }
+
+  /** Takes a third server's word, which counts only where there is no better. */
+  synchronized void hearOf(String name, Address address) {
+    Discovered known = discovered.get(name);
+    if (known == null || known.open == 0) {
+      discover(name, address);
     }
   }
 

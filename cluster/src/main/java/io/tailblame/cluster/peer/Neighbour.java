@@ -24,6 +24,12 @@ final class Neighbour {
   /** The link to the hub through which its last request came, if it came through one. */
   @Nullable PeerLink replyVia;
 
+  /** The link to the last hub that any request of its came through. */
+  @Nullable PeerLink lastVia;
+
+  /** When a request to it through the hub was last found to be lost. */
+  long relayFailedNanos = Long.MIN_VALUE;
+
   Neighbour(String name) {
     this.name = name;
     this.id = idOf(name);

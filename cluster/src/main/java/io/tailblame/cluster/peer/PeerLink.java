@@ -1,6 +1,7 @@
 package io.tailblame.cluster.peer;
 
 import io.netty.buffer.ByteBuf;
+import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +16,9 @@ final class PeerLink {
 
   /** When a frame last came on it. */
   volatile long heardNanos;
+
+  /** Where its dialler said that it can be dialled in turn. Only the link's loop uses it. */
+  @Nullable Address advertised;
 
   /** Whether it is lined up for the end of this turn. */
   boolean unflushed;

@@ -30,10 +30,18 @@ final class Records {
   /** An echo from a server that has no time to spare for being a hub. */
   static final byte FULL_ECHO = 6;
 
+  /**
+   * Answers a hello, since format 2. Its bytes are the name and address of another server that has
+   * dialled in, and there is one for each.
+   */
+  static final byte MEMBER = 7;
+
+  static final int FORMAT = 2;
+
   private Records() {}
 
   /** Names the cell, so that the handshake refuses a server from any other. */
   static Protocol protocol(String cell) {
-    return new Protocol("cell/" + cell, 1, Frame.MAX_BYTES, /* carriesValues= */ true);
+    return new Protocol("cell/" + cell, FORMAT, Frame.MAX_BYTES, /* carriesValues= */ true);
   }
 }

@@ -1,6 +1,7 @@
 package io.tailblame.cluster.peer;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.LongObjectHashMap;
@@ -10,6 +11,7 @@ import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * that collects them from the whole cell, and writes to each server at once all that it has for it.
  * A reply goes back the way its request came. Large messages, which would only use up the hub's
  * bandwidth, always go direct. So do fetched values: they are few, and their page is waiting
- * longest.
+ * longest. One link can fail alone, so the value of a slow fetch goes both ways, and a peer that
+ * does not answer through the hub is asked direct for a while.
  *
  * <p>A busy hub works in {@linkplain Ticker ticks}. So does any busy server that is short of cores.
  */
@@ -34,6 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class Router implements PeerNetwork {
   static final int MAX_BATCH_BYTES = 64 << 10;
   private static final int MAX_RELAYED_BYTES = 16 << 10;
+
+  private static final long DIRECT_FOR_NANOS = SECONDS.toNanos(5);
 
   /** A hub ticks if it has this many messages to pass on in each review: four a millisecond. */
   private static final int BUSY_HUB_FORWARDS = 1000;
@@ -85,6 +90,7 @@ final class Router implements PeerNetwork {
     }
     for (Neighbour other : byName.values()) {
       other.replyVia = other.replyVia == link ? null : other.replyVia;
+      other.lastVia = other.lastVia == link ? null : other.lastVia;
     }
     if (dialled) {
       hubs.setPeers(dialledPeers(), clock.nanos());
@@ -107,7 +113,20 @@ final class Router implements PeerNetwork {
   @Override
   public synchronized void send(String name, Frame frame) {
     Neighbour peer = byName.get(name);
-    ByteBuf out = peer == null ? null : route(peer, frame);
+    if (peer == null) {
+      return;
+    }
+    write(frame, route(peer, frame));
+    PeerLink via = peer.lastVia;
+    if (frame.isLastChance()
+        && frame.length() <= MAX_RELAYED_BYTES
+        && via != null
+        && via.peer != peer) {
+      write(frame, soon(via, Records.TO, peer.id, frame.length()));
+    }
+  }
+
+  private void write(Frame frame, @Nullable ByteBuf out) {
     if (out != null) {
       out.writeBytes(frame.array(), 0, frame.length());
       sentBytes += frame.length();
@@ -123,7 +142,7 @@ final class Router implements PeerNetwork {
     if (!answer) {
       keepReviewing();
       requests++;
-      Neighbour hub = hubs.hub();
+      Neighbour hub = hubFor(peer);
       if (hub == self && relayed) {
         return forward(self, peer, length);
       }
@@ -137,6 +156,11 @@ final class Router implements PeerNetwork {
     }
     PeerLink direct = answer ? peer.forAnswers() : peer.forRequests();
     return direct == null ? null : soon(direct, Records.DIRECT, 0, length);
+  }
+
+  private @Nullable Neighbour hubFor(Neighbour peer) {
+    Neighbour hub = hubs.hub();
+    return hub != null && peer.relayFailedNanos < clock.nanos() - DIRECT_FOR_NANOS ? hub : null;
   }
 
   /**
@@ -174,6 +198,7 @@ final class Router implements PeerNetwork {
       hubs.answered(length);
     } else {
       from.replyVia = kind == Records.DIRECT ? null : link;
+      from.lastVia = kind == Records.DIRECT ? from.lastVia : link;
     }
     return from.name;
   }
@@ -227,9 +252,17 @@ final class Router implements PeerNetwork {
   }
 
   @Override
-  public synchronized boolean rerouted(long agoNanos, boolean overdue) {
+  public synchronized boolean rerouted(
+      String name, long agoNanos, boolean overdue, boolean acknowledged) {
     long nowNanos = clock.nanos();
-    return hubs.rerouted(nowNanos - agoNanos, overdue, nowNanos);
+    long sentNanos = nowNanos - agoNanos;
+    Neighbour peer = byName.get(name);
+    boolean toDoubt = !acknowledged && !hubs.rerouted(sentNanos, false, nowNanos);
+    if (peer != null && toDoubt && overdue && hubFor(peer) != null) {
+      peer.relayFailedNanos = nowNanos;
+    }
+    return hubs.rerouted(sentNanos, overdue, nowNanos)
+        || (peer != null && toDoubt && sentNanos < peer.relayFailedNanos);
   }
 
   private void keepReviewing() {
@@ -239,8 +272,18 @@ final class Router implements PeerNetwork {
     }
   }
 
-  /** Decides, from the traffic since the last review, on a hub and whether to tick. */
   private synchronized void review() {
+    reviewing = false;
+    Tasks.runLogged(this::chooseHubAndTicks);
+    if (requests + forwards > 0) {
+      keepReviewing();
+    }
+    requests = 0;
+    forwards = 0;
+  }
+
+  /** Decides from the traffic since the last review. */
+  private void chooseHubAndTicks() {
     long nowNanos = clock.nanos();
     load = meter.read(nowNanos);
     long promptReplies = ticker.takePromptReplies();
@@ -253,12 +296,6 @@ final class Router implements PeerNetwork {
     } else if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }
-    reviewing = false;
-    if (requests + forwards > 0) {
-      keepReviewing();
-    }
-    requests = 0;
-    forwards = 0;
   }
 
   private void probe(Neighbour candidate, long nowNanos) {

@@ -25,9 +25,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +38,9 @@ import org.junit.jupiter.api.Test;
 
 /** A cell on real sockets that is busy enough to use a hub. */
 class HubTest {
+  /** Keys that begin so are answered only when a test says. */
+  private static final String SLOW = "slow";
+
   private final SystemScheduler scheduler = new SystemScheduler();
   private final List<Server> servers = new ArrayList<>();
   private int nextKey;
@@ -62,10 +68,21 @@ class HubTest {
 
   /** One value in fifty is too large for a hub. */
   private static String valueOf(Key key) {
-    return key.toString().repeat(key.hash() % 50 == 0 ? 10_000 : 10);
+    return key.toString()
+        .repeat(key.hash() % 50 == 0 && !key.toString().startsWith(SLOW) ? 10_000 : 10);
+  }
+
+  private static boolean isSlow(Batch batch) {
+    return batch.keys().get(0).toString().startsWith(SLOW);
   }
 
   private static void fetch(Batch batch) {
+    if (!isSlow(batch)) {
+      answer(batch);
+    }
+  }
+
+  private static void answer(Batch batch) {
     for (int i = 0; i < batch.keys().size(); i++) {
       batch.answer(i, Value.wrap(valueOf(batch.keys().get(i)).getBytes(UTF_8)));
     }
@@ -132,17 +149,7 @@ class HubTest {
               batch.answer(i, Value.wrap(lost ? new byte[600_000] : valueOf(key).getBytes(UTF_8)));
             }
           };
-      String lastAsHub =
-          IntStream.range(0, 100)
-              .mapToObj(i -> "far" + i)
-              .max(Comparator.comparingLong(Neighbour::idOf))
-              .orElseThrow();
-      CellSettings settings =
-          CellSettings.of("east", tunnel.target).withAdvertise(tunnel.address());
-      servers.add(new Server(lastAsHub, source, settings));
-      while (fetches.get() < 100) {
-        readUntil(servers.get(0));
-      }
+      addFarServer(source, behind(tunnel), fetches);
 
       tunnel.cut = true;
 
@@ -155,6 +162,88 @@ class HubTest {
       int fetched = fetches.get();
       sendPages().forEach(CompletableFuture::join);
       assertThat(fetches).as("it is no longer asked, though the hub reaches it").hasValue(fetched);
+    }
+  }
+
+  @Test
+  void aSlowFetchesValueArrivesThoughTheDirectLinkIsCut() throws Exception {
+    try (Tunnel tunnel = new Tunnel()) {
+      AtomicInteger fetches = new AtomicInteger();
+      BlockingQueue<Batch> held = new LinkedBlockingQueue<>();
+      Source source =
+          batch -> {
+            fetches.incrementAndGet();
+            if (isSlow(batch)) {
+              held.add(batch);
+            } else {
+              fetch(batch);
+            }
+          };
+      addFarServer(source, behind(tunnel), fetches);
+      Map<Key, Miss> misses = new LinkedHashMap<>();
+      Batch slow;
+      do {
+        readUntil(servers.get(0));
+        var unused = send(SLOW, misses);
+        slow = held.poll(100, MILLISECONDS);
+      } while (slow == null);
+
+      tunnel.cut = true;
+      Thread.sleep(350); // Too much of the deadline has then gone for the key to be fetched again.
+      answer(slow);
+
+      Miss miss = misses.get(slow.keys().get(0));
+      Await.until("the lookup has ended", () -> miss.value() != null || miss.failure() != null);
+      assertThat(miss.failure()).isNull();
+    }
+  }
+
+  @Test
+  void aHomeThatTheHubCannotReachIsAskedDirectly() throws Exception {
+    try (Tunnel toTheHub = new Tunnel(servers.get(0).cell.advertised())) {
+      AtomicInteger keys = new AtomicInteger();
+      Source source =
+          batch -> {
+            keys.addAndGet(batch.keys().size());
+            fetch(batch);
+          };
+      CellSettings settings = CellSettings.of("east", Address.loopback(0));
+      addFarServer(source, settings.withSeeds(List.of(toTheHub.address())), keys);
+
+      toTheHub.cut = true;
+
+      Await.until(
+          "it fetches its share of the keys while the hub is in use",
+          () -> {
+            boolean throughTheHub = servers.get(0).name.equals(reader().cell.hub());
+            int before = keys.get();
+            List<CompletableFuture<Void>> pages = new ArrayList<>();
+            for (int i = 0; i < 100; i++) {
+              pages.add(sendPage());
+              LockSupport.parkNanos(MILLISECONDS.toNanos(1)); // An idle hub would get the blame.
+            }
+            pages.forEach(CompletableFuture::join);
+            return throughTheHub
+                && keys.get() - before > 120
+                && servers.get(0).name.equals(reader().cell.hub());
+          });
+    }
+  }
+
+  private static CellSettings behind(Tunnel tunnel) {
+    return CellSettings.of("east", tunnel.target).withAdvertise(tunnel.address());
+  }
+
+  /** Adds a server that will not become the hub, and reads until it is home to keys. */
+  private void addFarServer(Source source, CellSettings settings, AtomicInteger fetches) {
+    String lastAsHub =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "far" + i)
+            .max(Comparator.comparingLong(Neighbour::idOf))
+            .orElseThrow();
+    servers.add(new Server(lastAsHub, source, settings));
+    while (fetches.get() < 100) {
+      readUntil(servers.get(0));
     }
   }
 
@@ -176,20 +265,25 @@ class HubTest {
     return IntStream.range(0, 10).mapToObj(unused -> sendPage()).toList();
   }
 
-  private CompletableFuture<Void> sendPage() {
+  private CompletableFuture<Void> send(String prefix, Map<Key, Miss> misses) {
     Round round = reader().engine.openPage().round();
-    Map<Key, Miss> misses = new LinkedHashMap<>();
     for (int i = 0; i < 20; i++) {
-      Key key = Key.of("k" + nextKey++);
+      Key key = Key.of(prefix + nextKey++);
       misses.put(key, round.lookup(reader().backend, key, new HeapSink()));
     }
     CompletableFuture<Void> answered = new CompletableFuture<>();
     round.send(() -> answered.complete(null));
-    return answered.thenRun(
-        () ->
-            misses.forEach(
-                (key, miss) ->
-                    assertThat(miss.valueOrThrow().bytes())
-                        .isEqualTo(valueOf(key).getBytes(UTF_8))));
+    return answered;
+  }
+
+  private CompletableFuture<Void> sendPage() {
+    Map<Key, Miss> misses = new LinkedHashMap<>();
+    return send("k", misses)
+        .thenRun(
+            () ->
+                misses.forEach(
+                    (key, miss) ->
+                        assertThat(miss.valueOrThrow().bytes())
+                            .isEqualTo(valueOf(key).getBytes(UTF_8))));
   }
 }

@@ -8,7 +8,7 @@ import java.net.Socket;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Passes connections on to a free port, and drops their bytes once it is cut. */
+/** Passes connections on to a port, and drops their bytes once it is cut. */
 final class Tunnel implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
@@ -16,10 +16,18 @@ final class Tunnel implements AutoCloseable {
   volatile boolean cut;
 
   Tunnel() throws IOException {
-    try (ServerSocket free = new ServerSocket(0)) {
-      target = Address.loopback(free.getLocalPort());
-    }
+    this(freeAddress());
+  }
+
+  Tunnel(Address target) throws IOException {
+    this.target = target;
     threads.execute(() -> accept(target.port()));
+  }
+
+  private static Address freeAddress() throws IOException {
+    try (ServerSocket free = new ServerSocket(0)) {
+      return Address.loopback(free.getLocalPort());
+    }
   }
 
   Address address() {

@@ -21,6 +21,7 @@ public final class Frame {
   private MessageKind kind = MessageKind.PING;
   private long standInBytes;
   private boolean repeat;
+  private boolean lastChance;
 
   public MessageKind kind() {
     return kind;
@@ -33,6 +34,17 @@ public final class Frame {
 
   void setRepeat(boolean again) {
     repeat = again;
+  }
+
+  /**
+   * Returns whether there would be no time to make up for its loss, so it should take every way.
+   */
+  public boolean isLastChance() {
+    return lastChance;
+  }
+
+  void setLastChance(boolean last) {
+    lastChance = last;
   }
 
   /** Returns the array that starts with the frame. */
@@ -57,6 +69,7 @@ public final class Frame {
     kind = next;
     standInBytes = 0;
     repeat = false;
+    lastChance = false;
     return buffer.clear().put(next.code());
   }
 

@@ -266,7 +266,7 @@ final class PeerClient {
         continue;
       }
       boolean silent = ask.peer.prompt && seemsSilent(ask, nowNanos);
-      if (network.rerouted(nowNanos - ask.sentNanos, silent)) {
+      if (network.rerouted(ask.peer.name, nowNanos - ask.sentNanos, silent, ask.acknowledged())) {
         ask.peer.pingedNanos = Peer.NO_PING;
         giveUp(ask, true, nowNanos, dispatch);
       } else if (silent) {

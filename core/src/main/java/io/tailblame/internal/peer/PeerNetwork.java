@@ -16,12 +16,13 @@ public interface PeerNetwork {
   }
 
   /**
-   * Returns whether a frame that was sent so long ago took a route that has since been given up, so
-   * that the lack of a reply says nothing about the peer.
+   * Returns whether a frame that was sent to a peer so long ago took a route that has since been
+   * given up, so that the lack of a reply says nothing about the peer.
    *
    * @param overdue whether the reply is overdue, which is the time to doubt the route
+   * @param acknowledged whether the frame is known to have arrived
    */
-  default boolean rerouted(long agoNanos, boolean overdue) {
+  default boolean rerouted(String peer, long agoNanos, boolean overdue, boolean acknowledged) {
     return false;
   }
 }

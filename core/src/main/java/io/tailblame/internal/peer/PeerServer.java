@@ -211,6 +211,7 @@ final class PeerServer {
     private void begin() {
       long waitedNanos = clock.nanos() - request.arrivedNanos();
       frame.begin(MessageKind.FETCHED).putLong(request.id()).putLong(waitedNanos);
+      frame.setLastChance(waitedNanos > (expiresNanos - request.arrivedNanos()) / 5);
       out.start(index);
     }
   }
