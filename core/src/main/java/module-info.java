@@ -1,6 +1,6 @@
 /**
- * The cache that an app embeds. The packages under {@code internal} are for tailblame's own jars,
- * which as automatic modules are named after their files.
+ * The cache that an app embeds. The packages under {@code internal} are for tailblame's own
+ * modules.
  */
 @SuppressWarnings({"module", "requires-automatic"})
 module tailblame.core {
@@ -34,6 +34,7 @@ module tailblame.core {
       tailblame.cluster,
       tailblame.server;
   exports io.tailblame.internal.store to
+      tailblame.allocator,
       tailblame.cluster,
       tailblame.server,
       tailblame.spring.boot.starter;

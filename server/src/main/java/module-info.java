@@ -1,0 +1,36 @@
+/** A whole server, from the fleet file. */
+@SuppressWarnings("requires-automatic")
+open module tailblame.server {
+  requires transitive tailblame.cluster;
+  requires com.fasterxml.jackson.databind;
+  requires com.fasterxml.jackson.dataformat.yaml;
+  requires io.netty.buffer;
+  requires io.netty.codec;
+  requires io.netty.codec.http;
+  requires io.netty.common;
+  requires io.netty.handler;
+  requires io.netty.transport;
+  requires io.netty.transport.classes.epoll;
+  requires io.netty.transport.unix.common;
+  requires java.management;
+  requires jdk.management;
+  requires org.slf4j;
+  requires org.yaml.snakeyaml;
+  requires tailblame.source.http;
+  requires tailblame.source.postgres;
+  requires tailblame.source.redis;
+  requires static info.picocli;
+  requires static micrometer.core;
+  requires static micrometer.registry.prometheus;
+  requires static org.jspecify;
+
+  exports io.tailblame.server;
+  exports io.tailblame.server.config;
+
+  uses io.tailblame.server.config.SourceType;
+
+  provides io.tailblame.server.config.SourceType with
+      io.tailblame.server.sources.HttpType,
+      io.tailblame.server.sources.PostgresType,
+      io.tailblame.server.sources.RedisType;
+}

@@ -1,0 +1,15 @@
+/** HTTP services as backends. */
+module tailblame.source.http {
+  requires transitive tailblame.source.support;
+  requires io.netty.buffer;
+  requires io.netty.codec;
+  requires io.netty.codec.http;
+  requires io.netty.common;
+  requires io.netty.handler;
+  requires io.netty.resolver;
+  requires io.netty.transport;
+  requires org.slf4j;
+  requires static org.jspecify;
+
+  exports io.tailblame.sources.http;
+}

@@ -1,0 +1,13 @@
+/** PostgreSQL as a backend. */
+@SuppressWarnings("requires-automatic")
+module tailblame.source.postgres {
+  requires transitive tailblame.source.support;
+  requires java.management;
+  requires java.naming;
+  requires java.sql;
+  requires org.postgresql.jdbc;
+  requires org.slf4j;
+  requires static org.jspecify;
+
+  exports io.tailblame.sources.postgres;
+}

@@ -1,0 +1,8 @@
+/** What the sources have in common. */
+module tailblame.source.support {
+  requires transitive tailblame.core;
+  requires org.slf4j;
+  requires static org.jspecify;
+
+  exports io.tailblame.sources.support;
+}
