@@ -6,16 +6,16 @@
 
 **Cause.** The fingerprint sums the catalog rows that exist now, and a row that came and went leaves no trace.
 
-**Fix.** Only the fetch is sure to be there at the time, so each batch takes a `CatalogSum` of such rows. Its values are renewed only if the
-slot's name holds the same sum. That needs no pause to be short. The sum leaves out casts, collations, operators that the query only
-implies, and the owner of the database. It is also taken just before the query, not with it, so a change that commits between the two is
-missed for that one batch, if no relay sees it either.
+**Fix.** Only the fetch is sure to be there at the time, so each batch takes a `CatalogSum` of such rows, before and after its query. Its
+values are renewed only if the slot's name holds the same sum. On a busy connection, one batch's last sum is the next one's first, for 10
+ms. What can still pass is a change that is made and undone between those two sums, and a few kinds that the sum leaves out: collations,
+casts of the user's own types, operators that the query only implies, and the owner of the database.
 
-**Tried and failed.** Not built: resetting after any long gap between rounds would drop everything at each stall, and miss a quicker
-undoing.
+**Tried and failed.** Summing only before the query: a fetch that waits for the DDL's lock has its sum by then. Resetting after any long gap
+between rounds was not built, since it would drop everything at each stall, and miss a quicker undoing.
 
-**Cost.** About 0.2 ms of the database's time for each batch, and 2 ms through a pooler, where it is planned each time; with 1,000
-partitions, 1 and 3 ms (version 15, `pgbench`, one run each on a busy machine). Making or dropping an object that is named like a word of
-the query drops all entries.
+**Cost.** About 0.2 ms of the database's time for each sum, and 2 ms through a pooler, where it is planned each time; with 1,000 partitions,
+1 and 3 ms (version 15, `pgbench`, one run each on a busy machine). Making or dropping an object that is named like a word of the query
+drops all entries.
 
-**Test.** `UndoneChangeTest`, with eight kinds of change.
+**Test.** `UndoneChangeTest`. What is left out is shown by `norIsItWhenTheDatabaseChangedHandsAndBack`, which is expected to fail.

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 /**
  * Sums up the catalog rows that can come and go and leave no trace: partitions, policies, roles,
  * and objects that take over a name. A relay that looks only before and after cannot see those, so
- * each fetch takes this sum too, and its value is renewed only if the feed's slot has the same.
+ * each fetch takes this sum before and after its query, and its value is renewed only if the feed's
+ * slot has the same.
  *
  * <p>A server has no {@link Proof} to say what the query uses, so this goes by the words in it.
  */
@@ -44,6 +45,8 @@ final class CatalogSum {
         UNION SELECT roleid FROM pg_auth_members JOIN role ON member = id)
       SELECT sum(part) FROM (SELECT hashoid(oid) FROM named UNION ALL SELECT hashoid(id) FROM family
         UNION ALL SELECT hashoid(oid) FROM pg_policy WHERE polrelid = ANY(ARRAY(TABLE family))
+        UNION ALL SELECT hashoid(oid) FROM pg_cast
+          WHERE oid >= 16384 AND castsource < 16384 AND casttarget < 16384
         UNION ALL SELECT hashtext((oid, rolsuper, rolinherit, rolbypassrls)::text) FROM pg_roles
           WHERE oid = ANY(ARRAY(TABLE role))) parts(part))""";
 

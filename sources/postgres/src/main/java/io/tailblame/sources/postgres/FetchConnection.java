@@ -1,8 +1,11 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.sources.postgres.Transactions.Server;
 import io.tailblame.sources.postgres.Transactions.Transaction;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -10,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A connection that is set up for the user's defaults as they were when it opened. Each transaction
@@ -32,17 +36,28 @@ final class FetchConnection {
   private static final String SERVER =
       """
       SELECT %s, %s, pg_is_in_recovery(),
-        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active), %s
-      """;
+        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active)
+      """
+          .formatted(Session.ROLE_DEFAULTS, Session.STATE);
 
-  private static final String DIRECT = BEGIN + ASSIGN + "EXECUTE tailblame_server; %2$s\n;COMMIT";
+  /** These take the statement that sums the catalog or nothing, the caller's, and the sum again. */
+  private static final String DIRECT =
+      BEGIN + ASSIGN + "EXECUTE tailblame_server; %s %s\n; %s COMMIT";
 
-  /** Another client's temporary table would hide a real one, unless its schema comes last. */
+  /**
+   * Another client's temporary table would hide a real one, unless its schema comes last. The sum
+   * asks for the path's schemas, which could make that one.
+   */
   private static final String POOLED =
       RESET
           + ASSIGN
-          + "%1$s, set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
-          + " %2$s\n;ROLLBACK";
+          + SERVER
+          + "; %s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
+          + " %s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
+          + " %s ROLLBACK";
+
+  /** On a busy connection, the sum after one transaction serves as the sum before the next. */
+  private static final long SUM_LASTS_NANOS = MILLISECONDS.toNanos(10);
 
   /** A pooler then opens another session in its place. */
   private static final String END_OUTDATED_SESSION =
@@ -63,12 +78,18 @@ final class FetchConnection {
   private final String defaults;
   private final Settings settings;
   private final String state;
-  private final String serverQuery;
+  private final String sumStatement;
+
+  /** The {@link CatalogSum} that the last transaction ended with, if it also began with it. */
+  private @Nullable String steadySum;
+
+  private long summedNanos;
 
   FetchConnection(Connection connection, Session session) throws SQLException, Outdated {
     this.connection = connection;
     pooled = !Database.isDirect(connection);
-    serverQuery = SERVER.formatted(Session.ROLE_DEFAULTS, Session.STATE, session.view());
+    String sum = "SELECT " + session.catalogSum() + ";";
+    sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
     defaults = Database.ask(connection, "SELECT " + Session.ROLE_DEFAULTS);
     settings = Settings.read(session, connection, pooled);
     String trial = RESET + DEFAULTS + ASSIGN + "SELECT " + Session.STATE + ";ROLLBACK";
@@ -79,7 +100,9 @@ final class FetchConnection {
     }
     if (!pooled) {
       settings.pin(connection);
-      Database.execute(connection, "PREPARE tailblame_server AS " + serverQuery);
+      Database.execute(
+          connection,
+          "PREPARE tailblame_server AS " + SERVER + "; PREPARE tailblame_sum AS " + sum);
     }
   }
 
@@ -95,11 +118,16 @@ final class FetchConnection {
             .with("tcp_user_timeout", Integer.toString(Math.max(GRACE_MILLIS, serverMillis)));
     List<Object> all = new ArrayList<>(local.parameters());
     all.addAll(parameters);
+    long nowNanos = Clock.SYSTEM.nanos();
+    String before = nowNanos - summedNanos < SUM_LASTS_NANOS ? steadySum : null;
     Results results;
     try {
       results =
           Results.of(
-              connection, (pooled ? POOLED : DIRECT).formatted(serverQuery, statements), all);
+              connection,
+              (pooled ? POOLED : DIRECT)
+                  .formatted(before == null ? sumStatement : "", statements, sumStatement),
+              all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         rollBack();
@@ -107,10 +135,20 @@ final class FetchConnection {
       throw e;
     }
     results.next();
-    return new Transaction(server(results.nextRow()), results);
+    List<Slot> slots = activeSlots(results.nextRow());
+    before = before == null ? results.nextRow().getString(1) : before;
+    if (pooled) {
+      results.next();
+    }
+    String after = results.lastRow().getString(1);
+    steadySum = after.equals(before) ? after : null;
+    summedNanos = nowNanos;
+    // If the catalog changed meanwhile, there is no telling what the statements saw.
+    var server = new Server(state + " " + after, steadySum == null ? List.of() : slots);
+    return new Transaction(server, results);
   }
 
-  private Server server(ResultSet row) throws SQLException, Refusal, Outdated {
+  private List<Slot> activeSlots(ResultSet row) throws SQLException, Refusal, Outdated {
     if (row.getBoolean(3)) {
       close(); // The next may find the primary.
       throw new Refusal(Database.STANDBY);
@@ -119,7 +157,7 @@ final class FetchConnection {
       throw new Outdated();
     }
     Stream<String> slots = Stream.of(String.valueOf(row.getString(4)).split(" "));
-    return new Server(row.getString(5), slots.flatMap(name -> Slot.parse(name).stream()).toList());
+    return slots.flatMap(name -> Slot.parse(name).stream()).toList();
   }
 
   /** The error may have come of old defaults, as when a schema is dropped after a switch. */

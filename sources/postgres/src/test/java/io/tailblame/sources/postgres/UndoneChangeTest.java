@@ -1,18 +1,22 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import java.sql.Connection;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the catalog may be made and undone between two of a relay's rounds. */
 class UndoneChangeTest extends EachVersion {
+  private static final String PATH = "early,pg_catalog,public";
   private static final String QUERY =
       "SELECT id, max(Upper(v::text) || n) FROM \"Odd's ?%\" WHERE id = ANY(?) GROUP BY id";
 
@@ -68,19 +72,64 @@ class UndoneChangeTest extends EachVersion {
         .containsExactly("old", "expiring: secret", "old");
   }
 
+  @Test
+  void norIsItWhenTheFetchWaitedForTheChangeToCommit() throws Exception {
+    try (SteppedRelay relay = relay(QUERY).connect();
+        OpenSource source = source(QUERY);
+        Connection migration = db.connect()) {
+      fetch(source, relay);
+      Database.execute(migration, "BEGIN; CREATE POLICY brief ON p USING (true)");
+      Outcomes waiting = Outcomes.of("1").after(relay.log.head());
+      source.fetch(waiting);
+      eventually()
+          .until(() -> db.sql("SELECT count(*) FROM pg_locks WHERE NOT granted").equals("1"));
+      Database.execute(migration, "COMMIT");
+
+      assertThat(waiting.await()).containsExactly("expiring: SECRET2");
+    }
+  }
+
+  @Test
+  void norIsItWhenACastCameAndWent() throws Exception {
+    String query = "SELECT id, max(n::int2::text) FROM p WHERE id = ANY(?) GROUP BY id";
+    db.sql("CREATE FUNCTION spelt(int2) RETURNS text RETURN 'one'");
+
+    assertThat(
+            beforeDuringAndAfter(
+                query,
+                "CREATE CAST (int2 AS text) WITH FUNCTION spelt",
+                "DROP CAST (int2 AS text)"))
+        .containsExactly("1", "expiring: one", "1");
+  }
+
+  @Test
+  @ExpectedToFail("a fetch's sum of the catalog leaves out who owns the database")
+  void norIsItWhenTheDatabaseChangedHandsAndBack() throws Exception {
+    db.sql("CREATE POLICY proprietor ON p TO pg_database_owner USING (true)");
+    String change = "ALTER DATABASE postgres OWNER TO ";
+
+    assertThat(beforeDuringAndAfter(QUERY, change + "owner", change + "postgres"))
+        .containsExactly("OLD1", "expiring: SECRET2", "OLD1");
+  }
+
+  private SteppedRelay relay(String query) {
+    Session session = new Session("UTC", "reader", PATH, CatalogSum.of(query, List.of("p")));
+    return new SteppedRelay(db.url(), new Watch(query, Map.of("p", "id"), "tailblame", session));
+  }
+
+  private OpenSource source(String query) {
+    return PostgresBackend.at(db.url() + "?currentSchema=" + PATH)
+        .user("postgres")
+        .role("reader")
+        .query(query)
+        .watch("p", "id")
+        .openSource();
+  }
+
   private List<String> beforeDuringAndAfter(String query, String change, String undoing)
       throws Exception {
-    String path = "early,pg_catalog,public";
-    Session session = new Session("UTC", "reader", path, CatalogSum.of(query, List.of("p")));
-    Watch watch = new Watch(query, Map.of("p", "id"), "tailblame", session);
-    try (SteppedRelay relay = new SteppedRelay(db.url(), watch);
-        OpenSource source =
-            PostgresBackend.at(db.url() + "?currentSchema=" + path)
-                .user("postgres")
-                .role("reader")
-                .query(query)
-                .watch("p", "id")
-                .openSource()) {
+    try (SteppedRelay relay = relay(query);
+        OpenSource source = source(query)) {
       String before = fetch(source, relay.connect());
       db.sql(change);
       String during = fetch(source, relay);
