@@ -44,7 +44,6 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -86,6 +85,31 @@ class FleetTest {
     ControllerNode node = new ControllerNode(network, ANY_PORT, name, wanting(share));
     opened.add(node);
     return node;
+  }
+
+  /** Real time, until it is stopped. After that no timer runs. */
+  private final class StoppableTime implements Scheduler {
+    private volatile long stoppedNanos = Long.MAX_VALUE;
+
+    void stop() {
+      stoppedNanos = scheduler.nanos();
+    }
+
+    @Override
+    public long nanos() {
+      return Math.min(scheduler.nanos(), stoppedNanos);
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      return scheduler.schedule(
+          delayNanos,
+          () -> {
+            if (stoppedNanos == Long.MAX_VALUE) {
+              task.run();
+            }
+          });
+    }
   }
 
   /** A server whose backend fills each value with the server's own initial. */
@@ -257,22 +281,24 @@ class FleetTest {
     assertThat(controller.status().servers().get(0).id().peerAddress()).isEqualTo(forwarded);
   }
 
+  /** Time stands still, or a slow machine would make the asker repeat itself, in a second burst. */
   @Test
   void aBurstOfLargeValuesIsMostlyLeftToTheAsker() {
-    Server p = new Server("p", List.of(), EAST);
-    Server q = new Server("q", List.of(), EAST.withSeeds(List.of(p.member.cell().advertised())));
+    StoppableTime time = new StoppableTime();
+    Server p = new Server(FleetSettings.of("p", List.of()).withCell(EAST), 8 << 20, time);
+    CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
+    Server q = new Server(FleetSettings.of("q", List.of()).withCell(seeded), 8 << 20, time);
     Await.until("the cell forms", () -> q.readsFrom(p));
+    time.stop();
 
     valueBytes = 1 << 20;
-    Await.until(
-        "the home is asked for about 100 MB at once",
-        () ->
-            q.lookUpNew(200).stream().allMatch(miss -> miss.value() != null)
-                && p.member.cell().sentBytes() > valueBytes);
+    CompletableFuture<List<Miss>> page = q.startLookingUpNew(200);
+    Await.until("the home is asked for about 100 MB at once", page::isDone);
+    assertThat(page.join()).allMatch(miss -> miss.value() != null);
     valueBytes = 100;
     Await.until("the home has ended that ask", () -> q.readsFrom(p));
 
-    assertThat(p.member.cell().sentBytes()).isLessThan(32 << 20);
+    assertThat(p.member.cell().sentBytes()).isBetween(1L << 20, (32L << 20) - 1);
   }
 
   @Test
@@ -306,32 +332,12 @@ class FleetTest {
 
   @Test
   void asksToAPeerWhoseLinkClosesNeedNoTimerToTurnToTheBackend() {
-    SystemScheduler running = new SystemScheduler();
-    opened.add(running);
-    AtomicLong stoppedNanos = new AtomicLong(Long.MAX_VALUE);
-    Scheduler stopped =
-        new Scheduler() {
-          @Override
-          public long nanos() {
-            return Math.min(running.nanos(), stoppedNanos.get());
-          }
-
-          @Override
-          public Timer schedule(long delayNanos, Runnable task) {
-            return running.schedule(
-                delayNanos,
-                () -> {
-                  if (stoppedNanos.get() == Long.MAX_VALUE) {
-                    task.run();
-                  }
-                });
-          }
-        };
+    StoppableTime stopped = new StoppableTime();
     Server p = new Server(FleetSettings.of("p", List.of()).withCell(EAST), 8 << 20, stopped);
     CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
     Server q = new Server(FleetSettings.of("q", List.of()).withCell(seeded), 8 << 20, stopped);
     Await.until("the cell forms", () -> q.readsFrom(p));
-    stoppedNanos.set(running.nanos());
+    stopped.stop();
     p.hung = true;
 
     CompletableFuture<List<Miss>> page = q.startLookingUpNew(64);

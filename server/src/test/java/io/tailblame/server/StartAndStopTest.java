@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server as a process of its own, under a supervisor that is not on its best behaviour. */
 @EnabledOnOs(OS.LINUX)
@@ -77,6 +78,27 @@ class StartAndStopTest {
 
     await().atMost(LONG).until(() -> output().matches("(?s).*(ready on|tailblame: ).*"));
     assertThat(output()).contains("Server " + hostName + ":0 has", "ready on");
+  }
+
+  @Test
+  @ExpectedToFail("it is ready before its code is compiled, so its first pages cost far more")
+  void aServerThatIsReadyHasLittleLeftToCompile() throws Exception {
+    Child redis = running.own(new Child());
+    redis.start(List.of("redis-server", "--bind", "127.0.0.1", "--port", "" + redis.port()));
+    Files.writeString(
+        place.resolve("fleet.yaml"),
+        "{cache: 8MB, backends: [{name: a, type: redis, source: {url: 'redis://127.0.0.1:%d'}}]}"
+            .formatted(redis.port()));
+    launch("JAVA_TOOL_OPTIONS=-Xlog:nmethod+install:file=compiled exec \"$@\"", "--id=s");
+    RawClient client = connect();
+    int whenReady = Files.readAllLines(place.resolve("compiled")).size();
+
+    for (int page = 0; page < 3000; page++) {
+      client.send("MGET" + (" a:" + page).repeat(25) + " a:hot".repeat(25) + "\r\n");
+      client.read();
+    }
+
+    assertThat(Files.readAllLines(place.resolve("compiled")).size() - whenReady).isLessThan(100);
   }
 
   /** Runs a shell script, whose arguments are the server's command. */

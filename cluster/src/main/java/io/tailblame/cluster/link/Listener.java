@@ -28,7 +28,7 @@ public final class Listener implements AutoCloseable {
       String name,
       LinkHandler handler) {
     this.bound =
-        network.bind(
+        network.bindForLinks(
             loops,
             address,
             child ->

@@ -26,6 +26,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -66,8 +67,10 @@ public final class Network implements AutoCloseable {
    * A TLS handshake takes milliseconds, so a crowd of new clients would hold a loop past its pages'
    * deadlines. They queue for this one thread instead, which the first of them starts.
    */
-  private final ExecutorService handshakes =
-      Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-tls", true));
+  private final ExecutorService clientHandshakes = newHandshakeThread();
+
+  /** Links have their own, so that such a crowd keeps no peer out. */
+  private final ExecutorService linkHandshakes = newHandshakeThread();
 
   /** Starts event loops on daemon threads, with epoll where there is one. */
   public Network(Security security, int threads) {
@@ -80,6 +83,10 @@ public final class Network implements AutoCloseable {
     this.loops = newLoops("tailblame-io", threads);
     this.upkeep = newLoops("tailblame-upkeep", 1);
     this.ticker = new Ticker((EventLoop) loops.iterator().next());
+  }
+
+  private static ExecutorService newHandshakeThread() {
+    return Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-tls", true));
   }
 
   /** Netty 4.1, which Spring Boot 3 brings, has no other way to make them. */
@@ -122,11 +129,16 @@ public final class Network implements AutoCloseable {
    * @throws UncheckedIOException if the port is taken
    */
   public Bound bind(Address address, Consumer<Channel> setUp) {
-    return bind(loops, address, setUp);
+    return bind(loops, clientHandshakes, address, setUp);
+  }
+
+  Bound bindForLinks(EventLoopGroup on, Address address, Consumer<Channel> setUp) {
+    return bind(on, linkHandshakes, address, setUp);
   }
 
   @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
-  Bound bind(EventLoopGroup on, Address address, Consumer<Channel> setUp) {
+  private Bound bind(
+      EventLoopGroup on, Executor handshakes, Address address, Consumer<Channel> setUp) {
     ChannelFuture bound =
         new ServerBootstrap()
             .group(on)
@@ -242,6 +254,7 @@ public final class Network implements AutoCloseable {
     loops.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     upkeep.shutdownGracefully(0, 5, SECONDS).awaitUninterruptibly();
     dnsThreads.shutdownNow();
-    handshakes.shutdownNow();
+    clientHandshakes.shutdownNow();
+    linkHandshakes.shutdownNow();
   }
 }

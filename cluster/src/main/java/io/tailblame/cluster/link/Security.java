@@ -105,7 +105,7 @@ public final class Security {
   /** Starts an accepted connection's pipeline with TLS, if that is on. */
   void secureAccepted(Channel channel, Executor handshakes) {
     if (tls != null) {
-      channel.pipeline().addLast(tls.newServerHandler(channel.alloc(), handshakes));
+      channel.pipeline().addLast(tls.newServerHandler(channel, handshakes));
     }
   }
 

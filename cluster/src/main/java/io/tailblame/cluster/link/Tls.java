@@ -1,6 +1,7 @@
 package io.tailblame.cluster.link;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -99,9 +100,16 @@ public final class Tls {
   }
 
   /** Returns a handler that leaves the arithmetic of its handshake to {@code handshakes}. */
-  SslHandler newServerHandler(ByteBufAllocator allocator, Executor handshakes) {
+  SslHandler newServerHandler(Channel channel, Executor handshakes) {
+    AcceptedHandshake handshake = new AcceptedHandshake(channel, handshakes);
     SslHandler handler =
-        new SslHandler(listening.newEngine(allocator), handshakes) {
+        new SslHandler(listening.newEngine(channel.alloc()), handshake) {
+          @Override
+          public void handlerAdded(ChannelHandlerContext context) throws Exception {
+            super.handlerAdded(context);
+            handshake.limit(handshakeFuture());
+          }
+
           @Override
           public void channelRead(ChannelHandlerContext context, Object bytes) throws Exception {
             super.channelRead(context, bytes);
@@ -110,6 +118,7 @@ public final class Tls {
             }
           }
         };
+    handler.setHandshakeTimeoutMillis(0);
     return closingAtOnce(handler);
   }
 

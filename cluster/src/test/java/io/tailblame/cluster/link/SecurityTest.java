@@ -211,21 +211,7 @@ class SecurityTest {
   @Test
   void aPortShakesHandsOffItsLoopOnAThreadThatEndsWithTheNetwork() throws Exception {
     CompletableFuture<Thread> shaking = new CompletableFuture<>();
-    Consumer<Channel> watch =
-        child -> {
-          SSLEngine engine = requireNonNull(child.pipeline().get(SslHandler.class)).engine();
-          SSLParameters parameters = engine.getSSLParameters();
-          parameters.setSNIMatchers(
-              List.of(
-                  new SNIMatcher(StandardConstants.SNI_HOST_NAME) {
-                    @Override
-                    public boolean matches(SNIServerName name) {
-                      shaking.complete(Thread.currentThread());
-                      return true;
-                    }
-                  }));
-          engine.setSSLParameters(parameters);
-        };
+    Consumer<Channel> watch = whileShakingHands(() -> shaking.complete(Thread.currentThread()));
     try (Network network = new Network(FLEET.withTls(ours.trusting(ours)), 1)) {
       Address address = network.bind(Address.loopback(0), watch).address();
       try (Socket client = new Socket(address.host(), address.port())) {
@@ -248,6 +234,73 @@ class SecurityTest {
         .isInstanceOf(SSLException.class)
         .hasMessageContaining("too much");
     accepted.pipeline().firstContext().close().sync();
+  }
+
+  @Test
+  void aHandshakeIsTimedOnlyWhileItWaitsForTheOtherEnd() throws Exception {
+    Queue<Runnable> waiting = new ArrayDeque<>();
+    EmbeddedChannel accepted = new EmbeddedChannel();
+    accepted.freezeTime();
+    FLEET.withTls(ours.trusting(ours)).secureAccepted(accepted, waiting::add);
+    accepted.writeInbound(Unpooled.wrappedBuffer(clientHello()));
+
+    assertThat(isOpenAfter(60, accepted)).isTrue();
+    waiting.remove().run();
+    assertThat(isOpenAfter(9, accepted)).isTrue();
+    assertThat(accepted.outboundMessages()).isNotEmpty();
+    assertThat(isOpenAfter(3, accepted)).isFalse();
+    accepted.releaseOutbound();
+  }
+
+  private static boolean isOpenAfter(int seconds, EmbeddedChannel channel) {
+    for (int i = 0; i < seconds; i++) {
+      channel.runPendingTasks();
+      channel.advanceTimeBy(1, SECONDS);
+    }
+    channel.runPendingTasks();
+    return channel.isOpen();
+  }
+
+  @Test
+  void aLinkDoesNotQueueBehindClientsHandshakes() throws Exception {
+    CompletableFuture<Void> shaking = new CompletableFuture<>();
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    Runnable stall =
+        () -> {
+          shaking.complete(null);
+          released.join();
+        };
+    try (Network network = new Network(FLEET.withTls(ours.trusting(ours)), 1)) {
+      Address clients = network.bind(Address.loopback(0), whileShakingHands(stall)).address();
+      Address links = network.listen(Address.loopback(0), PROTOCOL, "b", new Inbox()).address();
+      try (Socket client = new Socket(clients.host(), clients.port())) {
+        client.getOutputStream().write(clientHello());
+        shaking.get(30, SECONDS);
+
+        Inbox dialling = new Inbox();
+        network.dial(List.of(links), PROTOCOL, "a", dialling);
+        assertThat(dialling.awaitLink(0).remoteName()).isEqualTo("b");
+      } finally {
+        released.complete(null);
+      }
+    }
+  }
+
+  private static Consumer<Channel> whileShakingHands(Runnable step) {
+    return child -> {
+      SSLEngine engine = requireNonNull(child.pipeline().get(SslHandler.class)).engine();
+      SSLParameters parameters = engine.getSSLParameters();
+      parameters.setSNIMatchers(
+          List.of(
+              new SNIMatcher(StandardConstants.SNI_HOST_NAME) {
+                @Override
+                public boolean matches(SNIServerName name) {
+                  step.run();
+                  return true;
+                }
+              }));
+      engine.setSSLParameters(parameters);
+    };
   }
 
   private static byte[] clientHello() throws Exception {

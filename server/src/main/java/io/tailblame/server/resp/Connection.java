@@ -11,6 +11,8 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -97,7 +99,13 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (!sidecar.clients().admit(this)) {
       refuse("ERR max number of clients reached");
       pump();
-    } else if (!session.authenticated()) {
+    } else if (channel.pipeline().get(SslHandler.class) == null) {
+      awaitAuthentication();
+    }
+  }
+
+  private void awaitAuthentication() {
+    if (!session.authenticated()) {
       Future<?> timer = afterPatience(this::dropIfUnauthenticated);
       channel.closeFuture().addListener(done -> timer.cancel(false));
     }
@@ -175,6 +183,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       end();
     } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
       end();
+    } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
+      awaitAuthentication();
     }
   }
 

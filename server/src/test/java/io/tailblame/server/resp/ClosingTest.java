@@ -83,6 +83,24 @@ class ClosingTest {
   }
 
   @Test
+  void theTimeToAuthenticateBeginsWhenTheHandshakeEnds() throws Exception {
+    Programs.certify(directory);
+    Path certificate = directory.resolve("cert.pem");
+    Tls tls = Tls.fromPem(certificate, directory.resolve("key.pem"), certificate);
+    Security security = Security.withSecret("0123456789abcdef").withTls(tls);
+    Duration patience = Duration.ofMillis(50);
+    try (Rig rig = new Rig(security, new Limits(10, 1 << 20, 1 << 20, patience));
+        RawClient client = connectOverTls(rig)) {
+      await().until(() -> rig.server.clients().connections() == 1);
+      rig.afterTimersOf(patience.multipliedBy(4), () -> true);
+      assertThat(rig.afterTimersOf(patience.multipliedBy(8), rig.server.clients()::connections))
+          .isOne();
+
+      assertThat(client.read()).asString().startsWith("-NOAUTH");
+    }
+  }
+
+  @Test
   void aStoppingServerAnswersEveryRoundOfAPage() throws IOException {
     try (Rig rig = new Rig()) {
       rig.slow.hold();

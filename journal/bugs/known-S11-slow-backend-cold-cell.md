@@ -1,0 +1,7 @@
+# A 280 ms backend's pages fail while a cell warms up
+
+**Found by** an independent, model-run check of clients' records, from the project's own records.
+
+**Showed as** 232 of 1,518 of its pages failing in the first 5 s of eight cold servers on three cores.
+
+**Open.** It is the [cold server](known-S9-cold-server.md), whose slow first pages use up the 170 ms that this backend leaves of the deadline. The test is there.

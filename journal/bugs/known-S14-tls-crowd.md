@@ -1,0 +1,13 @@
+# A crowd of new TLS clients lost connections
+
+**Found by** an independent, model-run test of the sidecar, from the project's own records.
+
+**Showed as** 3,298 of 4,000 connections lost at a server with one core.
+
+**Cause.** The 10 s allowed for a handshake, and for `AUTH`, included the wait in the server's own queue. So most timed out, each after its costly first step. Steps of closed connections still ran, and peers' links waited in the same queue.
+
+**Fix.** A handshake is timed only while it waits for the client, and `AUTH` from when it ends. Steps of closed connections are skipped. Links have a thread of their own.
+
+**Cost.** One more thread with TLS. The last of a crowd still waits for all the handshakes before it.
+
+**Test.** `SecurityTest.aHandshakeIsTimedOnlyWhileItWaitsForTheOtherEnd` and `aLinkDoesNotQueueBehindClientsHandshakes`, and `ClosingTest.theTimeToAuthenticateBeginsWhenTheHandshakeEnds`.
