@@ -9,7 +9,7 @@ approached.
 server's last report was used again for three rounds, and each lowered the guarantee by a step that grew with the report's age.
 
 **Fix.** The policy in force stands, unless the final split would take nothing from any backend. Reports that have only grown older count as
-no news, and their age no longer lengthens a step that starts from the guarantee.
+no news, and their age no longer lengthens a step that starts from the guarantee. A round with fewer pages than usual takes a shorter step.
 
 **Tried and failed.** Mending only the first cause, which still left 19% a second after a pause.
 

@@ -1,5 +1,6 @@
 package io.tailblame.allocator.plan;
 
+import io.tailblame.allocator.model.FleetForecast;
 import io.tailblame.allocator.model.MarginalValue;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.policy.Share;
@@ -30,7 +31,7 @@ final class ShareSolver {
   private final double dearest;
   private final double price;
 
-  ShareSolver(List<ShareBounds> bounds, Observation observation) {
+  ShareSolver(List<ShareBounds> bounds, Observation observation, FleetForecast outlook) {
     this.bounds = bounds;
     int count = bounds.size();
     Stream<MarginalValue.Lot> homeLots = bounds.stream().map(ShareBounds::homeLot);
@@ -44,7 +45,9 @@ final class ShareSolver {
     double pace = observation.coverage() / (1 + observation.ageSeconds() / STALE_SECONDS);
     copies = each(i -> bounds.get(i).copiesToward(sold[count + i], pace * observation.seconds()));
 
-    double seconds = pace * observation.seconds();
+    // In a lull nobody takes what a donor gives up, and it would all go when the pages return.
+    double traffic = Math.min(1, observation.pages().perSecond() / outlook.pagesPerSecond());
+    double seconds = pace * traffic * observation.seconds();
     double ageSeconds = pace * observation.ageSeconds();
     boolean floorWaits = bounds.stream().anyMatch(ShareBounds::awaitsIdleFloor);
     double[] bearable =

@@ -73,7 +73,7 @@ public final class TailBlame implements Allocator {
       its.foresee(observation.seconds());
       bounds.add(its);
     }
-    var solver = new ShareSolver(bounds, observation);
+    var solver = new ShareSolver(bounds, observation, outlook);
     Allocation sold = split.allocation(Mode.LENDING, solver::share);
     Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
     return explain(split, bounds, solver, current, next);

@@ -42,7 +42,7 @@ class MissingNewsTest {
     fleet.run(60).allocator.configure(CAPPED);
     Allocation approaching = fleet.run(3).allocation;
 
-    assertThat(fleet.allocator.step(lull(), approaching).allocation()).isEqualTo(approaching);
+    assertThat(fleet.allocator.step(withPages(0), approaching).allocation()).isEqualTo(approaching);
     assertThat(fleet.allocator.step(new ReportMerger().observe(0), approaching).allocation())
         .isEqualTo(approaching);
     assertThat(fleet.run(120).part("stock")).isCloseTo(0.1, within(1e-5));
@@ -59,6 +59,17 @@ class MissingNewsTest {
   }
 
   @Test
+  void aRoundWithFewPagesTakesAShortStep() {
+    fleet.run(60).allocator.configure(CAPPED);
+    int before = fleet.run(3).terms("stock").leastMillionths();
+    int step = before - fleet.run(1).terms("stock").leastMillionths();
+    Allocation next = fleet.allocator.step(withPages(0.1), fleet.allocation).allocation();
+
+    assertThat(before - step - next.shares().get("stock").terms().leastMillionths())
+        .isLessThan(step / 4);
+  }
+
+  @Test
   void lateReportsDoNotHurryACeiling() {
     fleet.ageSeconds = 10;
     fleet.run(60).allocator.configure(CAPPED);
@@ -72,11 +83,14 @@ class MissingNewsTest {
     fleet.run(60).allocator.configure(CAPPED);
     fleet.backend("stock").filledPart = 0.1;
 
-    assertThat(fleet.allocator.step(lull(), fleet.allocation).allocation().shares().get("stock"))
+    assertThat(
+            fleet.allocator.step(withPages(0), fleet.allocation).allocation().shares().get("stock"))
         .matches(share -> share.terms().mostMillionths() == 100_000);
   }
 
-  private Observation lull() {
+  private Observation withPages(double part) {
+    double[] pages = Latencies.empty();
+    fleet.observe().pages().addTo(pages, part);
     var none = new Latencies(Latencies.empty());
     return new Observation(
         1,
@@ -85,7 +99,7 @@ class MissingNewsTest {
         1,
         0.5,
         ToyFleet.CAPACITY_BYTES,
-        none,
+        new Latencies(pages),
         0,
         none,
         none,
