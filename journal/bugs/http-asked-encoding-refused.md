@@ -6,7 +6,7 @@
 
 **Cause.** The answer's coding was compared with the whole header, and the header also went with requests whose replies we read ourselves.
 
-**Fix.** A value may have any coding that the header lists. Batches and the feed ask for none. So a value may be stored plain or encoded, as HTTP always allows.
+**Fix.** A value may have any coding that the header lists. The feed asks for none, and nor does [a backend with a batch endpoint](gzip-with-batch-accuses-feed.md).
 
 **Cost.** None.
 

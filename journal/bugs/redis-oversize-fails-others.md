@@ -6,8 +6,10 @@
 
 **Cause.** The value was read to its end before it was refused, with the rest of the reply behind it.
 
-**Fix.** The key fails at its length, the connection is dropped, and the keys after it go to another. The key then fails unasked for 2 s, since Redis stops to copy the value each time. An HTTP batch's oversize record is still read past: the service may be at work on the keys behind it, so they cannot be asked for again.
+**Fix.** The key fails at its length, the connection is dropped, and the keys after it go to another. From then on their lengths are asked for first, until each has given a value, since Redis stops to copy a value each time. A user that may not run `STRLEN` reads past them as before. An HTTP batch's oversize record is still read past: the service may be at work on the keys behind it, so they cannot be asked for again.
 
-**Cost.** A new connection, and a value that has just been made small enough fails for up to 2 s more.
+**Tried and failed.** The first fix [remembered the failure](fresh-read-remembers-oversize.md), and [hung up at each large value](redis-oversize-fetched-again.md).
 
-**Test.** `FetchFaultsTest.aValueThatIsTooLargeIsNeitherReadNorAskedForAgainAtOnce`.
+**Cost.** A new connection at first, and then a round trip more for a batch with such a key.
+
+**Test.** `FetchFaultsTest.aValueThatIsTooLargeIsNotRead`.

@@ -1,5 +1,6 @@
 package io.tailblame.sources.http;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -35,13 +36,15 @@ import org.jspecify.annotations.Nullable;
  * <p>It is reused only after everything that arrived with a response has been read. Anything beyond
  * that response closes it, or it could be taken for the value of the next key.
  *
- * <p>It has one timer, for both an exchange's lifetime and its own idleness. A deadline that moves
- * later leaves the timer alone, so a busy connection sets it about once a lifetime.
+ * <p>It has one timer, for an exchange's lifetime, its own idleness, and a look at its host's name.
+ * A deadline that moves later leaves the timer alone, so it is set about four times a second.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write ends in exceptionCaught.
 final class Connection extends ChannelInboundHandlerAdapter {
   /** Less than common servers allow, so that they do not close a connection just as we reuse it. */
   private static final long IDLE_NANOS = SECONDS.toNanos(1);
+
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
 
   private static final Pattern ONE_SECOND_AT_MOST = Pattern.compile("(?i)\\btimeout=[01]\\b");
 
@@ -86,7 +89,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   void start(Exchange next) {
     if (!onCallersLoop()) {
       channel.eventLoop().execute(() -> start(next));
-    } else if (ended || !channel.isActive() || Clock.SYSTEM.nanos() >= deadlineNanos) {
+    } else if (ended
+        || !channel.isActive()
+        || Clock.SYSTEM.nanos() >= deadlineNanos
+        || isLeftBehind()) {
       end(new ClosedChannelException()); // After a pause, its timer may have yet to ring.
       pool.send(next);
     } else if (!tryWrite(next)) {
@@ -184,7 +190,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isRetired() {
-    return Clock.SYSTEM.nanos() >= retirementNanos || pool.hasLeft(channel.remoteAddress());
+    return Clock.SYSTEM.nanos() >= retirementNanos || isLeftBehind();
+  }
+
+  private boolean isLeftBehind() {
+    return pool.hasLeft(channel.remoteAddress());
   }
 
   @Override
@@ -199,21 +209,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void expireAt(long nanos) {
     deadlineNanos = nanos;
+    long nowNanos = Clock.SYSTEM.nanos();
     if (timer == null || nanos < timerNanos) {
       if (timer != null) {
         timer.cancel(false);
       }
-      timerNanos = nanos;
-      timer = channel.eventLoop().schedule(this::ring, nanos - Clock.SYSTEM.nanos(), NANOSECONDS);
+      timerNanos = Math.min(nanos, nowNanos + LOOK_EVERY_NANOS);
+      timer = channel.eventLoop().schedule(this::ring, timerNanos - nowNanos, NANOSECONDS);
     }
   }
 
   private void ring() {
     timer = null;
-    if (Clock.SYSTEM.nanos() < deadlineNanos) {
-      expireAt(deadlineNanos);
-    } else {
+    if ((isLeftBehind() && exchange == null) || Clock.SYSTEM.nanos() >= deadlineNanos) {
       end(new TimeoutException());
+    } else {
+      expireAt(deadlineNanos);
     }
   }
 

@@ -53,7 +53,7 @@ final class Dialer implements AutoCloseable {
 
   private final EventLoopGroup loops;
   private final Class<? extends SocketChannel> channelType;
-  private final Resolver resolver;
+  final Resolver resolver;
   private final DeadAddresses dead = new DeadAddresses();
 
   /** Its queue holds at most one task for each connection. */

@@ -9,7 +9,9 @@ import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import java.net.URI;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -33,6 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HttpBackend {
   private static final String AUTHORIZATION = "Authorization";
+  private static final String ACCEPT_ENCODING = "Accept-Encoding";
   private static final int FEED_CONNECTIONS = 64;
   private static final Set<String> FRAMING_HEADERS =
       Set.of("content-length", "transfer-encoding", "connection", "upgrade", "expect", "range");
@@ -111,7 +114,9 @@ public final class HttpBackend {
   }
 
   OpenSource openSource(Dialer dialer, Allowance allowance) {
-    Client client = new Client(dialer, headers, connections, Pool.Lifetime.FULL, allowance);
+    // A batch's values come plain, and a key must have the same bytes however it is fetched.
+    Map<String, String> sent = batchUrl == null ? headers : headersWithout(ACCEPT_ENCODING);
+    Client client = new Client(dialer, sent, connections, Pool.Lifetime.FULL, allowance);
     return new HttpSource(
         client,
         new HttpSource.Settings(
@@ -119,28 +124,39 @@ public final class HttpBackend {
             batchUrl,
             feedUrl != null,
             buster,
-            Codings.listedIn(headers.getOrDefault("Accept-Encoding", Codings.IDENTITY)),
+            Codings.listedIn(sent.getOrDefault(ACCEPT_ENCODING, Codings.IDENTITY)),
             dataset(),
             feedDataset()));
   }
 
   /** Returns every setting that decides the values. */
   public String dataset() {
-    return Arrays.asList(feedDataset(), batchUrl).toString();
+    return Arrays.asList(request(), batchUrl, feedUrl, credential()).toString();
+  }
+
+  /** Returns the settings on which a server and the relay that it reads must agree. */
+  public String feedDataset() {
+    return Arrays.asList(request(), feedUrl, credential()).toString();
+  }
+
+  private List<Object> request() {
+    return List.of("http", url, headersWithout(AUTHORIZATION));
   }
 
   /**
-   * Returns the settings on which a server and the relay that it reads must agree. A credential can
-   * select a tenant, so its digest counts unless a {@code Tailblame-Dataset} header names the data.
+   * A credential can select a tenant, so its digest counts unless a {@code Tailblame-Dataset}
+   * header names the data instead.
    */
-  public String feedDataset() {
-    SortedMap<String, String> sent = new TreeMap<>(headers);
-    String credential = sent.remove(AUTHORIZATION);
-    UUID digest =
-        credential == null || sent.containsKey(Protocol.DATASET_HEADER)
-            ? null
-            : UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
-    return Arrays.asList("http", url, feedUrl, sent, digest).toString();
+  private UUID credential() {
+    String credential =
+        headers.containsKey(Protocol.DATASET_HEADER) ? "" : headers.getOrDefault(AUTHORIZATION, "");
+    return UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
+  }
+
+  private Map<String, String> headersWithout(String name) {
+    SortedMap<String, String> others = new TreeMap<>(headers);
+    others.remove(name);
+    return others;
   }
 
   /** Returns the feed. It has its own connections, so it never waits behind slow fetches. */
@@ -158,7 +174,12 @@ public final class HttpBackend {
       throw new IllegalStateException("this backend has no feed URL");
     }
     Client client =
-        new Client(dialer.get(), headers, FEED_CONNECTIONS, Pool.Lifetime.EXPLORING, allowance);
+        new Client(
+            dialer.get(),
+            headersWithout(ACCEPT_ENCODING),
+            FEED_CONNECTIONS,
+            Pool.Lifetime.EXPLORING,
+            allowance);
     return new HttpFeed(client, feedUrl);
   }
 }

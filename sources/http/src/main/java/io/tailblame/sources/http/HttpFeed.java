@@ -2,7 +2,6 @@ package io.tailblame.sources.http;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -58,7 +57,6 @@ final class HttpFeed implements OpenFeed {
     @Override
     void onTurn(HttpHeaders headers) throws Refusal {
       checkWanted();
-      headers.set(HttpHeaderNames.ACCEPT_ENCODING, Codings.IDENTITY);
     }
 
     @Override

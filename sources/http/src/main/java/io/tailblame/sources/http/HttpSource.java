@@ -2,7 +2,6 @@ package io.tailblame.sources.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
@@ -362,12 +361,6 @@ final class HttpSource implements OpenSource {
       this.endpoint = endpoint;
       this.items = items;
       reader = new BatchReader(items, body);
-    }
-
-    @Override
-    void onTurn(HttpHeaders headers) throws Refusal {
-      super.onTurn(headers);
-      headers.set(HttpHeaderNames.ACCEPT_ENCODING, Codings.IDENTITY);
     }
 
     @Override

@@ -83,7 +83,7 @@ final class Pool implements AutoCloseable {
     this.lifetime = lifetime;
     this.dialer = dialer;
     this.origin = origin;
-    this.name = new NameWatch(origin.host());
+    this.name = new NameWatch(dialer.resolver, origin.host());
     this.maxConnections = maxConnections;
     headers.set("Host", AsciiString.of(origin.authority()));
     headers.set(HttpHeaderNames.USER_AGENT, AsciiString.of("tailblame"));

@@ -16,9 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The service calls its answer gzip unless it was asked for the bytes themselves. */
 class EncodingTest {
   @AutoClose private final Service service = new Service();
-  private final HttpBackend backend =
-      HttpBackend.at(service.on("/v/", answering("v")) + "{key}")
-          .batchUrl(service.on("/batch", answering("tailblame-batch/1\n200 1 a\n1\n200 1 b\n2\n")));
+  private final HttpBackend backend = HttpBackend.at(service.on("/v/", answering("v")) + "{key}");
 
   private static HttpHandler answering(String body) {
     return exchange -> {
@@ -46,11 +44,21 @@ class EncodingTest {
   }
 
   @Test
-  void batchesAndTheFeedAskForNoCoding() {
-    backend.header("Accept-Encoding", "gzip");
-    try (OpenSource source = backend.openSource()) {
-      assertThat(Outcomes.of("a", "b").from(source)).containsExactly("1", "2");
+  void withBatchesAKeyAloneIsPlainTooSoThatItHasOneValue() {
+    String batchUrl =
+        service.on("/batch", answering("tailblame-batch/1\n200 1 a\nv\n200 1 b\nv\n"));
+    try (OpenSource source =
+        backend.header("Accept-Encoding", "gzip").batchUrl(batchUrl).openSource()) {
+      assertThat(Outcomes.of("a", "b").from(source)).containsOnly("v");
+      assertThat(Outcomes.of("a").from(source)).containsOnly("v");
     }
+    assertThat(service.requests)
+        .allMatch(x -> x.getRequestHeaders().getFirst("Accept-Encoding").equals("identity"));
+  }
+
+  @Test
+  void theFeedAsksForNoCoding() {
+    backend.header("Accept-Encoding", "gzip");
     String feedUrl = service.on("/changes", answering("tailblame-changes/1 reset 7:0 0\n"));
     try (OpenFeed feed = backend.feedUrl(feedUrl).openFeed()) {
       assertThat(FeedReader.verdict(feed)).isEqualTo(FeedReader.FOLLOWED);

@@ -1,8 +1,10 @@
 package io.tailblame.sources.http;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import java.io.BufferedReader;
@@ -12,6 +14,8 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +53,32 @@ class FaultyConnectionsTest {
         try (Socket fresh = answer(header)) {
           assertThat(second.await()).containsExactly("v");
         }
+      }
+    }
+  }
+
+  @Test
+  void aConnectionKeepsLookingAtItsNameAndCarriesNothingOnceThatHasMoved() throws IOException {
+    AtomicReference<InetAddress> address = new AtomicReference<>(server.getInetAddress());
+    AtomicInteger looks = new AtomicInteger();
+    Dialer dialer =
+        Dialer.resolvingWith(
+            host -> {
+              looks.incrementAndGet();
+              return new InetAddress[] {address.get()};
+            });
+    HttpBackend backend = HttpBackend.at("http://shop:" + server.getLocalPort() + "/{key}");
+    try (OpenSource source = backend.openSource(dialer, new Allowance())) {
+      Outcomes first = Outcomes.of("a");
+      source.fetch(first);
+      eventually().until(() -> looks.get() > 1);
+      address.set(InetAddress.getByAddress(new byte[] {127, 0, 0, 2}));
+      int before = looks.get();
+      eventually().until(() -> looks.get() > before + 1);
+      try (Socket kept = answer("X-Nothing: said")) {
+        assertThat(first.await()).containsExactly("v");
+        assertThat(Outcomes.of("b").from(source))
+            .containsExactly("failed: cannot connect to the service");
       }
     }
   }

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * The primary that a URL leads to now. Any thread may call it.
  *
  * <p>A proxy or a floating address can move to a new primary and leave open connections on the old
- * one, which cannot tell. So while they are in use, a new connection keeps asking which server it
- * has reached. The backends of one URL and login share those connections.
+ * one, which cannot tell. So while any is open, a new connection keeps asking which server it has
+ * reached. The backends of one URL and login share those connections.
  */
 final class Primary {
   private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
@@ -73,7 +73,7 @@ final class Primary {
 
   /** Returns whether a connection that fetches has been left on an old primary. */
   boolean hasMovedFrom(Sighting own) {
-    return !own.orNewer(forFetches.awaitLatest()).run().equals(own.run());
+    return !own.orNewer(forFetches.latest()).run().equals(own.run());
   }
 
   private Sighting look() throws SQLException, Refusal {

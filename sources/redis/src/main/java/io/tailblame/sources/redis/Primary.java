@@ -17,8 +17,8 @@ import redis.clients.jedis.exceptions.JedisException;
  * The Redis that an address leads to now. Any thread may call it.
  *
  * <p>A proxy or a floating address can move to a new primary and leave open connections on the old
- * one, which cannot tell. So while they are in use, a new connection asks once a second which
- * process it has reached.
+ * one, which cannot tell. So while any is open, a new connection asks once a second which process
+ * it has reached.
  */
 final class Primary {
   private static final long LOOK_EVERY_NANOS = SECONDS.toNanos(1);
@@ -47,7 +47,7 @@ final class Primary {
 
   /** Returns whether a new connection reaches another primary than this one. */
   boolean hasMovedFrom(RunId id) {
-    RunId latest = id.known() ? reached.awaitLatest() : null;
+    RunId latest = id.known() ? reached.latest() : null;
     return latest != null && latest.known() && !latest.equals(id);
   }
 

@@ -37,29 +37,32 @@ import redis.clients.jedis.util.RedisInputStream;
 final class RedisLink extends Connection implements FetchThreads.Link {
   private static final Object NO_EXPIRY = -1L;
 
-  /** Ends the reading of a reply, at a value that would take too long to pass over. */
+  /** Stops the reading of a reply, just before a value that would take long to pass over. */
   private static final class TooLarge extends JedisConnectionException {
-    TooLarge() {
+    final long length;
+
+    TooLarge(long length) {
       super(Job.TOO_LARGE);
+      this.length = length;
     }
   }
 
   private final Primary primary;
   private final byte[] prefix;
   private final Allowance allowance;
-  private final Oversized oversized;
+  private final Suspects suspects;
   private final RunId id;
   private final ServerRun run;
   private boolean expectingValues;
 
   private RedisLink(
-      Primary primary, byte[] prefix, Allowance allowance, Oversized oversized, long beganNanos)
+      Primary primary, byte[] prefix, Allowance allowance, Suspects suspects, long beganNanos)
       throws Refusal {
     super(primary.address, primary.config);
     this.primary = primary;
     this.prefix = prefix;
     this.allowance = allowance;
-    this.oversized = oversized;
+    this.suspects = suspects;
     try {
       id = primary.identify(this, beganNanos);
     } catch (Refusal | JedisException e) {
@@ -71,25 +74,40 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   /** Returns what opens one source's links. */
   static Callable<FetchThreads.Link> opener(Primary primary, byte[] prefix, Allowance allowance) {
-    Oversized oversized = new Oversized();
-    return () -> new RedisLink(primary, prefix, allowance, oversized, Clock.SYSTEM.nanos());
+    Suspects suspects = new Suspects();
+    return () -> new RedisLink(primary, prefix, allowance, suspects, Clock.SYSTEM.nanos());
   }
 
   @Override
   public void fetch(Job job) throws Refusal, IOException, Job.Unfinished {
-    List<Item> wanted = new ArrayList<>();
-    for (Item item : job.items()) {
-      if (oversized.contains(item.key())) {
-        item.fail(Job.TOO_LARGE);
-      } else {
-        wanted.add(item);
-      }
-    }
+    List<Item> wanted = withoutOversized(job);
     if (!wanted.isEmpty() && !tryFetch(job, wanted, wanted.size())) {
       for (int done = 0; done < wanted.size(); done++) {
         tryFetch(job, wanted.subList(done, wanted.size()), 1);
       }
     }
+  }
+
+  /** Fails the suspects that are too large, and returns the other keys. */
+  private List<Item> withoutOversized(Job job) throws Refusal {
+    List<Item> doubted =
+        job.items().stream().filter(item -> suspects.contains(item.key())).toList();
+    if (doubted.isEmpty()) {
+      return job.items();
+    }
+    setSoTimeout(job.remainingMillis());
+    sendCommand(Command.HELLO);
+    doubted.forEach(item -> sendCommand(Command.STRLEN, name(item.key())));
+    List<Object> replies = getMany(1 + doubted.size());
+    Role.requirePrimary(replies.get(0));
+    List<Item> wanted = new ArrayList<>(job.items());
+    for (int i = 0; i < doubted.size(); i++) {
+      if (replies.get(1 + i) instanceof Long length && length > Value.MAX_BYTES) {
+        doubted.get(i).fail(Job.TOO_LARGE);
+        wanted.remove(doubted.get(i));
+      }
+    }
+    return wanted;
   }
 
   /**
@@ -131,15 +149,20 @@ final class RedisLink extends Connection implements FetchThreads.Link {
       } catch (Refusal e) {
         item.fail(e);
       } catch (TooLarge e) {
-        oversized.add(item.key());
         item.fail(Job.TOO_LARGE);
-        throw new Job.Unfinished(job, left.subList(i + 1, left.size()));
+        if (suspects.contains(item.key())) { // This user may not ask its length.
+          BulkStrings.skip(in, e.length);
+        } else {
+          left.subList(i, left.size()).forEach(each -> suspects.add(each.key()));
+          throw new Job.Unfinished(job, left.subList(i + 1, left.size()));
+        }
       }
     }
     return true;
   }
 
   private void answer(Item item, Value value, Object ttlReply) {
+    suspects.clear(item.key());
     if (ttlReply instanceof JedisDataException error) {
       item.fail(Errors.refusalFor(error));
     } else if (straysFrom(item.batch().notBefore())) {
@@ -187,7 +210,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     }
     long length = BulkStrings.readLength(in);
     if (length > Value.MAX_BYTES) {
-      throw new TooLarge();
+      throw new TooLarge(length);
     }
     if (!allowance.tryTake(length)) {
       BulkStrings.skip(in, length);

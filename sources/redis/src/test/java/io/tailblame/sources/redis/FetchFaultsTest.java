@@ -71,7 +71,7 @@ class FetchFaultsTest {
   }
 
   @Test
-  void aValueThatIsTooLargeIsNeitherReadNorAskedForAgainAtOnce() {
+  void aValueThatIsTooLargeIsNotRead() {
     redis.setrange("large", 4L * Value.MAX_BYTES, "x");
     redis.set("small", "v");
     try (OpenSource source = backend.openSource()) {
@@ -83,6 +83,34 @@ class FetchFaultsTest {
     String sentBytes =
         redis.info("stats").replaceAll("(?s).*total_net_output_bytes:(\\d+).*", "$1");
     assertThat(Long.parseLong(sentBytes)).isLessThan(4L * Value.MAX_BYTES);
+  }
+
+  @Test
+  void severalValuesThatAreTooLargeAreAskedForOnceAndServedAsSoonAsTheyShrink() {
+    String[] keys = {"a", "b", "c", "small"};
+    List.of("a", "b", "c").forEach(key -> redis.setrange(key, Value.MAX_BYTES, "x"));
+    redis.set("small", "v");
+    String failed = "failed: " + Job.TOO_LARGE;
+    try (OpenSource source = backend.openSource()) {
+      assertThat(Outcomes.of(keys).from(source)).containsExactly(failed, failed, failed, "v");
+      assertThat(redis.info("commandstats")).contains("cmdstat_mget:calls=2,");
+      redis.set("a", "shrunk");
+      redis.del("b");
+      redis.rpush("b", "no string");
+      assertThat(Outcomes.of(keys).from(source)).containsExactly("shrunk", NOT_FOUND, failed, "v");
+    }
+  }
+
+  @Test
+  void aUserThatMayNotAskALengthHangsUpOnceAndThenReadsPastThem() {
+    List.of("a", "b").forEach(key -> redis.setrange(key, Value.MAX_BYTES, "x"));
+    redis.aclSetUser("cache", "on", "nopass", "~*", "+mget", "+ping");
+    String failed = "failed: " + Job.TOO_LARGE;
+    try (OpenSource source = backend.user("cache").openSource()) {
+      assertThat(Outcomes.of("a", "b", "c").from(source))
+          .containsExactly(failed, failed, NOT_FOUND);
+      assertThat(redis.info("commandstats")).contains("cmdstat_mget:calls=2,");
+    }
   }
 
   @Test

@@ -43,7 +43,10 @@ public final class FetchThreads implements OpenSource {
     /** Returns whether this feed follows another process, and so cannot renew what is read here. */
     boolean straysFrom(@Nullable Position feed);
 
-    /** Returns whether a new connection would reach another place, as after a failover. */
+    /**
+     * Returns, at once, whether a new connection would reach another place, as after a failover. It
+     * is also asked a few times a second while the link is idle, so that it can keep looking.
+     */
     default boolean isLeftBehind() {
       return false;
     }

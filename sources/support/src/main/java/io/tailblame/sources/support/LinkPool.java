@@ -5,9 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.FetchThreads.Link;
 import io.tailblame.time.Clock;
+import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +28,8 @@ final class LinkPool {
 
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long GROW_AGAIN_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long LOOK_MILLIS = 250;
+  private static final ScheduledExecutorService TIMER = timer();
   private static final long NEVER = Long.MIN_VALUE;
 
   /** An open link, which is to be given back or discarded. */
@@ -33,6 +39,7 @@ final class LinkPool {
 
   private final Callable<Link> connector;
   private final Deque<Idle> idle = new ArrayDeque<>();
+  private final Future<?> looking;
   private int open;
   private int dialling;
   private long refusedNanos = NEVER;
@@ -41,6 +48,23 @@ final class LinkPool {
 
   LinkPool(Callable<Link> connector) {
     this.connector = connector;
+    looking = Tasks.repeat(TIMER, LOOK_MILLIS, LOOK_MILLIS, MILLISECONDS, this::keepLooking);
+  }
+
+  private static ScheduledExecutorService timer() {
+    var timer = new ScheduledThreadPoolExecutor(1, Tasks.daemons("tailblame-links"));
+    timer.setRemoveOnCancelPolicy(true);
+    timer.setKeepAliveTime(4 * LOOK_MILLIS, MILLISECONDS);
+    timer.allowCoreThreadTimeOut(true);
+    return timer;
+  }
+
+  /** Without this, the first fetch after a quiet spell would have to wait for a look, or guess. */
+  private synchronized void keepLooking() {
+    Idle spare = idle.peek();
+    if (spare != null) {
+      var unused = spare.loan().link().isLeftBehind();
+    }
   }
 
   synchronized boolean hasAnyOpen() {
@@ -146,6 +170,7 @@ final class LinkPool {
 
   /** Closes the idle links now, and the others as they come back. */
   void close() {
+    looking.cancel(false);
     synchronized (this) {
       closed = true;
     }

@@ -1,7 +1,5 @@
 package io.tailblame.sources.support;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.time.Clock;
@@ -19,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what a look finds
  */
 public final class Lookout<T> {
-  /** After a quiet spell what is known is old, so callers wait this long for the next look. */
-  static final long PATIENCE_NANOS = MILLISECONDS.toNanos(100);
-
   /** Each lookout uses one of these threads at most. */
   private static final Executor THREADS =
       new ThreadPoolExecutor(
@@ -33,20 +28,13 @@ public final class Lookout<T> {
           Tasks.daemons("tailblame-look"));
 
   private final long periodNanos;
-  private final long patienceNanos;
   private final Callable<T> look;
   private @Nullable T latest;
   private long latestNanos = Long.MIN_VALUE;
   private long triedNanos = Long.MIN_VALUE / 2;
-  private long waitUntilNanos;
   private boolean looking;
 
   public Lookout(long periodNanos, Callable<T> look) {
-    this(periodNanos, PATIENCE_NANOS, look);
-  }
-
-  Lookout(long periodNanos, long patienceNanos, Callable<T> look) {
-    this.patienceNanos = patienceNanos;
     this.periodNanos = periodNanos;
     this.look = look;
   }
@@ -63,24 +51,9 @@ public final class Lookout<T> {
   /** Returns the last thing found, at once, and starts a look if one is due. */
   public synchronized @Nullable T latest() {
     long nowNanos = Clock.SYSTEM.nanos();
-    long ageNanos = nowNanos - triedNanos;
-    if (!looking && ageNanos >= periodNanos) {
+    if (!looking && nowNanos - triedNanos >= periodNanos) {
       THREADS.execute(() -> look(nowNanos));
       looking = true;
-      waitUntilNanos = ageNanos > periodNanos * 3 / 2 ? nowNanos + patienceNanos : nowNanos;
-    }
-    return latest;
-  }
-
-  /** Does the same, but after a quiet spell it waits a moment for the look. */
-  public synchronized @Nullable T awaitLatest() {
-    var unused = latest();
-    try {
-      while (looking && Clock.SYSTEM.nanos() < waitUntilNanos) {
-        NANOSECONDS.timedWait(this, waitUntilNanos - Clock.SYSTEM.nanos());
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
     }
     return latest;
   }
@@ -94,7 +67,6 @@ public final class Lookout<T> {
       synchronized (this) {
         triedNanos = Clock.SYSTEM.nanos();
         looking = false;
-        notifyAll();
       }
     }
   }

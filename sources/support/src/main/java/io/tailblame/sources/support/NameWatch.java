@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NameWatch {
   /** Most lookups are answered from the JVM's cache. */
-  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
+  private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(200);
 
   /** Finds a name's addresses. */
   @FunctionalInterface
@@ -36,13 +36,9 @@ public final class NameWatch {
   }
 
   public NameWatch(Resolver resolver, String... hosts) {
-    this(resolver, Lookout.PATIENCE_NANOS, hosts);
-  }
-
-  NameWatch(Resolver resolver, long patienceNanos, String... hosts) {
     this.resolver = resolver;
     this.hosts = List.of(hosts);
-    addresses = new Lookout<>(LOOK_EVERY_NANOS, patienceNanos, this::resolveAll);
+    addresses = new Lookout<>(LOOK_EVERY_NANOS, this::resolveAll);
   }
 
   /** Returns, at once, whether the name was last seen without this address. */
@@ -89,7 +85,7 @@ public final class NameWatch {
   }
 
   private boolean hasLostAny(List<InetAddress> then) {
-    List<InetAddress> known = addresses.awaitLatest();
+    List<InetAddress> known = addresses.latest();
     return known != null && !known.containsAll(then);
   }
 

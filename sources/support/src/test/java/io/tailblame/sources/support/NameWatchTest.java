@@ -8,7 +8,6 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.testkit.Outcomes;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +20,7 @@ class NameWatchTest {
   /** The last byte of the name's address, or 0 while it has none. */
   private volatile byte host = 1;
 
-  private final NameWatch name =
-      new NameWatch(unused -> resolve(), Duration.ofSeconds(30).toNanos(), "db");
+  private final NameWatch name = new NameWatch(unused -> resolve(), "db");
 
   @AutoClose
   private final FetchThreads source =
@@ -65,10 +63,11 @@ class NameWatchTest {
   }
 
   @Test
-  void theFirstFetchAfterAQuietSpellFollowsAMove() throws InterruptedException {
+  void aQuietSourceKeepsLookingSoItsNextFetchFollowsAMove() {
     assertThat(Outcomes.of("a").from(source)).containsExactly("1");
     host = 2;
-    Thread.sleep(500);
+    int before = lookups.get();
+    eventually().until(() -> lookups.get() > before + 1);
     assertThat(Outcomes.of("a").from(source)).containsExactly("2");
   }
 
