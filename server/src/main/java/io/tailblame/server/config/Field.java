@@ -35,6 +35,10 @@ public final class Field {
   private static final char UNDECODED = '\ufffd';
 
   private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}\\p{N}_.-]+");
+
+  /** With no space after its colon, a field can become part of the value before it. */
+  private static final Pattern JOINED_FIELD = Pattern.compile("(\\s[\\w-]+:)\\S.*", Pattern.DOTALL);
+
   private static final String SLIP =
       ". Or put a space after each colon, and quotes round a value that holds a comma";
 
@@ -347,6 +351,8 @@ public final class Field {
 
   private ConfigException invalid(String fix) {
     String typed = String.valueOf(content);
-    return error("cannot use '" + typed.substring(0, Math.min(60, typed.length())) + "'; " + fix);
+    String cut = JOINED_FIELD.matcher(typed).replaceFirst("$1...");
+    String problem = "cannot use '" + cut.substring(0, Math.min(60, cut.length())) + "'; " + fix;
+    return error(cut.equals(typed) ? problem : problem + SLIP);
   }
 }

@@ -38,6 +38,10 @@ public final class Yaml {
   /** Word processors and chat programs put these in place of quotes, which YAML does not know. */
   private static final Pattern CURLY_QUOTE = Pattern.compile("[\u2018-\u201f\u00ab\u00bb]");
 
+  /** As part of a user's name or a prefix, it would be sent to a backend, and quoted in errors. */
+  private static final Pattern JOINED_SECRET =
+      Pattern.compile("\\s(password|(second.)?secret|authorization):\\S", Pattern.CASE_INSENSITIVE);
+
   private static final Pattern QUOTATION =
       Pattern.compile("(?<=tag handle).*|, but found: .*", Pattern.DOTALL);
 
@@ -153,7 +157,20 @@ public final class Yaml {
     if (CURLY_QUOTE.matcher(text).lookingAt()) {
       throw origin.error(line, path, "this starts with a curly quote; use a straight one: \"");
     }
+    if (JOINED_SECRET.matcher(text).find() && !isQuoted()) {
+      throw origin.error(
+          line,
+          path,
+          "another field has run into this; put a space after its colon, or quotes round the value");
+    }
     return text;
+  }
+
+  /** Returns whether the current scalar has quotes round it, or is a block. */
+  private boolean isQuoted() {
+    int codePoints = (int) parser.currentTokenLocation().getCharOffset();
+    char first = origin.text().charAt(origin.text().offsetByCodePoints(0, codePoints));
+    return "'\"|>".indexOf(first) >= 0;
   }
 
   private Field.Mapping mapping(String path, int depth) throws IOException {

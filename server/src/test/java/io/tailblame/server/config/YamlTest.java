@@ -129,6 +129,8 @@ class YamlTest {
         "{label: a, password:hunter2}",
         "{label: a, password hunter2}",
         "{label: a, password:hunter2: x}",
+        "{label: a password:hunter2}",
+        "{label: a, offers: none passwd:hunter2}",
         "{label: first,hunter2}",
         "{label: a,hunter2,hunter2}",
         "{label: !hunter2!x }",
@@ -140,6 +142,12 @@ class YamlTest {
         .hasMessageStartingWith("f.yaml:8: ")
         .hasMessageContaining("quotes round")
         .hasMessageNotContaining("hunter2");
+  }
+
+  @Test
+  void aQuotedValueMayHoldAFieldsName() {
+    byte[] file = FILE.replace("010", "my password:x").getBytes(UTF_8);
+    assertThat(read(file).backends()).containsKey("no");
   }
 
   @Test
