@@ -9,6 +9,7 @@ import io.tailblame.server.Daemon.Running;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.status.Json;
+import io.tailblame.sources.testkit.Child;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,10 +47,12 @@ class EarlierReleaseTest {
             directory.resolve("fleet.yaml"),
             """
             cache: 16MB
+            controllers: [%d]
             backends:
             - {name: a, type: shelf, source: {label: earlier}}
             - {name: b, type: shelf, source: {label: earlier}}
-            """);
+            """
+                .formatted(Child.freePort()));
     ServerCommand command = new ServerCommand();
     Main.configure(new CommandLine(command))
         .parseArgs(file.toString(), "--id=new", "--listen=0", "--state=" + directory);
