@@ -6,7 +6,7 @@
 
 **Cause.** Only three classes of error were put down to a row.
 
-**Fix.** The class no longer decides. After an error the query is planned with no keys. If that works, a row is at fault, and the batch is
+**Fix.** The class no longer decides. After an error the query is examined with no keys. If that works, a row is at fault, and the batch is
 halved until it is found. A timeout or a lack of resources fails the batch, as an overload.
 
 **Cost.** Two short transactions for a batch with a bad row.

@@ -28,7 +28,6 @@ final class FetchConnection {
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY;";
   private static final String RESET = BEGIN + "RESET ALL;";
-  private static final String ASSIGN = Settings.ASSIGN.formatted(true) + ";";
 
   private static final String DEFAULTS =
       "SELECT %s, %s;".formatted(Session.ROLE_DEFAULTS, Settings.HAS_REMOVED_DEFAULT);
@@ -40,9 +39,10 @@ final class FetchConnection {
       """
           .formatted(Session.ROLE_DEFAULTS, Session.STATE);
 
-  /** These take the statement that sums the catalog or nothing, the caller's, and the sum again. */
-  private static final String DIRECT =
-      BEGIN + ASSIGN + "EXECUTE tailblame_server; %s %s\n; %s COMMIT";
+  /**
+   * These take the settings, the catalog's sum or nothing, the caller's statements, and the sum.
+   */
+  private static final String DIRECT = BEGIN + "%s; EXECUTE tailblame_server; %s %s\n; %s COMMIT";
 
   /**
    * Another client's temporary table would hide a real one, unless its schema comes last. The sum
@@ -50,7 +50,7 @@ final class FetchConnection {
    */
   private static final String POOLED =
       RESET
-          + ASSIGN
+          + "%s;"
           + SERVER
           + "; %s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
           + " %s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
@@ -92,7 +92,8 @@ final class FetchConnection {
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
     defaults = Database.ask(connection, "SELECT " + Session.ROLE_DEFAULTS);
     settings = Settings.read(session, connection, pooled);
-    String trial = RESET + DEFAULTS + ASSIGN + "SELECT " + Session.STATE + ";ROLLBACK";
+    String trial =
+        RESET + DEFAULTS + settings.statement(true) + ";SELECT " + Session.STATE + ";ROLLBACK";
     try (Results results = Results.of(connection, trial, settings.parameters())) {
       requireSameDefaults(results.nextRow());
       results.next();
@@ -126,7 +127,11 @@ final class FetchConnection {
           Results.of(
               connection,
               (pooled ? POOLED : DIRECT)
-                  .formatted(before == null ? sumStatement : "", statements, sumStatement),
+                  .formatted(
+                      local.statement(true),
+                      before == null ? sumStatement : "",
+                      statements,
+                      sumStatement),
               all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {

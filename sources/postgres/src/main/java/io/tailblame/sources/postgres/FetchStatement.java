@@ -87,7 +87,7 @@ final class FetchStatement {
     String type = shape.keyType().sqlName();
     String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
     together = TOGETHER.formatted(type, QueryShape.replaceParameter(query, lateralKey));
-    apart = APART.formatted(type, QueryShape.replaceParameter(query, "(ARRAY[?::" + type + "])"));
+    apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
   }
 
   QueryShape shape() {

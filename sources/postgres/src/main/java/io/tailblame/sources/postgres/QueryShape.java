@@ -9,6 +9,8 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.List;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
@@ -22,6 +24,9 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
   static final String ADVICE =
       "the query must take one array of keys and return a key and a value,"
           + " as in SELECT id, details FROM products WHERE id = ANY(?)";
+
+  private static final Pattern ANY_OPENING = Pattern.compile("(?i)(?<==)\\s*ANY *\\(\\s*$");
+  private static final Pattern ANY_CLOSING = Pattern.compile("\\s*(::\\s*\\w+\\[])?\\s*\\)");
 
   /** What this transaction has read, or planned to. */
   static final String LOCKED =
@@ -48,12 +53,17 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
       SELECT count(*), count(*) FILTER (WHERE id IN (TABLE locked)) FROM family
       """;
 
-  /** Throws unless the query can be planned, and the user may run it. */
+  /** Has the query's columns and needs its rights, but locks no partition. */
+  private static final String UNPLANNED =
+      "SELECT * FROM (SELECT * FROM (%s\n) q OFFSET 0) q WHERE false";
+
+  /** Throws unless the query can be parsed, and the user may run it. */
   static QueryShape of(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
     KeyType keyType = keyType(transactions, query, limit);
     String noKeys = "(NULL::" + keyType.sqlName() + "[])";
-    try (Transaction plan = plan(transactions, query, noKeys, limit)) {
+    try (Transaction plan =
+        plan(transactions, UNPLANNED.formatted(replaceParameter(query, noKeys)), limit)) {
       ResultSetMetaData columns = plan.results().next().getMetaData();
       if (columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
@@ -82,8 +92,8 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
   private static int mostKeysApart(
       Transactions transactions, String query, KeyType keyType, TimeLimit limit)
       throws SQLException, Refusal {
-    String oneKey = "(ARRAY['%s'::%s])".formatted(keyType.example(), keyType.sqlName());
-    try (Transaction plan = plan(transactions, query, oneKey, limit)) {
+    String sql = forOneKey(query, "'%s'::%s".formatted(keyType.example(), keyType.sqlName()));
+    try (Transaction plan = plan(transactions, sql, limit)) {
       plan.results().next();
       ResultSet members = plan.results().nextRow();
       return (members.getInt(1) - 1) / Math.max(1, members.getInt(2));
@@ -95,22 +105,36 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
     }
   }
 
-  private static Transaction plan(
-      Transactions transactions, String query, String keys, TimeLimit limit)
+  private static Transaction plan(Transactions transactions, String sql, TimeLimit limit)
       throws SQLException, Refusal {
-    return transactions.run(
-        PLAN.formatted(replaceParameter(query, keys), LOCKED), List.of(), limit);
+    return transactions.run(PLAN.formatted(sql, LOCKED), List.of(), limit);
+  }
+
+  /**
+   * Returns the query for just this key. The planner carries {@code id = key} across a join, and so
+   * prunes both tables, which it does not do for {@code id = ANY(array)}.
+   */
+  static String forOneKey(String sql, String key) {
+    int at = parameterAt(sql);
+    Matcher opening = ANY_OPENING.matcher(sql).region(0, at);
+    Matcher closing = ANY_CLOSING.matcher(sql).region(at + 1, sql.length());
+    return opening.find() && closing.lookingAt()
+        ? sql.substring(0, opening.start()) + " (" + key + ")" + sql.substring(closing.end())
+        : replaceParameter(sql, "(ARRAY[" + key + "])");
   }
 
   /** Returns the query with an expression in place of its one parameter. */
   static String replaceParameter(String sql, String expression) {
+    int at = parameterAt(sql);
+    return sql.substring(0, at) + expression + sql.substring(at + 1);
+  }
+
+  private static int parameterAt(String sql) {
     if (parameterCount(sql) == 1) {
       // A question mark in a string or a comment, or a doubled one, is no parameter.
       for (int at = sql.indexOf('?'); at >= 0; at = sql.indexOf('?', at + 1)) {
-        String before = sql.substring(0, at);
-        String after = sql.substring(at + 1);
-        if (parameterCount(before + "(NULL)" + after) == 0) {
-          return before + expression + after;
+        if (parameterCount(sql.substring(0, at) + "(NULL)" + sql.substring(at + 1)) == 0) {
+          return at;
         }
       }
     }

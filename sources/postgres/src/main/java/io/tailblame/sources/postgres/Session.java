@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
  */
 record Session(
     String timeZone, @Nullable String role, @Nullable String searchPath, String catalogSum) {
-  /** The unpinned settings that can change what a proved query returns. */
+  /** The unpinned settings that can change what a query returns. */
   static final List<String> UNPINNED =
       List.of(
           """
           search_path datestyle intervalstyle timezone_abbreviations lc_monetary lc_numeric lc_time
           xmlbinary xmloption array_nulls transform_null_equals row_security
-          standard_conforming_strings quote_all_identifiers
+          standard_conforming_strings quote_all_identifiers default_text_search_config
           """
               .split("\\s"));
 

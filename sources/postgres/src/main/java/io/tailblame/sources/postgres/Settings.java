@@ -17,9 +17,20 @@ import org.jspecify.annotations.Nullable;
 final class Settings {
   static final Settings NONE = new Settings(List.of());
 
-  /** Takes {@link #parameters}. Its argument says whether they last only for the transaction. */
-  static final String ASSIGN =
+  private static final String ASSIGN =
       "SELECT set_config(name, value, %s) FROM unnest(?::text[], ?::text[]) s(name, value)";
+
+  /**
+   * A dotted name is the app's own, or a library's. Which it is shows only in a session that has
+   * loaded the library, and then it may be for superusers alone.
+   */
+  private static final String IF_ALLOWED =
+      """
+       WHERE strpos(name, '.') = 0 OR coalesce(
+        (SELECT bool_or(lower(p.name) = s.name AND context = 'user') FROM pg_settings p
+          WHERE split_part(p.name, '.', 1) = split_part(s.name, '.', 1)),
+        current_setting(name, true) IS DISTINCT FROM value)
+      """;
 
   /** The user's own default outranks the database's, and one for both outranks either. */
   private static final String DEFAULTS =
@@ -91,15 +102,19 @@ final class Settings {
   }
 
   private static boolean mayChangeResults(String name) {
-    return Session.UNPINNED.contains(name)
-        || name.equals("default_text_search_config")
-        || name.contains(".");
+    return Session.UNPINNED.contains(name) || name.contains(".");
   }
 
   Settings with(String name, @Nullable String value) {
     List<Assignment> longer = new ArrayList<>(assignments);
     longer.add(new Assignment(name, value));
     return new Settings(longer);
+  }
+
+  /** Returns the query that assigns them, perhaps only for its transaction. */
+  String statement(boolean local) {
+    boolean anyDotted = assignments.stream().anyMatch(each -> each.name().contains("."));
+    return ASSIGN.formatted(local) + (anyDotted ? IF_ALLOWED : "");
   }
 
   List<Object> parameters() {
@@ -110,6 +125,6 @@ final class Settings {
 
   /** Assigns them for good, so the connection must not be a pooler's. */
   void pin(Connection connection) throws SQLException {
-    Database.rows(connection, ASSIGN.formatted(false), parameters().toArray());
+    Database.rows(connection, statement(false), parameters().toArray());
   }
 }

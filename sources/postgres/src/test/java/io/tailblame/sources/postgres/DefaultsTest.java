@@ -40,6 +40,7 @@ class DefaultsTest extends EachVersion {
           v | ALTER ROLE postgres SET search_path = live | new | ALTER ROLE postgres RESET ALL | old
           v | SELECT 1 | old | ALTER ROLE postgres SET search_path = live; DROP TABLE p | new
           v | ALTER DATABASE postgres SET search_path = live | new | ALTER ROLE postgres SET search_path = public | old
+          to_tsvector('olds') | ALTER ROLE postgres SET default_text_search_config = simple | '''olds'':1' | ALTER ROLE postgres RESET ALL | '''old'':1'
           current_user | SELECT 1 | postgres | ALTER ROLE postgres SET role = reader | reader
           current_setting('shop.tier') | ALTER ROLE postgres SET shop.tier = a | a | ALTER ROLE postgres SET shop.tier = b | b
           '01/02/2027'::date | SELECT 1 | 2027-01-02 | ALTER ROLE postgres SET DateStyle = German | 2027-02-01
@@ -91,6 +92,32 @@ class DefaultsTest extends EachVersion {
       assertThat(fetch(direct)).isEqualTo("2027-02-01");
     } finally {
       reload("ALTER SYSTEM RESET DateStyle", "ISO, MDY");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("PostgreSQL does not list an app's own settings, so a removed one is not seen")
+  void aPooledSessionLosesARemovedSettingOfTheApps() throws IOException {
+    db.sql("ALTER ROLE postgres SET shop.sale = yes");
+    String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource pooled = at(pooler.url(), query).openSource()) {
+      fetch(pooled);
+      db.sql("ALTER ROLE postgres RESET ALL");
+      assertThat(fetch(pooled)).isEqualTo(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void aLibrarysOwnSettingIsLeftAloneOnceAPooledSessionLoadsIt() throws IOException {
+    db.sql("ALTER DATABASE postgres SET plpgsql.variable_conflict = 'USE_COLUMN'");
+    db.sql("ALTER ROLE postgres SET role = reader");
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource pooled =
+            at(pooler.url(), "SELECT id, lying(id) FROM p WHERE id = ANY(?)").openSource()) {
+      assertThat(List.of(fetch(pooled), fetch(pooled))).containsOnly("toys");
+    } finally {
+      db.sql("SET ROLE NONE; ALTER ROLE postgres RESET ALL");
     }
   }
 

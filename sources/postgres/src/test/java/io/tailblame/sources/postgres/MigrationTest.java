@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
@@ -79,6 +80,19 @@ class MigrationTest extends EachVersion {
     db.sql("ALTER TABLE p RENAME w TO v");
     assertThat(fetch("1")).containsExactly("old");
     assertThat(db.sql(SESSIONS)).isEqualTo(sessions);
+  }
+
+  @Test
+  void aRevokedRightIsNotSoughtAmongTheKeys() {
+    db.sql("CREATE ROLE migrant LOGIN; GRANT USAGE ON SCHEMA public TO migrant");
+    Database database = new Database(db.url(), "migrant", null);
+    assertThatThrownBy(
+            () -> {
+              try (Transactions transactions = new Transactions(database, Shop.SESSION)) {
+                QueryShape.of(transactions, Shop.QUERY, () -> 10_000);
+              }
+            })
+        .hasMessageContaining("permission denied");
   }
 
   @Test

@@ -63,8 +63,14 @@ class PlanTest extends EachVersion {
     }
   }
 
-  @Test
-  void onlyTheKeysPartitionsAreLocked() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, v FROM orders WHERE id = ANY(?)",
+        "SELECT a.id, b.v FROM orders a JOIN orders b ON b.id = a.id WHERE a.id = ANY(?)",
+        "SELECT id, b.v FROM orders a LEFT JOIN orders b USING (id) WHERE id = any ( ?::int[] )"
+      })
+  void onlyTheKeysPartitionsAreLocked(String query) throws SQLException {
     db.sql("CREATE TABLE orders (id int PRIMARY KEY, v text) PARTITION BY RANGE (id)");
     for (int id = 0; id < 20; id++) {
       db.sql(
@@ -73,7 +79,7 @@ class PlanTest extends EachVersion {
     db.sql("INSERT INTO orders SELECT i, i FROM generate_series(0, 19) i");
     try (Connection other = db.connect()) {
       Database.execute(other, "BEGIN; LOCK o9");
-      try (OpenSource source = open("SELECT id, v FROM orders WHERE id = ANY(?)")) {
+      try (OpenSource source = open(query)) {
         assertThat(Outcomes.of("2", "17", "50").lasting(Duration.ofSeconds(10)).from(source))
             .containsExactly("2", "17", Outcomes.NOT_FOUND);
       }
