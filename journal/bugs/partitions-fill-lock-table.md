@@ -6,7 +6,7 @@
 
 **Cause.** The key reached the query as a lateral column, so the planner could prune nothing.
 
-**Fix.** The query is planned once with an example key, to count how many partitions that leaves. While a batch would lock fewer that way,
+**Fix.** The query is planned once with an example key, to count how many partitions that leaves. While a batch is less work that way,
 it is sent as a `UNION ALL` with one branch for each key. Where the key prunes nothing, as in a table that is partitioned by date, one plan
 serves all keys as before.
 

@@ -17,8 +17,8 @@ import org.postgresql.core.Parser;
 /**
  * What the server says of a query's keys, values and partitions, without running it.
  *
- * @param mostKeysApart up to this many keys, planning the query for each locks fewer partitions
- *     than planning it once for any key
+ * @param mostKeysApart up to this many keys, planning the query for each is less work than planning
+ *     it once for every partition
  */
 record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
   static final String ADVICE =
@@ -42,7 +42,7 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
       DEALLOCATE %1$s
       """;
 
-  /** Plans the query, and counts its partitioned tables' members: all, and those not pruned. */
+  /** Plans the query, and counts its partitioned tables' members, and the tables that it reads. */
   private static final String PLAN =
       """
       SELECT * FROM (%s
@@ -50,7 +50,8 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
       WITH RECURSIVE %s, family(id) AS (
         SELECT partrelid FROM pg_partitioned_table WHERE partrelid IN (TABLE locked)
         UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = id)
-      SELECT count(*), count(*) FILTER (WHERE id IN (TABLE locked)) FROM family
+      SELECT count(*), (SELECT count(*) FROM pg_class
+        WHERE oid IN (TABLE locked) AND oid >= 16384 AND relkind IN ('r', 'f')) FROM family
       """;
 
   /** Has the query's columns and needs its rights, but locks no partition. */
@@ -95,8 +96,11 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
     String sql = forOneKey(query, "'%s'::%s".formatted(keyType.example(), keyType.sqlName()));
     try (Transaction plan = plan(transactions, sql, limit)) {
       plan.results().next();
-      ResultSet members = plan.results().nextRow();
-      return (members.getInt(1) - 1) / Math.max(1, members.getInt(2));
+      ResultSet counts = plan.results().nextRow();
+      long members = counts.getLong(1);
+      long tables = Math.max(1, counts.getLong(2));
+      // The work of planning a join grows at least with the square of its tables.
+      return 2 * tables > members ? 0 : (int) Math.max(1, members / (tables * tables));
     } catch (SQLException e) {
       if (transactions.survives(e) && !Database.isOverload(e)) {
         return Integer.MAX_VALUE;

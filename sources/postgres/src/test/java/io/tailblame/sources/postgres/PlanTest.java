@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
@@ -83,6 +84,25 @@ class PlanTest extends EachVersion {
         assertThat(Outcomes.of("2", "17", "50").lasting(Duration.ofSeconds(10)).from(source))
             .containsExactly("2", "17", Outcomes.NOT_FOUND);
       }
+    }
+  }
+
+  @Test
+  void aJoinOfManyTablesIsNotPlannedForEachKey() throws SQLException, Refusal {
+    db.sql("CREATE TABLE orders (id int PRIMARY KEY) PARTITION BY HASH (id)");
+    for (int part = 0; part < 32; part++) {
+      db.sql(
+          "CREATE TABLE o%d PARTITION OF orders FOR VALUES WITH (MODULUS 32, REMAINDER %<d)"
+              .formatted(part));
+    }
+    String query =
+        """
+        SELECT o.id, name FROM orders o, p, cats, coded, prices, tags WHERE o.id = ANY(?)
+          AND p.id = o.id AND cats.id = o.id AND coded.id = o.id AND pid = o.id AND ref = p.v
+        """;
+    Database database = new Database(db.url(), ScratchPostgres.USER, null);
+    try (Transactions transactions = new Transactions(database, Shop.SESSION)) {
+      assertThat(QueryShape.of(transactions, query, () -> 10_000).mostKeysApart()).isEqualTo(1);
     }
   }
 
