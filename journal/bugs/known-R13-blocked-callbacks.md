@@ -6,8 +6,10 @@
 
 **Cause.** A backend had 256 threads for callbacks, and a queue with no bound. The stages that would have freed the threads were in the queue.
 
-**Fix.** No callback waits for another: a thread is started whenever all are blocked. While 1,024 of a backend's are, its futures that have callbacks fail with a `RejectedExecutionException`, which skips the stages that would block. A caller that waits for its own future is still served.
+**Fix.** A backend has 1,024 threads for callbacks. While 512 are blocked, adding a stage to one of its misses fails that future with a `RejectedExecutionException`, on the caller's thread. So no more callbacks can start to wait for a stage, and the other threads serve those that do. A caller that waits for its own future is still served. `allOf` and `anyOf` do not tell a future that they depend on it, so callbacks behind those can still queue if 1,024 block on something outside the cache.
 
-**Cost.** Up to 1,024 threads for a backend, and more if the app's handlers of failure block too.
+**Tried and failed.** A thread for every callback, with futures failed past a limit: see [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) and [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md).
+
+**Cost.** Up to 1,024 threads for a backend, where it had 256.
 
 **Test.** `AppCodeCasesTest.noCallbackWaitsForOthersThatAreBlocked` and `pastTheLimitOfBlockedCallbacksAFutureFailsAndACallerThatWaitsIsServed`.

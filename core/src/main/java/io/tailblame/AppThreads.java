@@ -3,7 +3,6 @@ package io.tailblame;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.tailblame.time.Tasks;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.SynchronousQueue;
@@ -12,8 +11,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 
 /**
  * Threads for the app's own code, which may block for any time. One is started whenever none is
- * idle, so no task waits for another. {@link Lane}s and {@link Callbacks} limit how many each
- * backend may take.
+ * idle, so no task waits for another. {@link Lane}s limit how many each backend may take.
  */
 final class AppThreads {
   private static final int IDLE_SECONDS = 10;
@@ -39,13 +37,6 @@ final class AppThreads {
 
   void start(Runnable task) {
     pool.execute(task);
-  }
-
-  /** Runs a task on this thread, after undoing what the last one may have left. It never throws. */
-  static void runAfresh(Runnable task, ClassLoader classLoader) {
-    Thread.interrupted();
-    Thread.currentThread().setContextClassLoader(classLoader);
-    Tasks.runLogged(task);
   }
 
   /**

@@ -1,44 +1,39 @@
 package io.tailblame;
 
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Runs one backend's callbacks. Any thread may call it.
+ * Runs one backend's callbacks, which may block. Any thread may call it.
  *
- * <p>None waits for another, since that one may be waiting for it. To keep threads from piling up,
- * futures fail while too many are blocked, which skips the stages that wanted their values.
+ * <p>A callback may be waiting for another of the same backend, so blocked ones must never take
+ * every thread. Once they have half, the backend is <em>crowded</em>, and its futures take no new
+ * stages. No more can then start to wait that way, and the other half serves those that already do.
  */
 final class Callbacks implements Executor {
-  static final int MAX_BLOCKED = 1024;
+  static final int MAX_BLOCKED = 512;
 
-  private final Executor threads;
-  private final ClassLoader classLoader;
+  private final Lane lane;
   private final AtomicInteger running = new AtomicInteger();
 
-  Callbacks(Executor threads, ClassLoader classLoader) {
-    this.threads = threads;
-    this.classLoader = classLoader;
+  Callbacks(AppThreads threads) {
+    lane = new Lane(new CallbackQueue(threads::start), threads.classLoader, 2 * MAX_BLOCKED);
   }
 
   @Override
   public void execute(Runnable task) {
-    threads.execute(
+    lane.execute(
         () -> {
           running.incrementAndGet();
-          AppThreads.runAfresh(task, classLoader);
-          running.decrementAndGet();
+          try {
+            task.run();
+          } finally {
+            running.decrementAndGet();
+          }
         });
   }
 
-  /** Throws if the callback that calls this is one too many. */
-  void requireRoom() {
-    if (running.get() > MAX_BLOCKED) {
-      throw new RejectedExecutionException(
-          MAX_BLOCKED
-              + " of this backend's callbacks are blocked; move slow work to an executor of the"
-              + " app's, as with thenApplyAsync");
-    }
+  boolean isCrowded() {
+    return running.get() >= MAX_BLOCKED;
   }
 }

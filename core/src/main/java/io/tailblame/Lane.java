@@ -1,5 +1,6 @@
 package io.tailblame;
 
+import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
@@ -50,8 +51,12 @@ final class Lane implements Executor {
   }
 
   private void drain() {
+    Thread thread = Thread.currentThread();
     for (Runnable task = next(); task != null; task = next()) {
-      AppThreads.runAfresh(task, classLoader);
+      // Undo what the last task may have left.
+      Thread.interrupted();
+      thread.setContextClassLoader(classLoader);
+      Tasks.runLogged(task);
     }
   }
 

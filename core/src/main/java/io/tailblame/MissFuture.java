@@ -6,6 +6,7 @@ import io.tailblame.engine.Miss;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -98,15 +99,12 @@ final class MissFuture<T> extends CompletableFuture<T> {
   /** The app's executor is its own code too: it may block, or run a task on the calling thread. */
   private void finishOnExecutor() {
     Executor executor = waiters.appExecutor();
+    if (executor == null) {
+      finish();
+      return;
+    }
     try {
-      if (unclaimed() && getNumberOfDependents() > 0) {
-        callbacks.requireRoom();
-      }
-      if (executor == null) {
-        finish();
-      } else {
-        executor.execute(this::finish);
-      }
+      executor.execute(this::finish);
     } catch (Throwable refused) {
       completeExceptionally(refused);
     }
@@ -228,6 +226,14 @@ final class MissFuture<T> extends CompletableFuture<T> {
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
     finishIfFree();
+    if (callbacks.isCrowded() && mustWait() && getNumberOfDependents() == 0) {
+      // The stage then runs on its caller's thread, and is not left to queue.
+      completeExceptionally(
+          new RejectedExecutionException(
+              Callbacks.MAX_BLOCKED
+                  + " of this backend's callbacks are blocked; move slow work to an executor of"
+                  + " the app's, as with thenApplyAsync"));
+    }
     return new SendingFuture<>(page);
   }
 

@@ -6,17 +6,21 @@ import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The keys that a backend's feed has named in the last 2 s. Any thread may call it.
  *
  * <p>What the app's own code loads for one of these may still be the old value: the write may have
  * yet to commit, or the code may read a cache through another thread. So it is served, but the feed
- * does not renew it.
+ * does not renew it. Once the key has settled it is named again, which lines it up for a fetch that
+ * will be kept.
  */
 final class SettlingKeys {
   /** The keys of one answer, as sorted hashes. */
@@ -25,6 +29,9 @@ final class SettlingKeys {
 
   private final Clock clock;
   private final Deque<Named> oldestFirst = new ArrayDeque<>();
+
+  /** The keys whose latest fetch began before they had settled. */
+  private final Set<Key> fetchedEarly = new HashSet<>();
 
   SettlingKeys(Clock clock) {
     this.clock = clock;
@@ -42,22 +49,44 @@ final class SettlingKeys {
       if (hashes.length > 0) {
         oldestFirst.add(new Named(hashes, clock.nanos()));
       }
+      List<Key> named = takeSettled();
+      if (named.isEmpty() || changes.from() == null) {
+        return changes;
+      }
+      named.addAll(changes.keys());
+      return changes.withKeys(named);
     }
-    return changes;
+  }
+
+  private List<Key> takeSettled() {
+    List<Key> settled = new ArrayList<>();
+    fetchedEarly.removeIf(key -> !isSettling(key) && settled.add(key));
+    return settled;
   }
 
   /** Returns the indexes of the keys that are settling. Call it as their fetch begins. */
   synchronized BitSet among(List<Key> keys) {
     forgetSettled();
     BitSet settling = new BitSet(0);
-    for (Named named : oldestFirst) {
-      for (int index = 0; index < keys.size(); index++) {
-        if (Arrays.binarySearch(named.hashes(), keys.get(index).hash()) >= 0) {
-          settling.set(index);
-        }
+    for (int index = 0; index < keys.size(); index++) {
+      Key key = keys.get(index);
+      if (isSettling(key)) {
+        settling.set(index);
+        fetchedEarly.add(key);
+      } else {
+        fetchedEarly.remove(key);
       }
     }
     return settling;
+  }
+
+  private boolean isSettling(Key key) {
+    for (Named named : oldestFirst) {
+      if (Arrays.binarySearch(named.hashes(), key.hash()) >= 0) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void forgetSettled() {

@@ -54,7 +54,6 @@ public final class Tailblame implements AutoCloseable {
   private final Engine engine;
   private final AppThreads loaderThreads = new AppThreads(LoaderThread::new);
   private final AppThreads callbackThreads = new AppThreads(Tasks.daemons("tailblame-callback"));
-  private final Executor callbacks = new CallbackQueue(callbackThreads::start);
 
   /** The calls to the app's code that each backend makes. */
   private final Map<String, List<AppCalls>> appCalls = new ConcurrentHashMap<>();
@@ -153,7 +152,7 @@ public final class Tailblame implements AutoCloseable {
   }
 
   Callbacks newCallbacks() {
-    return new Callbacks(callbacks, callbackThreads.classLoader);
+    return new Callbacks(callbackThreads);
   }
 
   /** Describes a cache. Only the capacity must be given. */
@@ -175,8 +174,8 @@ public final class Tailblame implements AutoCloseable {
 
     /**
      * Sets where the callbacks of misses run. By default they run on threads of the cache's own,
-     * where they may block. While 1,024 of one backend's do, its futures that have callbacks fail
-     * with a {@link java.util.concurrent.RejectedExecutionException}.
+     * where they may block. While 512 of one backend's do, adding a stage to one of its misses
+     * fails that future with a {@link java.util.concurrent.RejectedExecutionException}.
      */
     public Builder executor(Executor executor) {
       this.executor = executor;

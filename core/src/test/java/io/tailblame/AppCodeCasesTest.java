@@ -172,6 +172,48 @@ class AppCodeCasesTest {
     assertServed(healthy());
   }
 
+  @Test
+  void handlersOfFailureThatBlockTakeNoThreadsPastTheLimit() throws Exception {
+    BackendCache<String> slow = healthy("slow");
+    blockCallbacks(slow, Callbacks.MAX_BLOCKED);
+    Thread caller = Thread.currentThread();
+    Set<Thread> handlers = ConcurrentHashMap.newKeySet();
+
+    for (String key : keys(100)) {
+      slow.getAsync(key).handle((value, failure) -> handlers.add(Thread.currentThread())).join();
+    }
+
+    assertThat(handlers).containsOnly(caller);
+  }
+
+  @Test
+  void oneBackendsBacklogOfCallbacksIsNotInAnothersWay() throws InterruptedException {
+    Semaphore mayStartThreads = new Semaphore(0);
+    AtomicBoolean first = new AtomicBoolean(true);
+    AppThreads threads =
+        new AppThreads(
+            worker -> {
+              boolean slowToStart = first.getAndSet(false);
+              return new Thread(
+                  () -> {
+                    if (slowToStart) {
+                      mayStartThreads.acquireUninterruptibly();
+                    }
+                    worker.run();
+                  });
+            });
+    CountDownLatch ran = new CountDownLatch(1);
+    try {
+      new Callbacks(threads).execute(() -> {});
+      new Callbacks(threads).execute(ran::countDown);
+
+      assertThat(ran.await(20, SECONDS)).isTrue();
+    } finally {
+      mayStartThreads.release();
+      threads.retire(System.nanoTime());
+    }
+  }
+
   /** Returns a stage that was added before its lookup ended. */
   private CompletableFuture<Boolean> afterMiss(BackendCache<String> from) {
     for (int i = 0; ; i++) {

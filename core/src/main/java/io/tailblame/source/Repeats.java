@@ -5,9 +5,19 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** Keys to announce again at fixed intervals after their latest change. One thread at a time. */
+/**
+ * Keys to announce again at intervals, for a time after their latest change. One thread at a time.
+ *
+ * <p>Repeats take room in the log, where they could push out what a reader has yet to read. So they
+ * may take a quarter of it in each interval, and the rest wait their turn.
+ */
 final class Repeats {
-  private record Due(long nanos, int timesLeft) {}
+  /**
+   * When a key's next repeat is due.
+   *
+   * @param lastNanos when a repeat becomes its last
+   */
+  private record Due(long nanos, long lastNanos, boolean isFirst) {}
 
   private final long intervalNanos;
   private final int times;
@@ -17,6 +27,8 @@ final class Repeats {
   private final Map<Key, Due> due = new LinkedHashMap<>();
 
   private long heldBytes;
+  private long rationBytes;
+  private long nextRationNanos = Long.MIN_VALUE;
 
   Repeats(long intervalNanos, int times, long capacityBytes) {
     this.intervalNanos = intervalNanos;
@@ -26,24 +38,31 @@ final class Repeats {
 
   void add(Key key, long nowNanos) {
     remove(key);
-    put(key, new Due(nowNanos + intervalNanos, times));
+    put(key, new Due(nowNanos + intervalNanos, nowNanos + times * intervalNanos, true));
   }
 
-  /** Announces the keys that are due, and for a last time any that do not fit. */
+  /** Announces keys that are due. One that does not fit is dropped, but first repeated once. */
   void release(long nowNanos, Consumer<Key> announce) {
+    if (nowNanos >= nextRationNanos) {
+      nextRationNanos = nowNanos + intervalNanos;
+      rationBytes = capacityBytes / 4;
+    }
     while (!due.isEmpty()) {
       Map.Entry<Key, Due> soonest = due.entrySet().iterator().next();
       Key key = soonest.getKey();
       Due next = soonest.getValue();
       boolean fits = heldBytes <= capacityBytes;
-      if (fits && next.nanos() > nowNanos) {
+      if (fits && (next.nanos() > nowNanos || rationBytes <= 0)) {
         return;
       }
       remove(key);
-      if (fits && next.timesLeft() > 1) {
-        put(key, new Due(nowNanos + intervalNanos, next.timesLeft() - 1));
+      if (fits && nowNanos < next.lastNanos()) {
+        put(key, new Due(nowNanos + intervalNanos, next.lastNanos(), false));
       }
-      announce.accept(key);
+      if (fits || next.isFirst()) {
+        rationBytes -= fits ? ChangeLog.weight(key) : 0;
+        announce.accept(key);
+      }
     }
   }
 

@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +69,22 @@ class ChangeLogTest {
     LongStream.range(0, 100).forEach(now -> repeats.release(now, key -> announcedNanos.add(now)));
 
     assertThat(announcedNanos).containsExactly(10L, 20L, 30L);
+  }
+
+  @Test
+  void theRepeatsOfALargeAppendComeALittleAtATime() {
+    Repeats repeats = new Repeats(10, 1, 100 * CHANGE_BYTES);
+    List<Key> keys =
+        IntStream.range(0, 100).mapToObj(i -> Key.wrap(new byte[] {(byte) i})).toList();
+    keys.forEach(key -> repeats.add(key, 0));
+    List<Key> announced = new ArrayList<>();
+
+    repeats.release(10, announced::add);
+    repeats.release(19, announced::add);
+    assertThat(announced).hasSize(25);
+
+    LongStream.range(20, 100).forEach(now -> repeats.release(now, announced::add));
+    assertThat(announced).isEqualTo(keys);
   }
 
   @Test

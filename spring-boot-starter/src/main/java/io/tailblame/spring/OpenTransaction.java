@@ -98,11 +98,14 @@ final class OpenTransaction implements TransactionSynchronization {
   @Override
   public void afterCommit() {
     tasks.forEach(Runnable::run);
+    if (hookedAtItsStart) {
+      tasks.clear(); // Spring began it, so that was the real commit.
+    }
   }
 
   /**
-   * Runs the tasks whatever the outcome, and even if they have run. A commit that threw may have
-   * taken effect, and in a JTA transaction that Spring only joined, the real one comes only now.
+   * Runs the tasks whatever the outcome. A commit that threw may have taken effect, and in a JTA
+   * transaction that Spring only joined, the real one comes only now.
    */
   @Override
   public void afterCompletion(int status) {
