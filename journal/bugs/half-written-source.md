@@ -8,6 +8,6 @@
 
 **Fix.** Only a file's last backend can be cut short. So a backend is opened again when the text that it was opened from is the beginning of its text now, however long that took, and also if the process started on the half. An older backend whose data and feed stay the same keeps its entries. While the file is half written and valid, it is in force: nothing in it tells the two apart.
 
-**Cost.** Text that is added at the file's very end, and changes what the last backend reads, empties that backend at once instead of at a restart.
+**Cost.** Text that is added at the file's very end, and changes what the last backend reads, empties that backend at once instead of at a restart, [unless it came by a rename](appended-line-fails-lookups.md).
 
 **Test.** `OperationsTest.aBackendFromAHalfWrittenFileIsOpenedAgainOnceItIsWhole`.

@@ -88,7 +88,8 @@ final class OpenBackends implements AutoCloseable {
 
   /**
    * A file whose writer stalled can be valid, with its last backend cut short. That looks just like
-   * an edit at the file's end, so an older backend that reads the right data keeps its entries.
+   * an edit in place at the file's end, so an older backend that reads the right data keeps its
+   * entries.
    */
   private boolean wasHalfWritten(Open was, Plan now) {
     boolean isNew = node.scheduler().nanos() - was.sinceNanos() < NEW_NANOS;

@@ -1,5 +1,6 @@
 package io.tailblame.server;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -21,6 +22,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -34,6 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** The operator's commands, started from a file and flags as a shell would, on real sockets. */
@@ -166,6 +169,36 @@ class OperationsTest {
 
     eventually(() -> "right".equals(client.call("GET", "b:1")));
     assertThat(client.call("INFO")).asString().containsPattern("backend_a:.*entries=1,");
+  }
+
+  @Test
+  void aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart() throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
+    ShelfType.shelf(directory + "b").put("1", "b1");
+    write("- name: b\n  type: shelf\n  source:\n    label: " + directory + "b\n");
+    RawClient client = running.own(new RawClient(start(new ServerCommand(), "").address().port()));
+    eventually(() -> "b1".equals(client.call("GET", "b:1")));
+
+    Path file = Path.of(file());
+    String longer = Files.readString(file) + "    offers: none\n";
+    Files.move(Files.writeString(directory.resolve("draft"), longer), file, ATOMIC_MOVE);
+
+    eventually(() -> log.text().contains("Applied an edit"));
+    assertThat(client.call("INFO")).asString().containsPattern("backend_b:.*entries=1,");
+  }
+
+  @Test
+  @ExpectedToFail("it looks like the rest of a half-written file, so the backend is opened again")
+  void aLineThatIsAddedInPlaceLeavesItsBackendOpen() throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
+    write("- name: b\n  type: shelf\n  source:\n    label: " + directory + "b\n");
+    RawClient client = running.own(new RawClient(start(new ServerCommand(), "").address().port()));
+    eventually(() -> client.call("GET", "b:1") == null);
+
+    Files.writeString(Path.of(file()), "    offers: none\n", StandardOpenOption.APPEND);
+
+    eventually(() -> log.text().contains("Applied an edit"));
+    assertThat(log.text()).doesNotContain("Closed backend b");
   }
 
   @ParameterizedTest

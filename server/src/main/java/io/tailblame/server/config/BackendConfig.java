@@ -116,9 +116,11 @@ public final class BackendConfig {
         .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
   }
 
-  /** Returns whether the other's file ended part of the way through this backend's text. */
+  /**
+   * Returns whether the other's file may have ended part of the way through this backend's text.
+   */
   public boolean continues(BackendConfig other) {
-    return item.restOfFile().startsWith(other.item.restOfFile());
+    return item.continues(other.item);
   }
 
   static long deadlineNanos(Field field) {

@@ -42,7 +42,13 @@ public final class Field {
   private static final String SLIP =
       ". Or put a space after each colon, and quotes round a value that holds a comma";
 
-  record Origin(String file, String text, @Nullable Map<String, String> environment) {
+  /**
+   * A file's text.
+   *
+   * @param inPlace whether it was written over the file before it, and so may be unfinished
+   */
+  record Origin(
+      String file, String text, boolean inPlace, @Nullable Map<String, String> environment) {
     ConfigException error(int line, String path, String problem) {
       return new ConfigException(
           file + ":" + line + ": " + (path.isEmpty() ? "" : path + ": ") + problem);
@@ -278,8 +284,22 @@ public final class Field {
     return String.valueOf(content);
   }
 
+  /**
+   * Returns whether the other's file may have been cut short in that field, and this is more of it.
+   * A line that is added by replacing one whole file with another is an ordinary edit.
+   */
+  boolean continues(Field other) {
+    String before = other.restOfFile();
+    String now = restOfFile();
+    if (now.length() <= before.length() || !now.startsWith(before)) {
+      return false;
+    }
+    boolean midLine = !before.endsWith("\n") && "\r\n".indexOf(now.charAt(before.length())) < 0;
+    return midLine || origin.inPlace() || other.origin.inPlace();
+  }
+
   /** Returns the file's text, from this field's line to the end. */
-  String restOfFile() {
+  private String restOfFile() {
     String[] parts = origin.text().split("\n", line);
     return parts[parts.length - 1];
   }

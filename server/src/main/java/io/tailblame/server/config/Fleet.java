@@ -38,7 +38,12 @@ public record Fleet(
   }
 
   static Fleet parse(Path file, byte[] content, Map<String, String> environment) {
-    return Yaml.parse(file.toString(), content, environment).read(top -> from(top, file));
+    return parse(file, content, false, environment);
+  }
+
+  /** Does so for an edit, which may have been written over the file before it. */
+  static Fleet parse(Path file, byte[] content, boolean inPlace, Map<String, String> environment) {
+    return Yaml.parse(file.toString(), content, inPlace, environment).read(top -> from(top, file));
   }
 
   /** Parses a server's capacity, for the file and for the flag that overrides it. */

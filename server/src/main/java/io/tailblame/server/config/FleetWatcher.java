@@ -4,11 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.time.Tasks;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,12 +34,14 @@ public final class FleetWatcher implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tailblame-file", true));
   private byte[] seen;
   private byte[] tried;
+  private @Nullable Object appliedFrom;
   private volatile String problem = "";
 
   public FleetWatcher(Path file) {
     this.file = file;
     this.seen = Yaml.load(file);
     this.tried = seen;
+    this.appliedFrom = fileKey(file);
     this.first = Fleet.parse(file, seen, System.getenv());
   }
 
@@ -63,8 +70,10 @@ public final class FleetWatcher implements AutoCloseable {
       seen = Yaml.load(file);
       if (Arrays.equals(seen, before) && !Arrays.equals(seen, tried)) {
         tried = seen;
-        Fleet edited = Fleet.parse(file, seen, System.getenv());
+        Object key = fileKey(file);
+        Fleet edited = Fleet.parse(file, seen, Objects.equals(key, appliedFrom), System.getenv());
         apply.accept(edited);
+        appliedFrom = key;
         problem = problemAtRestart(edited, checkStart);
         LOG.info("Applied an edit of {}", file);
         for (String field : first.changesNeedingRestart(edited)) {
@@ -78,6 +87,15 @@ public final class FleetWatcher implements AutoCloseable {
       }
       problem = message;
       tried = new byte[] {0};
+    }
+  }
+
+  /** Returns what changes when another file is renamed over this one, or null if nothing tells. */
+  private static @Nullable Object fileKey(Path file) {
+    try {
+      return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
+    } catch (IOException e) {
+      throw new ConfigException(file + ": cannot read it (" + e + ")");
     }
   }
 

@@ -57,12 +57,12 @@ public final class Yaml {
 
   /** Gives the file's top level to {@code reader}, then refuses any field that it did not read. */
   public static <T> T read(Path file, Function<Field, T> reader) {
-    return parse(file.toString(), load(file), null).read(reader);
+    return parse(file.toString(), load(file), false, null).read(reader);
   }
 
   /** Does as {@link #read(Path, Function)} does, for text that {@code name} stands for. */
   public static <T> T read(String name, byte[] content, Function<Field, T> reader) {
-    return parse(name, content, null).read(reader);
+    return parse(name, content, false, null).read(reader);
   }
 
   static byte[] load(Path file) {
@@ -76,7 +76,8 @@ public final class Yaml {
   }
 
   /** Parses a file. With an environment, {@code ${NAME}} in a value stands for that variable. */
-  static Field parse(String name, byte[] content, @Nullable Map<String, String> environment) {
+  static Field parse(
+      String name, byte[] content, boolean inPlace, @Nullable Map<String, String> environment) {
     if (content.length > MAX_FILE_BYTES) {
       throw new ConfigException(name + ": the file is over the limit of 1MB");
     }
@@ -84,7 +85,8 @@ public final class Yaml {
       StringWriter text = new StringWriter();
       new UnicodeReader(new ByteArrayInputStream(content)).transferTo(text);
       try (YAMLParser parser = FACTORY.createParser(text.toString())) {
-        return new Yaml(new Field.Origin(name, text.toString(), environment), parser).document();
+        return new Yaml(new Field.Origin(name, text.toString(), inPlace, environment), parser)
+            .document();
       }
     } catch (IOException e) {
       boolean pasted = new String(content, UTF_8).contains("\u00a0");
