@@ -6,15 +6,16 @@
 
 **Cause.** A connection that stays open cannot tell that a proxy or an address has moved.
 
-**Fix.** A relay logs in anew about three times a second, and vouches only up to the start of the last login that reached its own server.
-When one reaches another primary the feed moves, and a server's connection that is then on another server than the feed's epoch is replaced
-before it fetches. Looks that fail or hang show nothing, so they hold evidence back by 0.6 s at most.
+**Fix.** A relay logs in anew four times a second. When that reaches another primary, it resets its readers and moves, and a server's
+connection that is then on another server than the feed's epoch is replaced before it fetches. Each server also looks for itself, once a
+second.
 
-**Open.** With no feed, a fetch can read the old primary for up to a second after the move, and its value then lasts under 2 s more. A fetch
-cannot yet tell the cache that its value may be older than the fetch.
+**Open.** With no relay following, a fetch can read the old primary for about a second after the move, and its value then lasts under 2 s
+more. A fetch cannot yet tell the cache that its value may be older than the fetch. A relay that dies between the move and its next look has
+likewise vouched for up to 0.4 s too much. Looks that fail show nothing, and change nothing.
 
-**Cost.** Those logins, for each URL and user. The feed's evidence is up to 0.4 s older, which shortens the silence that entries outlast.
-Servers that fetch with no feed log in once a second.
+**Tried and failed.** Vouching only up to the last look, which [cost hits under a long deadline](long-deadline-loses-feed-hits.md).
 
-**Test.** `FailoverTest.aFeedLeavesAnOldPrimaryThatStillRunsAndNothingIsStalePastTheBound` and `fetchesWithNoFeedLeaveItToo`. The open part
-is `theVeryNextFetchWithNoFeedReadsTheNewPrimary`, which is expected to fail.
+**Cost.** Those logins, for each URL and user.
+
+**Test.** `FailoverTest`. The open part is `theVeryNextFetchWithNoFeedReadsTheNewPrimary`, which is expected to fail.

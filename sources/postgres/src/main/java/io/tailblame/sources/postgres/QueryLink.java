@@ -91,7 +91,6 @@ final class QueryLink implements FetchThreads.Link {
 
   private @Nullable FetchStatement statement;
   private boolean used;
-  private boolean followed;
   private @Nullable Position firstPosition;
 
   /** Where the feed was at the last fetch, if it did not vouch for that one. */
@@ -249,8 +248,7 @@ final class QueryLink implements FetchThreads.Link {
   private boolean renewable(@Nullable Position feed, Transactions.Server server) {
     firstPosition = used ? firstPosition : feed;
     used = true;
-    followed = feed != null && server.isFollowedAt(feed);
-    if (feed == null || !Slot.issued(feed) || followed) {
+    if (feed == null || !Slot.issued(feed) || server.isFollowedAt(feed)) {
       unvouchedAt = null;
       opener.warned = false;
       return true;
@@ -277,10 +275,9 @@ final class QueryLink implements FetchThreads.Link {
     return unvouchedAt != null && !Objects.equals(feed, firstPosition);
   }
 
-  /** While a relay follows this server, it does the looking, and its epoch tells of a move. */
   @Override
   public boolean isLeftBehind() {
-    return !followed && transactions.isOnOldPrimary();
+    return transactions.isOnOldPrimary();
   }
 
   @Override

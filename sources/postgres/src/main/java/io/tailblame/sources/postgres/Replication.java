@@ -2,7 +2,6 @@ package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.source.ChangeLog;
@@ -32,8 +31,16 @@ import org.postgresql.PGConnection;
  * temporary, and the server ends a connection that stalls in any state.
  */
 final class Replication implements Follower.Session {
-  private static final String STALL_LIMITS =
-      "SET wal_sender_timeout = '10s'; SET idle_session_timeout = '10s'; SET lock_timeout = '10s'";
+  /**
+   * Moving a slot by SQL can take long, and needs the login's own rights, whatever its defaults.
+   */
+  private static final String REPLICATION_SETTINGS =
+      """
+      SET wal_sender_timeout = '10s'; SET idle_session_timeout = '10s'; SET lock_timeout = '10s';
+      SET statement_timeout = 0; SET ROLE NONE
+      """;
+
+  private static final int LONGEST_MOVE_MILLIS = 120_000;
 
   /** The marker must not wait for a standby, but must flush the commits before it. */
   private static final String CONTROL_SETTINGS =
@@ -51,7 +58,7 @@ final class Replication implements Follower.Session {
       """;
 
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
-  private static final long LONGEST_LOOK_NANOS = MILLISECONDS.toNanos(600);
+  private static final long READERS_HEAR_MILLIS = 300;
   private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -66,7 +73,6 @@ final class Replication implements Follower.Session {
   private @Nullable Confirmations confirmations;
   private @Nullable SlotSweeper sweeper;
 
-  /** The last time that a new connection reached the server that is being read. */
   private Primary.@Nullable Sighting reached;
 
   private String view = "";
@@ -127,7 +133,7 @@ final class Replication implements Follower.Session {
   private Connection connectForReplication() throws SQLException, Refusal {
     Connection connection = database.connectForReplication();
     try {
-      Database.execute(connection, STALL_LIMITS);
+      Database.execute(connection, REPLICATION_SETTINGS);
       if (!Primary.run(connection).equals(requireNonNull(reached).run())) {
         throw new Refusal("two connections to this URL reached different servers");
       }
@@ -268,19 +274,18 @@ final class Replication implements Follower.Session {
     }
   }
 
-  private void requireSamePrimary() throws Refusal {
-    Primary.Sighting latest = primary.latestSince(requireNonNull(reached));
-    if (!latest.run().equals(reached.run())) {
-      throw new Refusal("new connections now reach another primary");
+  /**
+   * The new primary may already have taken writes, and its feed may be slow to start. So readers
+   * are first given time to hear that nothing from the old one stands.
+   */
+  private void requireSamePrimary() throws Refusal, InterruptedException {
+    String run = primary.latestSince(requireNonNull(reached)).run();
+    if (!run.equals(reached.run())) {
+      progress.loss = "new connections now reach another primary";
+      log.restartAt(Slot.of("", "", run, "", 0).position(0), progress.loss);
+      Thread.sleep(READERS_HEAR_MILLIS);
+      throw new Refusal(progress.loss);
     }
-    reached = latest;
-  }
-
-  /** A later write may have gone to a new primary. Looks that fail or hang are not waited for. */
-  @Override
-  public long vouchesUpTo(long beganNanos) {
-    long lagNanos = beganNanos - requireNonNull(reached).beganNanos();
-    return beganNanos - Math.max(0, Math.min(lagNanos, LONGEST_LOOK_NANOS));
   }
 
   private void requireSameCatalog(Connection connection) throws SQLException, Refusal {
@@ -319,6 +324,7 @@ final class Replication implements Follower.Session {
     replication = successor;
     awaitRelease(new Slots(database, requireNonNull(control)));
     progress.slot = next;
+    successor.setNetworkTimeout(Runnable::run, LONGEST_MOVE_MILLIS);
     Slots.advance(next, lsn, successor);
     read(next, old.readLsn());
   }

@@ -99,6 +99,7 @@ final class Slots {
       return;
     }
     try (Connection replication = database.connectForReplication()) {
+      Database.execute(replication, "SET ROLE NONE"); // A default role may lack the right.
       for (State state : unused) {
         try {
           Database.execute(replication, "DROP_REPLICATION_SLOT " + state.slot().name());

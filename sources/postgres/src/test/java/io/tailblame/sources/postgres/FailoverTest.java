@@ -4,8 +4,11 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
@@ -37,11 +40,12 @@ class FailoverTest {
     source = named().connections(1).openSource();
   }
 
+  private String url() {
+    return "jdbc:postgresql://127.0.0.1:" + name.port() + "/postgres";
+  }
+
   private PostgresBackend named() {
-    return PostgresBackend.at("jdbc:postgresql://127.0.0.1:" + name.port() + "/postgres")
-        .user(ScratchPostgres.USER)
-        .query(Shop.QUERY)
-        .watch("p", "id");
+    return PostgresBackend.at(url()).user(ScratchPostgres.USER).query(Shop.QUERY).watch("p", "id");
   }
 
   @Test
@@ -53,6 +57,44 @@ class FailoverTest {
       letTheBoundPass();
       assertThat(cache.get("1")).isEqualTo("new");
       cache.awaitRenewal("1");
+    }
+  }
+
+  @Test
+  void readersAreResetBeforeTheNewPrimarysFeedStarts() throws Exception {
+    try (SteppedRelay relay = new SteppedRelay(url())) {
+      Position before = relay.connect().log.head();
+      name.moveTo(promoted);
+      eventually().until(() -> catchThrowable(relay::round) != null);
+
+      assertThat(relay.log.read(before).reason()).contains("another primary");
+    }
+  }
+
+  @Test
+  void aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo() throws Exception {
+    try (OpenFeed moving = named().openFeed()) {
+      FeedReader.caughtUp(moving);
+      name.close();
+      letTheBoundPass();
+      FeedReader reader = FeedReader.caughtUp(moving);
+      eventually()
+          .until(() -> moving.changesSince(reader.position()).join().ageNanos() < 500_000_000);
+    }
+  }
+
+  @Test
+  void aConnectionThatWasFollowedLeavesItWithTheRelayPaused() throws Exception {
+    Database database = new Database(url(), ScratchPostgres.USER, null);
+    try (SteppedRelay paused = new SteppedRelay(url()).connect();
+        QueryLink link =
+            new QueryLink.Opener(database, Shop.SESSION, Shop.QUERY, new Allowance()).call()) {
+      Outcomes followed = Outcomes.of("1").after(paused.log.head());
+      link.fetch(Job.of(followed));
+      assertThat(followed.await()).containsExactly("old");
+      name.moveTo(promoted);
+
+      eventually().until(link::isLeftBehind);
     }
   }
 

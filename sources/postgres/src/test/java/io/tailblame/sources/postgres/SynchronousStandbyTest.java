@@ -43,8 +43,13 @@ class SynchronousStandbyTest {
       PostgresBackend backend = Shop.reset(db);
       Shop.set(db, "logical_decoding_work_mem", "64kB");
       Shop.set(db, "max_slot_wal_keep_size", limit);
+      db.sql(
+          """
+          CREATE ROLE reader; GRANT USAGE ON SCHEMA public TO reader; GRANT SELECT ON p TO reader;
+          CREATE ROLE cache LOGIN REPLICATION IN ROLE reader; ALTER ROLE cache SET role = reader
+          """);
       Shop.setStandbys(db, "ANY 1 (*)");
-      try (OpenFeed feed = backend.openFeed()) {
+      try (OpenFeed feed = backend.user("cache").openFeed()) {
         FeedReader reader = FeedReader.caughtUp(feed);
         FeedReader.caughtUp(feed);
         Database.execute(open, "SET synchronous_commit = local");

@@ -35,11 +35,6 @@ public final class Follower implements OpenFeed {
     /** Returns once the log holds every write that was acknowledged before this call. */
     void catchUp() throws Exception;
 
-    /** Returns up to when the round that began then has shown every write, if not up to then. */
-    default long vouchesUpTo(long beganNanos) {
-      return beganNanos;
-    }
-
     @Override
     void close();
   }
@@ -111,7 +106,7 @@ public final class Follower implements OpenFeed {
   private void runRound(Session session) throws Exception {
     long beganNanos = Clock.SYSTEM.nanos();
     session.catchUp();
-    log.confirm(session.vouchesUpTo(beganNanos));
+    log.confirm(beganNanos);
     if (problem != null) {
       problem = null;
       retryMillis = 0;

@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param <T> what a look finds
  */
 public final class Lookout<T> {
-  /** Each lookout uses one of these threads at most. */
+  /** A look can hang just as the address moves, so the next does not wait for it. */
+  private static final int MAX_LOOKS_AT_ONCE = 8;
+
   private static final Executor THREADS =
       new ThreadPoolExecutor(
           0,
@@ -32,7 +34,7 @@ public final class Lookout<T> {
   private @Nullable T latest;
   private long latestNanos = Long.MIN_VALUE;
   private long triedNanos = Long.MIN_VALUE / 2;
-  private boolean looking;
+  private int looking;
 
   public Lookout(long periodNanos, Callable<T> look) {
     this.periodNanos = periodNanos;
@@ -51,9 +53,10 @@ public final class Lookout<T> {
   /** Returns the last thing found, at once, and starts a look if one is due. */
   public synchronized @Nullable T latest() {
     long nowNanos = Clock.SYSTEM.nanos();
-    if (!looking && nowNanos - triedNanos >= periodNanos) {
+    if (looking < MAX_LOOKS_AT_ONCE && nowNanos - triedNanos >= periodNanos) {
       THREADS.execute(() -> look(nowNanos));
-      looking = true;
+      looking++;
+      triedNanos = nowNanos;
     }
     return latest;
   }
@@ -65,8 +68,7 @@ public final class Lookout<T> {
       // An open connection is better than none, and a new one reports this itself.
     } finally {
       synchronized (this) {
-        triedNanos = Clock.SYSTEM.nanos();
-        looking = false;
+        looking--;
       }
     }
   }
