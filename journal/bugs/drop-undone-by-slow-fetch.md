@@ -6,7 +6,7 @@
 
 **Cause.** The drop was compared with evidence that the feed had raised; see [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md). In a pool, the key's home also handed the old value back after 1.5 s.
 
-**Fix.** A value fetched before a drop is neither stored nor renewable, and for 2 s the key's misses skip all caches. The drop is sent to the key's first three homes. If that message is lost, and the feed omits the change too, a home can still hand the old value back.
+**Fix.** A value fetched before a drop is neither stored nor renewable, and for 2 s the key's misses skip all caches. The drop is sent to the key's first three homes. See also [drop-skips-paused-home](drop-skips-paused-home.md).
 
 **Cost.** Up to three small messages for each drop, and a fetch at the home.
 

@@ -56,10 +56,12 @@ class LoaderLoadTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void theNewestMissGetsTheNextFreeThread(boolean bulk) throws InterruptedException {
+  void whenLoadsAreTooSlowForAllTheNewestMissGetsTheNextFreeThread(boolean bulk)
+      throws InterruptedException {
     BackendCache<String> reviews =
         bulk ? backend.buildBulk(this::load) : backend.build(key -> load(Set.of(key)).get(key));
     startLoads(reviews, 64);
+    Thread.sleep(1250); // A load then takes too long for a miss to have time to wait as well.
     for (int i = 0; i < 100; i++) {
       var unused = reviews.getAsync("waiting " + i);
     }

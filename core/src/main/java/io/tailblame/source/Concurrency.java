@@ -2,8 +2,8 @@ package io.tailblame.source;
 
 /**
  * How much a source can have at its backend at once. The cache sends it no more, and keeps the
- * other misses in its own queue, newest first. A queue inside the source would make every fetch
- * late as soon as the backend fell behind.
+ * other misses in its own queue, which puts the newest first under overload. A queue inside the
+ * source would make every fetch late as soon as the backend fell behind.
  *
  * @param batches how many batches it can work on with none waiting: its threads or connections
  * @param keysPerBatch the most keys that one of them carries. It is 1 if each key needs its own.

@@ -13,9 +13,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A source with few connections, in front of a backend that takes a flat 200 ms. */
 class SourceConcurrencyTest {
@@ -41,8 +43,59 @@ class SourceConcurrencyTest {
   }
 
   @Test
-  void aBrokenConnectionMakesRoomForOtherKeysAtOnce() {
-    Connections source = new Connections(Concurrency.ofBatches(1));
+  void belowCapacityABusySpellFailsNothing() {
+    Connections source = new Connections(Concurrency.ofKeys(64));
+    source.latencyNanos = 100 * MS;
+    Server server = cell.start("a", settings -> settings.withSource(source));
+    List<Read> reads = new ArrayList<>();
+
+    for (int page = 0; page < 2000; page++) {
+      String prefix = page + "-";
+      String[] keys = IntStream.range(0, 10).mapToObj(i -> prefix + i).toArray(String[]::new);
+      reads.addAll(server.send(prices, keys));
+      cell.time.pass((long) (cell.random.nextExponential() * SECOND / (64 * 0.8)));
+    }
+    cell.time.pass(SECOND);
+
+    assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
+  }
+
+  @Test
+  void pastCapacityThoseThatAreServedAreQuick() {
+    Connections source = new Connections(Concurrency.ofKeys(64));
+    Server server = cell.start("a", settings -> settings.withSource(source));
+    List<Read> reads = new ArrayList<>();
+
+    for (int i = 0; i < 8000; i++) {
+      reads.addAll(server.send(prices, "k" + i));
+      cell.time.pass((long) (cell.random.nextExponential() * SECOND / 500));
+    }
+    cell.time.pass(SECOND);
+
+    assertThat(reads.stream().filter(read -> read.tookNanos < 250 * MS).count())
+        .as("it can serve 5,120")
+        .isGreaterThan(4000);
+  }
+
+  @Test
+  void aKeyThatIsAskedForAgainKeepsItsTurn() {
+    Connections source = new Connections(Concurrency.ofKeys(1));
+    source.latencyNanos = 50 * MS;
+    Server server = cell.start("a", settings -> settings.withSource(source));
+    server.send(prices, "first");
+    Read hot = server.send(prices, "hot").get(0);
+
+    server.send(prices, "later1", "later2");
+    server.send(prices, "hot");
+    cell.time.pass(110 * MS);
+
+    assertThat(hot.content).isEqualTo("v0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 128})
+  void aBrokenConnectionMakesRoomForOtherKeysAtOnce(int keysPerBatch) {
+    Connections source = new Connections(new Concurrency(1, keysPerBatch));
     Server server = cell.start("a", settings -> settings.withSource(source));
     source.breaksNext = true;
 
@@ -71,6 +124,7 @@ class SourceConcurrencyTest {
     private int busy;
     int mostWaiting;
     boolean breaksNext;
+    long latencyNanos = 200 * MS;
 
     Connections(Concurrency concurrency) {
       this.concurrency = concurrency;
@@ -93,7 +147,7 @@ class SourceConcurrencyTest {
       while (busy < concurrency.batches() && !waiting.isEmpty()) {
         Batch batch = waiting.remove();
         busy++;
-        cell.time.after(200 * MS, () -> end(batch));
+        cell.time.after(latencyNanos, () -> end(batch));
       }
     }
 

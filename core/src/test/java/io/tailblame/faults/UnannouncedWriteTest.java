@@ -4,10 +4,17 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Round;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.store.ArenaStore;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fresh read, a drop and a server with no feed all see a write that the feed does not name. */
 class UnannouncedWriteTest {
@@ -77,6 +84,81 @@ class UnannouncedWriteTest {
     time.pass(laterMs * MS);
 
     assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void norDoesOneThatWasPausedAtTheTime() {
+    Server home = start("b");
+    cell.join();
+    server.read(origin, KEY);
+    home.host.pause();
+    IntStream.range(0, 20).forEach(key -> server.read(origin, "other" + key));
+
+    writeAndDrop();
+    home.host.resume(cell.random);
+    time.pass(4 * SECOND);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void norOneWhoseLinkBrokeWithTheDropOnIt() {
+    start("b");
+    cell.join();
+    server.read(origin, KEY);
+    cell.peerWire("a", "b").lose(1);
+
+    writeAndDrop();
+    server.pool.setMembers(List.of());
+    cell.peerWire("a", "b").heal();
+    cell.join();
+    time.pass(4 * SECOND);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void norOneThatComesBackWithItsMemory() {
+    Server home = start("b");
+    cell.join();
+    server.read(origin, KEY);
+    ArenaStore kept = home.stop();
+    server.pool.setMembers(List.of());
+    time.pass(60 * SECOND);
+
+    writeAndDrop();
+    time.pass(60 * SECOND);
+    cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(4 * SECOND);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  @ExpectedToFail("A drop reaches three homes, so a fourth server's old copy can come back")
+  void norAServerThatBecomesHomeWhenAllTheKeysHomesDie() {
+    List<String> names = List.of("b", "c", "d", "e", "f", "g");
+    names.forEach(this::start);
+    cell.join();
+    cell.servers.values().forEach(each -> each.read(origin, KEY));
+    writeAndDrop();
+    time.pass(4 * SECOND);
+
+    for (String name : names) {
+      Server peer = cell.servers.get(name);
+      Round round = peer.engine.openPage().round();
+      if (round.lookup(peer.backend(origin), Key.of(KEY), new HeapSink()) != null) {
+        peer.host.kill();
+      }
+    }
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  private void writeAndDrop() {
+    origin.writeUnannounced(KEY);
+    server.drop(origin, KEY);
   }
 
   @Test

@@ -165,12 +165,14 @@ final class Router implements PeerNetwork {
 
   /**
    * Answers can be lost on a direct link while the hub still reaches the peer. So a repeat goes
-   * direct, to show that, and so does a ping, or the peer would at once seem well again.
+   * direct, to show that, and so does a ping, or the peer would at once seem well again. A drop
+   * goes direct since it is sent again only if that link closes.
    */
   private static boolean mayBeRelayed(Frame frame) {
     return frame.length() <= MAX_RELAYED_BYTES
         && frame.kind() != MessageKind.FETCHED
         && frame.kind() != MessageKind.PING
+        && frame.kind() != MessageKind.DROP
         && !frame.isRepeat();
   }
 

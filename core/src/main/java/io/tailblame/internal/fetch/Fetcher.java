@@ -26,8 +26,9 @@ import org.jspecify.annotations.Nullable;
  * requests all pass through it, and a key has at most one {@link Flight}.
  *
  * <p>Fetches beyond the cap, the source's {@link Concurrency} or the {@link FetchLimiter}'s budget
- * wait in a queue that is served newest first: when a backend cannot keep up, some lookups are then
- * quick and the rest fail, where oldest first would make all of them late.
+ * wait in a queue. It is served oldest first while the backend keeps up, so that a busy spell fails
+ * nothing. Otherwise it is served newest first: some lookups are then quick and the rest fail,
+ * where oldest first would make all of them late.
  *
  * <p>Any thread may call any method. Each only decides, under this object's lock, and leaves the
  * sending and the callbacks in a {@link Dispatch} for the caller to run afterwards.
@@ -54,6 +55,10 @@ public final class Fetcher {
   private volatile FetchLimits limits;
   private int fetchesInFlight;
   private int openBatches;
+
+  /** Those of the fetches in flight that a dispatch has yet to put in a batch. */
+  private int unbatched;
+
   private boolean closed;
 
   public Fetcher(
@@ -104,10 +109,12 @@ public final class Fetcher {
       dispatch.fail(waiter, new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
       return;
     }
-    boolean late = flight.stage == Stage.QUEUED && waiter.repeats(flight.waiters);
+    // A repeat's page is slow already, so it must not take the turn of one that could be quick.
+    boolean keepsItsPlace =
+        flight.stage == Stage.QUEUED && (servesOldestFirst() || waiter.repeats(flight.waiters));
     flight.waiters.add(waiter);
-    if (late) {
-      return; // Its page is slow already, so it must not take the turn of one that could be quick.
+    if (keepsItsPlace) {
+      return;
     }
     if (flight.stage == Stage.QUEUED) {
       // It starts afresh, or a hot key would sink under newer ones and fail every lookup.
@@ -184,8 +191,14 @@ public final class Fetcher {
 
   /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
   public synchronized void refresh(Key key, Dispatch dispatch) {
-    if (!closed && fetchesInFlight * 2L < mostInFlight() && !flights.containsKey(key)) {
+    boolean sourceHasRoom =
+        concurrency.keysPerBatch() > 1 || 2 * (roomAtSource() - unbatched) > concurrency.batches();
+    if (!closed
+        && sourceHasRoom
+        && fetchesInFlight * 2L < mostInFlight()
+        && !flights.containsKey(key)) {
       Flight flight = new Flight(key);
+      flight.queuedNanos = clock.nanos();
       flights.put(key, flight);
       recorder.count(Counter.REFRESHES);
       start(flight, dispatch);
@@ -254,6 +267,7 @@ public final class Fetcher {
   }
 
   private synchronized List<SourceBatch> formBatches(List<Flight> group, Dispatch running) {
+    unbatched -= group.size();
     if (closed) {
       return List.of(); // Its waiters have been failed, and nothing would expire a batch.
     }
@@ -262,8 +276,8 @@ public final class Fetcher {
     for (int i = group.size() - 1; i >= going; i--) {
       Flight flight = group.get(i);
       if (admitted && flight.waiters.isEmpty()) {
-        flight.wantedUntilNanos =
-            clock.nanos() + limits.deadlineNanos(); // It joins the next batch.
+        // A refresh that finds every connection busy goes with the next batch.
+        flight.wantedUntilNanos = clock.nanos() + limits.deadlineNanos();
       }
       countInFlight(-1);
       enqueue(flight, running);
@@ -365,8 +379,7 @@ public final class Fetcher {
   }
 
   private int mostInFlight() {
-    long mostAtSource = (long) concurrency.batches() * concurrency.keysPerBatch();
-    return (int) Math.min(mostAtSource, Math.min(limits.maxFetches(), refill.limit()));
+    return Math.min(limits.maxFetches(), refill.limit());
   }
 
   /** Returns how many more keys the source could start on now. */
@@ -374,8 +387,23 @@ public final class Fetcher {
     return (long) (concurrency.batches() - openBatches) * concurrency.keysPerBatch();
   }
 
+  private boolean hasRoom() {
+    return fetchesInFlight < mostInFlight() && unbatched < roomAtSource();
+  }
+
+  /** Returns whether no overload is known of, and the longest wait can still end in time. */
+  private boolean servesOldestFirst() {
+    Flight oldest = queued.oldest();
+    return oldest != null
+        && !limiter.isOn()
+        && refill.limit() >= limits.maxFetches()
+        && clock.nanos() - oldest.queuedNanos + reachability.expectedNanos(0)
+            < limits.deadlineNanos() * 4 / 5;
+  }
+
   private void startOrQueue(Flight flight, Dispatch dispatch) {
-    if (fetchesInFlight < mostInFlight()) {
+    flight.queuedNanos = clock.nanos();
+    if (hasRoom()) {
       start(flight, dispatch);
     } else {
       enqueue(flight, dispatch);
@@ -387,6 +415,7 @@ public final class Fetcher {
     flight.sentNanos = clock.nanos();
     flight.secondAskNanos = 0;
     countInFlight(1);
+    unbatched++;
     dispatch.fetch(this, flight);
   }
 
@@ -402,15 +431,12 @@ public final class Fetcher {
 
   private void drainQueue(Dispatch dispatch) {
     Flight flight;
-    long room = roomAtSource();
-    while (room > 0
-        && fetchesInFlight < mostInFlight()
-        && (flight = queued.newest()) != null
+    while (hasRoom()
+        && (flight = servesOldestFirst() ? queued.oldest() : queued.newest()) != null
         && limiter.hasRoomToSpare(fetchesInFlight)) {
       if (flight.stillWanted(clock.nanos())) {
         queued.remove(flight);
         start(flight, dispatch);
-        room--;
       } else {
         abandon(flight);
       }

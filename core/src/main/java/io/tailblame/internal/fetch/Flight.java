@@ -25,6 +25,9 @@ final class Flight {
   /** The batch in which it is outstanding, if it is. */
   @Nullable SourceBatch batch;
 
+  /** When it last began to wait for a turn. */
+  long queuedNanos;
+
   /** When it was last sent, or just before. */
   long sentNanos;
 

@@ -20,7 +20,15 @@ final class FlightQueue {
     return newest;
   }
 
+  /** Adds it as the newest or, if it has been put back and has waited longest, as the oldest. */
   void add(Flight flight) {
+    size++;
+    if (oldest != null && flight.queuedNanos < oldest.queuedNanos) {
+      flight.newer = oldest;
+      oldest.older = flight;
+      oldest = flight;
+      return;
+    }
     flight.older = newest;
     if (newest == null) {
       oldest = flight;
@@ -28,7 +36,6 @@ final class FlightQueue {
       newest.newer = flight;
     }
     newest = flight;
-    size++;
   }
 
   void remove(Flight flight) {

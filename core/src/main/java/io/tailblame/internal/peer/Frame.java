@@ -87,9 +87,9 @@ public final class Frame {
   }
 
   /** Writes a backend and a key, and returns the buffer with room for one more number. */
-  ByteBuffer putKey(PooledBackend backend, Key key) {
+  ByteBuffer putKey(long backendId, Key key) {
     return room(2 * Long.BYTES + Short.BYTES + key.length())
-        .putLong(backend.id)
+        .putLong(backendId)
         .putShort((short) key.length())
         .put(key.array(), key.offset(), key.length());
   }

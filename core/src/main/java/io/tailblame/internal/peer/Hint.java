@@ -24,7 +24,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
     frame.begin(kind);
     for (Hint hint : hints) {
       frame
-          .putKey(hint.backend, hint.key)
+          .putKey(hint.backend.id, hint.key)
           .putInt(hint.sizeBytes)
           .putShort((short) Math.min(hint.uses, Short.MAX_VALUE));
     }

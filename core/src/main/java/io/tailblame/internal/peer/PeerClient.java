@@ -105,7 +105,7 @@ final class PeerClient {
       frame.setRepeat(ask.isRepeat());
       for (int index = 0; index < ask.size; index++) {
         Search search = requireNonNull(ask.searches[index]);
-        frame.putKey(search.pooled, search.key).putLong(ask.maxAgeNanos(search));
+        frame.putKey(search.pooled.id, search.key).putLong(ask.maxAgeNanos(search));
       }
       network.send(ask.peer.name, frame);
       if (ask.awaited) {

@@ -172,6 +172,9 @@ public final class Pool {
       if (members.onStatus(from, kind, in, nowNanos)) {
         advance(nowNanos, dispatch);
       }
+      if (peer != null) {
+        drops.catchUp(peer);
+      }
     } else if (peer != null) {
       if (kind == MessageKind.TRANSFER) {
         client.form(MessageKind.PULL, peer, nowNanos);
@@ -235,7 +238,7 @@ public final class Pool {
   /** Tells the servers that this one may ask for a key that it has dropped the key. */
   void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
-      drops.send(backend, key);
+      drops.dropped(backend, key, scheduler.nanos());
     }
   }
 
