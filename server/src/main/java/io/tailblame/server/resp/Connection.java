@@ -80,14 +80,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private boolean refusing;
   private boolean closed;
+  private int tasksUnderWay;
   private long accountedBytes;
+
+  /** It is being closed without a word, so its replies take no more values. */
+  private volatile boolean dropped;
 
   Connection(Sidecar sidecar, Channel channel) {
     this.sidecar = sidecar;
     this.channel = channel;
     this.ownLoop = channel.eventLoop();
     this.queue = sidecar.queueOf(channel.eventLoop());
-    this.out = new Encoder(channel.alloc());
+    this.out = new Encoder(channel.alloc(), this::willHold);
     this.outbox = new Outbox(channel, sidecar, out);
     this.pages =
         new Pages(sidecar, request, out, reply -> channel.eventLoop().execute(() -> fill(reply)));
@@ -98,7 +102,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   void start() {
     if (!sidecar.clients().admit(this)) {
       refuse("ERR max number of clients reached");
-      pump();
+      guarded(this::pump);
     } else if (channel.pipeline().get(SslHandler.class) == null) {
       awaitAuthentication();
     }
@@ -117,6 +121,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** It acts at once if it can, or the rest of the loop's turn would pile up more. */
   void evict() {
+    dropped = true;
     if (channel.eventLoop().inEventLoop()) {
       drop("it held the most memory when clients held too much");
     } else {
@@ -166,7 +171,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } finally {
       bytes.release();
     }
-    pump();
+    guarded(this::pump);
   }
 
   @Override
@@ -196,6 +201,10 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     if (!outbox.anyWaiting()) {
       pages.end(0);
     }
+    release();
+  }
+
+  private void release() {
     outbox.discard();
     request.clear();
     out.rest();
@@ -242,10 +251,23 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** Gives a task the treatment that Netty gives a handler: a fault ends this connection alone. */
   private void guarded(Runnable task) {
+    tasksUnderWay++;
     try {
       task.run();
     } catch (RuntimeException | Error e) {
       fail(e);
+    } finally {
+      tasksUnderWay--;
+    }
+    releaseIfDropped();
+  }
+
+  /**
+   * Netty says that it has closed only after the turn, by when others may have taken as much again.
+   */
+  private void releaseIfDropped() {
+    if (dropped && closed && tasksUnderWay == 0) {
+      release();
     }
   }
 
@@ -369,8 +391,11 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private void dropIfUnauthenticated() {
     if (!session.authenticated()) {
-      refuse("NOAUTH Authentication required, and none came in time.");
-      guarded(this::pump);
+      guarded(
+          () -> {
+            refuse("NOAUTH Authentication required, and none came in time.");
+            pump();
+          });
     }
   }
 
@@ -383,6 +408,8 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
       ending = true;
       // From below TLS, which would first encrypt all that is unsent.
       channel.pipeline().firstContext().close();
+      dropped = true;
+      releaseIfDropped();
     }
   }
 
@@ -398,8 +425,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private void account() {
     long held = request.heldBytes() + outbox.heldBytes();
-    charge(held - accountedBytes);
+    long deltaBytes = held - accountedBytes;
     accountedBytes = held;
+    charge(deltaBytes);
+  }
+
+  /** Charges a reply as it grows, so that room is made for it first. */
+  private void willHold(long bytes) {
+    accountedBytes += bytes;
+    charge(bytes);
+    if (dropped) {
+      out.setRoom(0);
+    }
   }
 
   private void charge(long deltaBytes) {

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /**
  * Writes one connection's replies into chunks of direct memory. For its event loop only.
@@ -30,6 +32,7 @@ final class Encoder implements ValueSink {
   private static final ByteBuffer NO_VIEW = ByteBuffer.allocateDirect(0);
 
   private final ByteBufAllocator allocator;
+  private final LongConsumer taking;
   private final List<ByteBuf> sealed = new ArrayList<>();
   private ByteBuf chunk = Unpooled.EMPTY_BUFFER;
   private ByteBuffer view = NO_VIEW;
@@ -46,7 +49,9 @@ final class Encoder implements ValueSink {
   private int offeredEnd;
   private boolean offeredFound;
 
-  Encoder(ByteBufAllocator allocator) {
+  /** Takes what to tell before it takes a buffer, which may {@link #setRoom} to 0. */
+  Encoder(ByteBufAllocator allocator, LongConsumer taking) {
+    this.taking = taking;
     this.allocator = allocator;
   }
 
@@ -270,7 +275,11 @@ final class Encoder implements ValueSink {
       replaceChunk(warm.buffer(), warm.view());
     } else {
       int capacity = Math.max(bytes, nextChunkBytes);
-      ByteBuf fresh = allocator.directBuffer(capacity, capacity);
+      taking.accept(capacity);
+      // A pool would round a large value's buffer up, and keep it long after the reply has gone.
+      ByteBufAllocator from =
+          capacity < MAX_CHUNK_BYTES ? allocator : UnpooledByteBufAllocator.DEFAULT;
+      ByteBuf fresh = from.directBuffer(capacity, capacity);
       replaceChunk(fresh, fresh.nioBuffer(0, capacity));
       allocatedBytes += capacity;
       nextChunkBytes = Math.min(4 * nextChunkBytes, MAX_CHUNK_BYTES);

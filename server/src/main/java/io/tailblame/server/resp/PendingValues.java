@@ -57,6 +57,9 @@ final class PendingValues {
       out.tooLarge();
     } else {
       out.value(gap.value);
+      heldBytes -= gap.value.bytes().length;
+      charge.accept(-gap.value.bytes().length);
+      gap.value = null;
     }
   }
 

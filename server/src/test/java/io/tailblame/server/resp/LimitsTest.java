@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.InstanceOfAssertFactories.LIST;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.Unpooled;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Page;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.Shelf;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -175,6 +181,35 @@ class LimitsTest {
       rig.connect().send(frame(page));
       await().until(() -> rig.server.clients().dropped() == 1);
       await().until(() -> rig.server.clients().heldBytes() < 16 << 20);
+    }
+  }
+
+  @Test
+  void repliesAreChargedAsTheyAreBuiltAndFreedAsTheirClientIsClosed() throws IOException {
+    long limitBytes = 30 << 20;
+    AtomicLong peakBytes = new AtomicLong();
+    var memory = UnpooledByteBufAllocator.DEFAULT;
+    long otherBytes = memory.metric().usedDirectMemory();
+    try (Rig rig = rig(10, 64 << 20, limitBytes, LONG)) {
+      rig.connect().call("GET", "reviews:big");
+      rig.slow.hold();
+      rig.time.onEachReading(
+          () ->
+              peakBytes.accumulateAndGet(
+                  memory.metric().usedDirectMemory() - otherBytes, Math::max));
+      List<EmbeddedChannel> clients = new ArrayList<>();
+      for (int keys : new int[] {25, 25, 25, 60}) {
+        EmbeddedChannel client = new EmbeddedChannel();
+        clients.add(client);
+        client.config().setAllocator(memory);
+        RespServer.serve(rig.sidecar, client);
+        String page = frame("GET", "slow:1") + frame(mget("reviews:big", keys));
+        client.writeInbound(Unpooled.copiedBuffer(page, StandardCharsets.US_ASCII));
+      }
+      clients.forEach(EmbeddedChannel::finishAndReleaseAll);
+
+      assertThat(peakBytes.get()).isBetween(1L << 20, limitBytes + (2 << 20));
+      assertThat(rig.server.clients().heldBytes()).isZero();
     }
   }
 

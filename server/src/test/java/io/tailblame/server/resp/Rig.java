@@ -125,6 +125,10 @@ final class Rig implements AutoCloseable {
       return nanos;
     }
 
+    void onEachReading(Runnable step) {
+      onReading = step;
+    }
+
     /** Runs a step, once, inside the first reading of the clock at which a condition holds. */
     void onNextReading(BooleanSupplier condition, Runnable step) {
       onReading =

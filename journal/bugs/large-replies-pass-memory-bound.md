@@ -1,0 +1,13 @@
+# Clients that asked for large replies took the process past its bound
+
+**Found by** an independent, model-run test of the fixes to the connectors and the server.
+
+**Showed as** A peak of 1,648 to 1,665 MB beyond the cache, where 1,536 is promised, with 40 clients asking for up to 54 MB each. 0.5.0 reached 1,815.
+
+**Cause.** A reply was charged only once it was whole. A client that was closed for its memory kept its waiting replies until a later task, and Netty's pool rounded large buffers up and kept them.
+
+**Fix.** A reply is charged before each buffer is taken, and takes no more values once its client is to be closed. Closing frees the replies at once. Buffers of 256 KB and more do not come from the pool.
+
+**Cost.** Those buffers are mapped afresh for each reply that outgrows its loop's own 2 MB. That was not timed.
+
+**Test.** `LimitsTest.repliesAreChargedAsTheyAreBuiltAndFreedAsTheirClientIsClosed`.
