@@ -6,8 +6,8 @@
 
 **Cause.** A reply was charged only once it was whole. A client that was closed for its memory kept its waiting replies until a later task, and Netty's pool rounded large buffers up and kept them.
 
-**Fix.** A reply is charged before each buffer is taken, and takes no more values once its client is to be closed. Closing frees the replies at once. Buffers of 256 KB and more do not come from the pool.
+**Fix.** A reply is charged before each buffer is taken, and takes no more values once its client is to be closed. Closing frees the replies at once. Buffers of 256 KB and more do not come from the pool. With four loops the peak was then still 1,626 MB, since a busy loop closes its client late. So while clients are a sixth past their limit, one whose replies grow past 8 MB is closed too, and a loop keeps 12 MB of spare buffers, not 24. The peaks were then 1,457 MB with two loops (before this last step) and 1,474 with four.
 
-**Cost.** Those buffers are mapped afresh for each reply that outgrows its loop's own 2 MB. That was not timed.
+**Cost.** Those buffers are mapped afresh for each reply that outgrows its loop's own 2 MB. That was not timed. At the limit, a second large client can be closed where closing one would have been enough.
 
-**Test.** `LimitsTest.repliesAreChargedAsTheyAreBuiltAndFreedAsTheirClientIsClosed`.
+**Test.** `LimitsTest.repliesAreChargedAsTheyAreBuiltAndFreedAsTheirClientIsClosed` and `aLargeReplyDoesNotPileOnOneThatABusyLoopHasYetToFree`.

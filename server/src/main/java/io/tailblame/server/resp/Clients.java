@@ -84,6 +84,13 @@ public final class Clients {
     }
   }
 
+  /**
+   * Returns whether much is held past the limit, by connections that busy loops have yet to close.
+   */
+  boolean farOverLimit() {
+    return heldBytes.get() > limits.heldBytes() + limits.heldBytes() / 6;
+  }
+
   /** Stops each connection taking requests, and closes it once it has answered those it has. */
   void drain() {
     open.forEach(Connection::drain);

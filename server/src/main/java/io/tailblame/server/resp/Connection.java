@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -77,6 +78,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   /** No more input will be taken; what has been taken is still answered. */
   private boolean ending;
+
+  /** Closes a client that takes too long over a batch, or over all the batches of one reply. */
+  private @Nullable Future<?> readTimer;
 
   private boolean refusing;
   private boolean closed;
@@ -205,6 +209,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   private void release() {
+    stopReadTimer();
     outbox.discard();
     request.clear();
     out.rest();
@@ -367,17 +372,32 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private void send() {
     ChannelFuture written = outbox.send();
-    if (written.isSuccess()) {
+    if (written.isSuccess() && !outbox.midReply()) {
+      stopReadTimer();
       outbox.sent();
       return;
     }
     suspended = true;
-    Future<?> timer = afterPatience(() -> drop("it is not reading its replies"));
+    if (readTimer == null) {
+      readTimer = afterPatience(() -> drop("it is not reading its replies"));
+    }
     written.addListener(
         done -> {
-          timer.cancel(false);
-          channel.eventLoop().execute(done.isSuccess() ? this::resume : this::close);
+          if (!done.isSuccess() || !outbox.midReply()) {
+            stopReadTimer();
+          }
+          // A timer runs after the sockets have been read, so others get a turn between batches.
+          channel
+              .eventLoop()
+              .schedule(done.isSuccess() ? this::resume : this::close, 0, MILLISECONDS);
         });
+  }
+
+  private void stopReadTimer() {
+    if (readTimer != null) {
+      readTimer.cancel(false);
+      readTimer = null;
+    }
   }
 
   private void refuse(String error) {
@@ -434,6 +454,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   private void willHold(long bytes) {
     accountedBytes += bytes;
     charge(bytes);
+    if (heldBytes() > Limits.PIPELINE_BYTES && sidecar.clients().farOverLimit()) {
+      drop("its replies were large when clients held too much");
+    }
     if (dropped) {
       out.setRoom(0);
     }

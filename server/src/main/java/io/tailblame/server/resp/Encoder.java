@@ -107,7 +107,12 @@ final class Encoder implements ValueSink {
     }
   }
 
+  /** Writes a fetched value, for which room has been found already. */
   void value(Value value) {
+    if (value.found() && value.bytes().length > MAX_CHUNK_BYTES) {
+      largeValue(value.bytes());
+      return;
+    }
     if (value.found()) {
       begin(value.bytes().length, value.sizeBytes());
       append(ByteBuffer.wrap(value.bytes()), 0, value.bytes().length);
@@ -115,6 +120,18 @@ final class Encoder implements ValueSink {
       notFound();
     }
     acceptValue();
+  }
+
+  /** Leaves the bytes on the heap, in pieces that are copied only as the socket takes them. */
+  private void largeValue(byte[] bytes) {
+    header('$', bytes.length);
+    seal();
+    for (int from = 0; from < bytes.length; from += MAX_CHUNK_BYTES) {
+      sealed.add(
+          Unpooled.wrappedBuffer(bytes, from, Math.min(MAX_CHUNK_BYTES, bytes.length - from)));
+    }
+    allocatedBytes += bytes.length;
+    line(new byte[0]);
   }
 
   void tooLarge() {

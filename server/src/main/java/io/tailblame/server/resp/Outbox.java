@@ -23,6 +23,10 @@ final class Outbox {
   private final ArrayDeque<Reply> replies = new ArrayDeque<>();
   private final Consumer<ByteBuf> writer = this::write;
   private @Nullable ByteBuf last;
+
+  /** A reply of which only the first part has gone to the socket. */
+  private @Nullable Reply unfinished;
+
   private long queuedBytes;
   private long sendingBytes;
   private int waiting;
@@ -67,7 +71,7 @@ final class Outbox {
   }
 
   boolean isEmpty() {
-    return replies.isEmpty();
+    return replies.isEmpty() && unfinished == null;
   }
 
   long heldBytes() {
@@ -76,13 +80,21 @@ final class Outbox {
 
   boolean canSend() {
     Reply first = replies.peek();
-    return first != null && !first.waiting();
+    return unfinished != null || (first != null && !first.waiting());
+  }
+
+  /** Returns whether the last batch ended in the middle of a reply. */
+  boolean midReply() {
+    return unfinished != null;
   }
 
   /** Sends a batch, given that it {@link #canSend}. Call {@link #sent} when the future is done. */
   ChannelFuture send() {
     long nowNanos = sidecar.now();
-    while (canSend() && sendingBytes < BATCH_BYTES) {
+    if (unfinished != null) {
+      sendSome(unfinished);
+    }
+    while (unfinished == null && canSend() && sendingBytes < BATCH_BYTES) {
       Reply reply = replies.remove();
       queuedBytes -= reply.heldBytes();
       sendingBytes += reply.heldBytes();
@@ -90,15 +102,21 @@ final class Outbox {
       if (lookups != null) {
         finish(reply, lookups, nowNanos);
       }
-      reply.send(writer);
+      sendSome(reply);
     }
     ByteBuf end = last;
     last = null;
     return channel.writeAndFlush(end);
   }
 
+  private void sendSome(Reply reply) {
+    unfinished = reply.send(writer) ? null : reply;
+  }
+
   void sent() {
-    sendingBytes = 0;
+    if (unfinished == null) {
+      sendingBytes = 0;
+    }
   }
 
   /** Drops every reply. One that is waiting must be finished by whoever hears of its answer. */
@@ -110,6 +128,10 @@ final class Outbox {
       }
     }
     replies.clear();
+    if (unfinished != null) {
+      unfinished.discard();
+      unfinished = null;
+    }
     queuedBytes = 0;
     sendingBytes = 0;
   }

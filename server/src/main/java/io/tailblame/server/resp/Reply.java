@@ -20,6 +20,8 @@ final class Reply {
    */
   private static final int MISS_BYTES = 400;
 
+  private static final int COPIES_A_BATCH = 4;
+
   /** Encoded bytes, and between them the gap of each miss. */
   private List<Object> parts = new ArrayList<>();
 
@@ -113,12 +115,19 @@ final class Reply {
     }
   }
 
-  /** Gives away the buffers of a reply that is no longer waiting. */
-  void send(Consumer<ByteBuf> socket) {
-    for (int i = 0; i < parts.size(); i++) {
-      socket.accept((ByteBuf) parts.get(i));
+  /**
+   * Gives away the buffers of a reply that is no longer waiting, but only a few that the socket
+   * must copy. Returns whether that was all.
+   */
+  boolean send(Consumer<ByteBuf> socket) {
+    int sent = 0;
+    for (int onHeap = 0; sent < parts.size() && onHeap < COPIES_A_BATCH; sent++) {
+      ByteBuf part = (ByteBuf) parts.get(sent);
+      onHeap += part.isDirect() ? 0 : 1;
+      socket.accept(part);
     }
-    parts.clear();
+    parts.subList(0, sent).clear();
+    return parts.isEmpty();
   }
 
   /** Drops what has been encoded so far. */

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplyChunks {
   private static final int BYTES = 2 << 20;
-  private static final int MAX_CHUNKS = 12;
+  private static final int MAX_CHUNKS = 6;
   private static final ThreadLocal<ReplyChunks> OWN = ThreadLocal.withInitial(ReplyChunks::new);
 
   /** The same bytes, as the socket takes them and as the store copies into them. */

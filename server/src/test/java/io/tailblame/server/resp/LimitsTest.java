@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -210,6 +211,37 @@ class LimitsTest {
 
       assertThat(peakBytes.get()).isBetween(1L << 20, limitBytes + (2 << 20));
       assertThat(rig.server.clients().heldBytes()).isZero();
+    }
+  }
+
+  @Test
+  void aLargeReplyDoesNotPileOnOneThatABusyLoopHasYetToFree() throws IOException {
+    try (Rig rig = rig(10, 64 << 20, 60 << 20, LONG)) {
+      Phaser busy = new Phaser(2);
+      rig.engine.addBackend(
+          BackendSettings.of(
+              "busy",
+              batch -> {
+                busy.arriveAndAwaitAdvance();
+                busy.arriveAndAwaitAdvance();
+              }));
+      rig.server.backendsChanged();
+      rig.connect().call("GET", "reviews:big");
+      rig.slow.hold();
+      rig.connect().send(frame("GET", "slow:1") + frame(mget("reviews:big", 55)));
+      await().until(() -> rig.server.clients().heldBytes() > 55 << 20);
+      rig.connect().send(frame("GET", "busy:1"));
+      busy.arriveAndAwaitAdvance();
+
+      EmbeddedChannel other = new EmbeddedChannel();
+      RespServer.serve(rig.sidecar, other);
+      String page = frame("GET", "slow:1") + frame(mget("reviews:big", 50));
+      other.writeInbound(Unpooled.copiedBuffer(page, StandardCharsets.US_ASCII));
+      long heldBytes = rig.server.clients().heldBytes();
+      other.finishAndReleaseAll();
+      busy.arriveAndAwaitAdvance();
+
+      assertThat(heldBytes).isLessThan(72 << 20);
     }
   }
 

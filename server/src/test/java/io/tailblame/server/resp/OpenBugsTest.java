@@ -4,13 +4,9 @@ import static io.tailblame.server.RawClient.frame;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.RawClient;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
@@ -79,27 +75,6 @@ class OpenBugsTest {
       core.arriveAndAwaitAdvance();
 
       assertThat(replyBytes).as("bytes of reply").isPositive();
-    }
-  }
-
-  @Test
-  @ExpectedToFail("a large value is copied and encrypted whole, while its loop's other pages wait")
-  void aLargeValueGoesToTheSocketInPieces() throws IOException {
-    try (Rig rig = new Rig()) {
-      rig.slow.put("large", "v".repeat(15_000_000));
-      EmbeddedChannel channel = new EmbeddedChannel();
-      RespServer.serve(rig.sidecar, channel);
-
-      channel.writeInbound(Unpooled.copiedBuffer("GET slow:large\r\n", StandardCharsets.US_ASCII));
-      channel.runPendingTasks();
-      int largestBytes =
-          channel.outboundMessages().stream()
-              .mapToInt(piece -> ((ByteBuf) piece).readableBytes())
-              .max()
-              .orElseThrow();
-      channel.finishAndReleaseAll();
-
-      assertThat(largestBytes).isLessThanOrEqualTo(2 << 20);
     }
   }
 }
