@@ -217,15 +217,7 @@ class LimitsTest {
   @Test
   void aLargeReplyDoesNotPileOnOneThatABusyLoopHasYetToFree() throws IOException {
     try (Rig rig = rig(10, 64 << 20, 60 << 20, LONG)) {
-      Phaser busy = new Phaser(2);
-      rig.engine.addBackend(
-          BackendSettings.of(
-              "busy",
-              batch -> {
-                busy.arriveAndAwaitAdvance();
-                busy.arriveAndAwaitAdvance();
-              }));
-      rig.server.backendsChanged();
+      Phaser busy = rig.addGate("busy");
       rig.connect().call("GET", "reviews:big");
       rig.slow.hold();
       rig.connect().send(frame("GET", "slow:1") + frame(mget("reviews:big", 55)));

@@ -54,15 +54,7 @@ class OpenBugsTest {
   @ExpectedToFail("only its own event loop can fail a miss, and that may be kept from its core")
   void aMissEndsByItsDeadlineWhileItsLoopHasNoCore() throws IOException {
     try (Rig rig = new Rig()) {
-      Phaser core = new Phaser(2);
-      rig.engine.addBackend(
-          BackendSettings.of(
-              "stall",
-              batch -> {
-                core.arriveAndAwaitAdvance();
-                core.arriveAndAwaitAdvance();
-              }));
-      rig.server.backendsChanged();
+      Phaser core = rig.addGate("stall");
       rig.slow.hold();
       RawClient client = rig.connect();
       client.send(frame("GET", "slow:1"));

@@ -75,14 +75,7 @@ class RecordedPagesTest {
   @Test
   void pagesThatAreShedHaveFailed() throws IOException {
     try (Rig rig = new Rig()) {
-      Phaser gate = new Phaser(2);
-      rig.engine.addBackend(
-          BackendSettings.of(
-              "gate",
-              batch -> {
-                gate.arriveAndAwaitAdvance();
-                gate.arriveAndAwaitAdvance();
-              }));
+      Phaser gate = rig.addGate("gate");
       rig.engine.addBackend(
           BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
       rig.server.backendsChanged();

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.Phaser;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -93,6 +94,20 @@ final class Rig implements AutoCloseable {
   <T> T afterTimersOf(Duration delay, Callable<T> reading) {
     network.loops().schedule(() -> {}, delay.toNanos(), NANOSECONDS).syncUninterruptibly();
     return network.loops().submit(reading).syncUninterruptibly().getNow();
+  }
+
+  /** Adds a backend whose fetch holds its event loop, between two arrivals at the result. */
+  Phaser addGate(String name) {
+    Phaser gate = new Phaser(2);
+    engine.addBackend(
+        BackendSettings.of(
+            name,
+            batch -> {
+              gate.arriveAndAwaitAdvance();
+              gate.arriveAndAwaitAdvance();
+            }));
+    server.backendsChanged();
+    return gate;
   }
 
   RawClient connect() throws IOException {
