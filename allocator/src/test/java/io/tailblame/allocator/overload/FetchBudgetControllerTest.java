@@ -127,8 +127,11 @@ class FetchBudgetControllerTest {
   void aQueueThatIsBuildingGetsABudgetBeforeAnyLookupFails() {
     run(30).networkSeconds = 0.06;
     assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
-    networkSeconds = 0.3;
+    networkSeconds = 0.18; // At this pace the next round is still in time.
+    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
+    networkSeconds = 0.36;
 
+    assertThat(observe().lostLookupsPerSecond()).isZero();
     assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
   }
 
