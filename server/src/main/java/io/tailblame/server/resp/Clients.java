@@ -1,10 +1,12 @@
 package io.tailblame.server.resp;
 
 import java.util.Comparator;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The open connections, and the memory that they hold between them. Any thread may call it.
@@ -96,16 +98,21 @@ public final class Clients {
     open.forEach(Connection::drain);
   }
 
-  /** Memory that an evicted connection has yet to free is not held against the others. */
-  private synchronized void evictLargest() {
-    while (open.stream().mapToLong(Connection::heldBytes).sum() > limits.heldBytes()) {
-      open.stream()
-          .max(Comparator.comparingLong(Connection::heldBytes))
-          .ifPresent(
-              largest -> {
-                open.remove(largest);
-                largest.evict();
-              });
+  /** It holds no lock as it evicts, since that takes locks of the connection's own. */
+  private void evictLargest() {
+    for (Connection largest = removeLargest(); largest != null; largest = removeLargest()) {
+      largest.evict();
     }
+  }
+
+  /** Memory that an evicted connection has yet to free is not held against the others. */
+  private synchronized @Nullable Connection removeLargest() {
+    if (open.stream().mapToLong(Connection::heldBytes).sum() <= limits.heldBytes()) {
+      return null;
+    }
+    Optional<Connection> largest =
+        open.stream().max(Comparator.comparingLong(Connection::heldBytes));
+    largest.ifPresent(open::remove);
+    return largest.orElse(null);
   }
 }

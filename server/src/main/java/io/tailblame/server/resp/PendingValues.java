@@ -71,13 +71,19 @@ final class PendingValues {
     roomBytes = -1;
   }
 
-  private synchronized void settle(Gap gap) {
+  /** It charges with the lock released, since a charge may close other connections. */
+  private void settle(Gap gap) {
+    charge.accept(keep(gap));
+  }
+
+  private synchronized int keep(Gap gap) {
     Value value = gap.miss.takeValue();
     if (value != null && heldBytes + value.bytes().length <= roomBytes) {
       gap.value = value;
       heldBytes += value.bytes().length;
-      charge.accept(value.bytes().length);
+      return value.bytes().length;
     }
+    return 0;
   }
 
   private static String code(LookupException failure) {
