@@ -6,7 +6,7 @@
 
 **Cause.** Each fetched value was copied whole into a fresh buffer, and with TLS encrypted whole, on the event loop that also runs other pages and their timers.
 
-**Fix.** A fetched value over 256 KB stays on the heap, and goes to the socket 1 MB at a time, with a turn for other connections in between. The client still has 10 s for the whole reply. One run of each case then failed no page. A reply of many large hits is still copied whole.
+**Fix.** A fetched value over 256 KB stays on the heap, and goes to the socket 1 MB at a time, with a turn for other connections in between. The client still has 10 s for the whole reply. Three runs of four then failed no page. The fourth, with TLS on a busy machine, failed 4 of 3,548. A reply of many large hits is still copied whole.
 
 **Cost.** Such a value stays on the heap until it is sent, within the clients' limit.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A handshake is timed only while it waits for the client, and `AUTH` from when it ends. Steps of closed connections are skipped. Links have a thread of their own.
 
-**Cost.** One more thread with TLS. The last of a crowd still waits for all the handshakes before it.
+**Cost.** One more thread with TLS. The last of a crowd still waits for all the handshakes before it: 24.6 s for 4,000 on one core. In a second run, on a busy machine, 1,613 were lost, it seems to the clients' own limit of 30 s.
 
 **Test.** `SecurityTest.aHandshakeIsTimedOnlyWhileItWaitsForTheOtherEnd` and `aLinkDoesNotQueueBehindClientsHandshakes`, and `ClosingTest.theTimeToAuthenticateBeginsWhenTheHandshakeEnds`.
