@@ -3,6 +3,8 @@
 One file for each design decision: the problem, what was tried, what failed, and why we chose. The figures here are from the
 time of each decision. Current ones are in [the manual](../README.md#documents).
 
+[Bugs](bugs/README.md) has a file for each bug: how it was found, its cause, and what its fix cost.
+
 | area | file | the question |
 | --- | --- | --- |
 | The score | [allocation](allocation.md) | What is a byte worth to each backend? |

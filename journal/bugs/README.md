@@ -1,0 +1,218 @@
+# Bugs
+
+The [README](../../README.md#known-issues) lists those that are open.
+
+| file | bug |
+| --- | --- |
+| [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
+| [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
+| [bad-key-disables-retry](bad-key-disables-retry.md) | One refused server failed good keys on the others |
+| [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
+| [bad-key-starves-slow-backend](bad-key-starves-slow-backend.md) | One key with an error got a healthy, slow backend throttled |
+| [bad-row-fails-its-batch](bad-row-fails-its-batch.md) | One bad row failed its whole batch |
+| [big-row-crash-loops-relay](big-row-crash-loops-relay.md) | One large row ended the relay, and again at each restart |
+| [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
+| [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
+| [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
+| [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
+| [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
+| [budget-starves-erring-backend](budget-starves-erring-backend.md) | A budget failed most good lookups of a slow backend that had some errors |
+| [bulk-append-repeats-reset-feed](bulk-append-repeats-reset-feed.md) | The repeats of a bulk append overflowed the log |
+| [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
+| [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
+| [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
+| [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
+| [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
+| [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
+| [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
+| [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
+| [datestyle-default-ignored](datestyle-default-ignored.md) | The database's order of dates was ignored |
+| [dead-address-returns-each-minute](dead-address-returns-each-minute.md) | A dead machine behind an HTTP name failed lookups once a minute |
+| [dead-kept-cache-skips-pull](dead-kept-cache-skips-pull.md) | A kept cache that could not be renewed skipped the pull |
+| [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
+| [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
+| [dns-blip-outlasts](dns-blip-outlasts.md) | One failed name lookup kept a recovered backend down |
+| [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
+| [drop-undone-by-restarted-home](drop-undone-by-restarted-home.md) | A home that restarted with its memory undid the drops made while it was away |
+| [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
+| [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
+| [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
+| [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
+| [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
+| [fatal-edit-shown-in-force](fatal-edit-shown-in-force.md) | Edits that no server could start from were shown as in force |
+| [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
+| [fresh-read-from-peer-cache](fresh-read-from-peer-cache.md) | A fresh read was answered from a peer's cache |
+| [fresh-read-misses-write-behind-immutable](fresh-read-misses-write-behind-immutable.md) | A kept plan held the result of an IMMUTABLE function |
+| [fresh-read-remembers-oversize](fresh-read-remembers-oversize.md) | A fresh read called a value too large after it had shrunk |
+| [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md) | A fresh read took the answer of a fetch that began before it |
+| [full-database-fails-lookups](full-database-fails-lookups.md) | A refused extra connection failed lookups that an open one could serve |
+| [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
+| [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
+| [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
+| [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
+| [half-written-source](half-written-source.md) | A half-written fleet file left a backend on the wrong source |
+| [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
+| [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
+| [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
+| [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
+| [http-dead-first-address](http-dead-first-address.md) | One dead machine behind an HTTP name failed lookups in waves |
+| [http-follows-name-late](http-follows-name-late.md) | A lightly used HTTP backend followed its name late |
+| [http-hit-on-second-header-line](http-hit-on-second-header-line.md) | A cache's hit on a header's second line was served |
+| [http-idle-close-race](http-idle-close-race.md) | A service's idle close failed lookups |
+| [http-pool-queue-fails-all](http-pool-queue-fails-all.md) | A backend that slowed to 200 ms failed every miss |
+| [http-relay-other-tenant](http-relay-other-tenant.md) | A relay with another tenant's token renewed a server's entries |
+| [http-reset-locks-out](http-reset-locks-out.md) | After a feed went back within its epoch, every fetch was refused |
+| [http-restore-behind-relay](http-restore-behind-relay.md) | The example service kept its epoch through a restore |
+| [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
+| [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
+| [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
+| [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
+| [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
+| [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
+| [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
+| [known-R12-feed-reply-fills-heap](known-R12-feed-reply-fills-heap.md) | One HTTP feed reply filled the heap |
+| [known-R13-blocked-callbacks](known-R13-blocked-callbacks.md) | Callbacks waited for ever behind 256 that were blocked |
+| [known-R18-hub-link-cut](known-R18-hub-link-cut.md) | A cut between the hub and a home made the home flap |
+| [known-R19-second-fetch](known-R19-second-fetch.md) | A service that works on past its timeout gets a second fetch of the key |
+| [known-R2-lagging-replica](known-R2-lagging-replica.md) | A stopped HTTP replica is served while the feed is silent |
+| [known-R20](known-R20.md) | A server's policy goes back with an old disk |
+| [known-R21-fresh-waits-twice](known-R21-fresh-waits-twice.md) | With no peer, a fresh read waits for two fetches |
+| [known-R21-shared-connection](known-R21-shared-connection.md) | On a shared connection, a hit waits for a slow lookup before it |
+| [known-R3-hidden-cache](known-R3-hidden-cache.md) | A cache that hides its hits and ignores the query is not seen |
+| [known-R4-pinned-logs](known-R4-pinned-logs.md) | A second log behind a balancer that pins its clients is not seen |
+| [known-R5-trusted-extension](known-R5-trusted-extension.md) | An extension's IMMUTABLE function was trusted |
+| [known-R6-old-primary](known-R6-old-primary.md) | After a failover, an old primary that still ran was read |
+| [known-R6-old-redis-primary](known-R6-old-redis-primary.md) | An old Redis primary was read after its name had moved |
+| [known-R7-suspend](known-R7-suspend.md) | A suspend or a VM snapshot broke the 2 s |
+| [known-R8-codec-changed-without-version](known-R8-codec-changed-without-version.md) | A loader that changed with no version mixed old and new values |
+| [known-R9-slow-reader](known-R9-slow-reader.md) | A client that reads late can get a value that is over 2 s old |
+| [known-S1-feed-omits-changes](known-S1-feed-omits-changes.md) | A feed that omits changes gives stale values |
+| [known-S10-direct-link-cut](known-S10-direct-link-cut.md) | A silent cut of a direct link failed pages of a slow backend |
+| [known-S11-slow-backend-cold-cell](known-S11-slow-backend-cold-cell.md) | A 280 ms backend's pages fail while a cell warms up |
+| [known-S12](known-S12.md) | A growing delay started a fetch budget |
+| [known-S12-gradual-delay](known-S12-gradual-delay.md) | A growing delay failed pages |
+| [known-S13-large-values](known-S13-large-values.md) | Volleys of 15 MB values delayed and failed other backends' pages |
+| [known-S14-tls-crowd](known-S14-tls-crowd.md) | A crowd of new TLS clients lost connections |
+| [known-S15-deploy-loses-hot-keys](known-S15-deploy-loses-hot-keys.md) | A rolling deploy loses large hot keys |
+| [known-S2-loader-reads-cache-elsewhere](known-S2-loader-reads-cache-elsewhere.md) | A loader that read the cache on another thread built a value that stayed stale |
+| [known-S3-change-before-commit](known-S3-change-before-commit.md) | A change announced before an unseen commit overshot the bound |
+| [known-S4-domain-check](known-S4-domain-check.md) | A domain's new CHECK left old values served |
+| [known-S5-late-when-short-of-cores](known-S5-late-when-short-of-cores.md) | Pages end past their deadline when a core is shared |
+| [known-S6-overloaded-cell](known-S6-overloaded-cell.md) | An overloaded cell answers late |
+| [known-S7-embedded-overload](known-S7-embedded-overload.md) | An overloaded embedded server missed its deadlines by seconds |
+| [known-S9-cold-server](known-S9-cold-server.md) | A cold server fails pages that a warm one serves |
+| [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
+| [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
+| [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
+| [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
+| [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
+| [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
+| [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
+| [map-order-accuses-feed](map-order-accuses-feed.md) | The order of a map's members got an honest feed distrusted |
+| [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
+| [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
+| [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
+| [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
+| [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
+| [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
+| [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
+| [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
+| [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
+| [no-budget-after-restart](no-budget-after-restart.md) | An overload that was older than the controller got no fetch budget |
+| [no-feed-server-reads-renewed](no-feed-server-reads-renewed.md) | A server with no feed served what a peer's feed had renewed |
+| [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
+| [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
+| [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
+| [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
+| [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
+| [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
+| [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
+| [pg-database-swapped-back](pg-database-swapped-back.md) | Two databases shared an epoch |
+| [pg-restore-behind-relay](pg-restore-behind-relay.md) | A restore of PostgreSQL kept its epoch |
+| [pg-second-host-outlasts-restart](pg-second-host-outlasts-restart.md) | A short restart failed lookups for 10 s |
+| [pg-stuck-logins-outlast-fault](pg-stuck-logins-outlast-fault.md) | A short hang at PostgreSQL's balancer failed misses for 15 s |
+| [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
+| [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
+| [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
+| [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
+| [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
+| [ready-future-shared](ready-future-shared.md) | A time limit on one page.ready() ended every later one |
+| [recipe-probe-fails-with-tls](recipe-probe-fails-with-tls.md) | The Kubernetes recipe's probe never passed with TLS |
+| [redis-bulk-load-drops-all](redis-bulk-load-drops-all.md) | A Redis bulk load of small writes dropped every unchanged entry |
+| [redis-bulk-load-kills](redis-bulk-load-kills.md) | A Redis bulk load ran a server or relay out of heap |
+| [redis-bulk-load-resets](redis-bulk-load-resets.md) | A Redis bulk load made healthy relays drop every entry |
+| [redis-clock-step](redis-clock-step.md) | A step of Redis's clock left expired values served |
+| [redis-expiry-own-loader](redis-expiry-own-loader.md) | A loader on a Redis feed served expired keys |
+| [redis-oversize-fails-others](redis-oversize-fails-others.md) | A Redis value over 16 MB did not fail alone |
+| [redis-oversize-fetched-again](redis-oversize-fetched-again.md) | Several oversize Redis values in a batch were read over and over |
+| [redis-second-resetstat-hides-swapdb](redis-second-resetstat-hides-swapdb.md) | A second CONFIG RESETSTAT hid a SWAPDB |
+| [redis-stall-drops-all](redis-stall-drops-all.md) | A Redis stall of over 2 s dropped every entry |
+| [redis-tls-no-client-certificate](redis-tls-no-client-certificate.md) | TLS to Redis showed no client certificate |
+| [redis-user-ignored](redis-user-ignored.md) | A Redis user with no password was ignored |
+| [redis-write-never-times-out](redis-write-never-times-out.md) | A blocked write to Redis took a fetch thread for good |
+| [refetched-loader-values-expire](refetched-loader-values-expire.md) | A loader's background refetches were all wasted |
+| [refill-limit-fails-idle-backend](refill-limit-fails-idle-backend.md) | With the relay down, a latency tail was taken for a queue |
+| [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
+| [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
+| [relay-down-reads-old-primary](relay-down-reads-old-primary.md) | With the relay down, servers read an old primary |
+| [relay-follows-other-feed-url](relay-follows-other-feed-url.md) | A relay with another feed URL renewed a server's entries |
+| [relay-swallows-reset](relay-swallows-reset.md) | A relay hid a feed's reset |
+| [reloaded-datestyle-ignored](reloaded-datestyle-ignored.md) | A reloaded order of dates is ignored by open connections |
+| [removed-backend-still-served](removed-backend-still-served.md) | A removed backend was still served through peers |
+| [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
+| [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
+| [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
+| [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
+| [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
+| [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
+| [returning-controller-misdates](returning-controller-misdates.md) | A controller that came back told a false history |
+| [returning-server-revives-policy](returning-server-revives-policy.md) | One server's old policy came into force on the whole fleet |
+| [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
+| [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
+| [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
+| [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
+| [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
+| [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
+| [servlet-async-page-closed](servlet-async-page-closed.md) | The starter closed the page of a request that called startAsync() |
+| [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
+| [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
+| [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
+| [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |
+| [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
+| [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
+| [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
+| [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
+| [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
+| [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
+| [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
+| [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
+| [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
+| [status-keeps-dead-budget](status-keeps-dead-budget.md) | A lapsed fetch budget was shown for good |
+| [status-misses-stuck-server](status-misses-stuck-server.md) | A server stuck on an old policy was shown as not behind |
+| [status-omits-nobackend](status-omits-nobackend.md) | Pages that failed with NOBACKEND were counted as served |
+| [status-omits-shed-pages](status-omits-shed-pages.md) | Status said "within the goal, 0 failing" while nearly every page failed |
+| [status-omits-waits](status-omits-waits.md) | The fleet's p99 left out the time that a page waited to start |
+| [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
+| [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
+| [stuck-look-keeps-old-primary](stuck-look-keeps-old-primary.md) | One hung login kept a relay on the old primary |
+| [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
+| [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |
+| [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
+| [third-relay-never-asked](third-relay-never-asked.md) | A server did not ask a third relay while two were silent |
+| [tls-close-hangs](tls-close-hangs.md) | Over TLS, closing a redis-py asyncio client hung |
+| [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
+| [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
+| [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
+| [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
+| [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
+| [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
+| [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
+| [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
+| [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
+| [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
+| [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
+| [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
+| [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
+| [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
+| [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
+| [zgc-option-breaks-status](zgc-option-breaks-status.md) | The manual's option for ZGC stopped `status` from starting |
