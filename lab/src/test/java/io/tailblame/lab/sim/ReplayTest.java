@@ -1,6 +1,7 @@
 package io.tailblame.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -15,6 +16,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** {@code simulate --replay}, as a user runs it. */
 class ReplayTest {
+  private static final double LOG_SECONDS = 1.9;
+
   @TempDir Path folder;
 
   @Test
@@ -32,7 +35,10 @@ class ReplayTest {
     assertThat(exit).isZero();
     JsonNode scores = new ObjectMapper().readTree(json.toFile());
     assertThat(scores.get("failed_pages").asDouble()).isZero();
-    assertThat(scores.get("lookups_per_second").asDouble()).isGreaterThan(10);
+    assertThat(scores.get("checked_reads").asInt()).isEqualTo(20);
+    assertThat(scores.get("lookups_per_second").asDouble() * LOG_SECONDS)
+        .as("pages that were scored")
+        .isCloseTo(20, within(0.01));
   }
 
   private static String loggedPage(int number) {
