@@ -4,10 +4,10 @@
 
 **Showed as** 56 `NOBACKEND` errors, 17 keys fetched twice at once and every entry dropped, after a header was added by an atomic rename.
 
-**Cause.** The fix for [half-written files](half-written-source.md) took any text added at the file's end for the rest of one, and opened the backend again.
+**Cause.** The fix for [half-written files](half-written-source.md) took any text added at the file's end for the rest of one. It removed the backend, and added it again.
 
-**Fix.** It does so only if one of the two files was written in place, or the first ended in the middle of a line. An edit by rename waits for a restart again. **Still open** for a line that is appended in place: that cannot be told from a stalled writer, and the wrong values would be worse. The lookups then in flight fail.
+**Fix.** An edit by rename waits for a restart again, unless the file before it was written in place or ended in the middle of a line. Text that is added in place cannot be told from the rest of a stalled write, so it is put in force, but by `Engine.replaceBackend`. The old source answers the lookups that it has, and the new one is not asked for a key until the old one is done with it.
 
-**Cost.** A file that is cut at a line's end, read by a start or renamed into place, and then mended by a rename, keeps its half source until a restart. The log says so.
+**Cost.** Such text still empties the backend if it changes what is read, since the entries may be another source's, or if the backend is under a minute old, since it may lack its password. A file that is cut at a line's end, read by a start or renamed into place, and then mended by a rename, keeps its half source until a restart. The log says so.
 
-**Test.** `OperationsTest.aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`, and `aLineThatIsAddedInPlaceLeavesItsBackendOpen`, expected to fail.
+**Test.** `ReplacedBackendTest`, and `OperationsTest.textThatIsAddedInPlaceFailsNoLookupInFlight` and `aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`.

@@ -167,15 +167,28 @@ public final class Backend {
 
   /** Leaves to the dispatch whatever may run a caller's code. */
   Remains close(Dispatch dispatch) {
+    Map<Key, Long> outstanding = fetcher.close(dispatch);
+    vacate(dispatch);
+    return new Remains(outstanding, freshness.checks().distrustedUntilNanos());
+  }
+
+  /** Frees its name and space, and stops reading its feed. Its fetches go on. */
+  void vacate(Dispatch dispatch) {
     pooled.poolThrough(null);
     if (follower != null) {
       dispatch.later(follower::close);
     }
-    Map<Key, Long> outstanding = fetcher.close(dispatch);
     dispatch.later(catchUp::release);
     partition.close();
     recorder.close();
-    return new Remains(outstanding, freshness.checks().distrustedUntilNanos());
+  }
+
+  /** See {@link Engine#replaceBackend}. */
+  void succeed(Backend earlier) {
+    earlier.fetcher.handOverTo(fetcher);
+    if (identity.equals(earlier.identity)) {
+      freshness.checks().distrustUntil(earlier.freshness.checks().distrustedUntilNanos());
+    }
   }
 
   void inherit(Remains earlier) {

@@ -57,6 +57,7 @@ public final class Engine implements AutoCloseable {
 
   // Replaced whole, under this engine's lock.
   private volatile Map<String, Backend> backends = Map.of();
+  private volatile List<Backend> listed = List.of();
   private volatile long maxAgeNanos = Lease.NANOS;
   private volatile Policy policy = Policy.INITIAL;
 
@@ -91,18 +92,59 @@ public final class Engine implements AutoCloseable {
         throw new IllegalStateException(
             closed ? "the cache is closed" : "there is already a backend named " + name);
       }
-      BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
-      backend =
-          new Backend(settings, store, counts, recentChanges, scheduler, seed + name.hashCode());
-      Remains earlier = remains.remove(backend.identity);
-      if (earlier != null) {
-        backend.inherit(earlier);
-      }
-      Map<String, Backend> next = new LinkedHashMap<>(backends);
-      next.put(name, backend);
-      publish(next);
+      backend = open(settings);
+      publish(backend);
     }
     backend.tick();
+    return backend;
+  }
+
+  private Backend open(BackendSettings settings) {
+    String name = settings.name();
+    BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
+    Backend backend =
+        new Backend(settings, store, counts, recentChanges, scheduler, seed + name.hashCode());
+    Remains earlier = remains.remove(backend.identity);
+    if (earlier != null) {
+      backend.inherit(earlier);
+    }
+    return backend;
+  }
+
+  /**
+   * Puts an empty backend, with another source or feed, in the place of the one of that name. No
+   * lookup fails for it: those that are waiting get their answers from the old source, and the new
+   * one is not asked for a key while the old one is at work on it.
+   *
+   * @param oldSourceUnused is run by the scheduler once the old source may be closed
+   */
+  public Backend replaceBackend(BackendSettings settings, Runnable oldSourceUnused) {
+    Dispatch dispatch = new Dispatch();
+    Backend old;
+    Backend backend;
+    synchronized (this) {
+      old = existing(settings.name());
+      old.vacate(dispatch);
+      backend = open(settings);
+      backend.succeed(old);
+      publish(backend);
+    }
+    dispatch.run();
+    backend.tick();
+    scheduler.schedule(
+        old.settings.deadlineNanos(),
+        () -> {
+          Dispatch.after(old.fetcher::close);
+          oldSourceUnused.run();
+        });
+    return backend;
+  }
+
+  private Backend existing(String name) {
+    Backend backend = backends.get(name);
+    if (backend == null) {
+      throw new IllegalStateException("there is no backend named " + name);
+    }
     return backend;
   }
 
@@ -113,10 +155,7 @@ public final class Engine implements AutoCloseable {
   public void changeBackend(BackendSettings settings) {
     Backend backend;
     synchronized (this) {
-      backend = backends.get(settings.name());
-      if (backend == null) {
-        throw new IllegalStateException("there is no backend named " + settings.name());
-      }
+      backend = existing(settings.name());
       backend.change(settings);
       publish(backends);
     }
@@ -137,6 +176,12 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  private void publish(Backend backend) {
+    Map<String, Backend> next = new LinkedHashMap<>(backends);
+    next.put(backend.name(), backend);
+    publish(next);
+  }
+
   private void publish(Map<String, Backend> next) {
     Pool current = pool;
     long longestDeadlineNanos = 0;
@@ -154,6 +199,7 @@ public final class Engine implements AutoCloseable {
     maxAgeNanos = Lease.NANOS - longestDeadlineNanos;
     next.values().forEach(backend -> backend.pooled.limitAge(maxAgeNanos));
     backends = next;
+    listed = List.copyOf(next.values());
     if (current != null) {
       current.setBackends(
           next.values().stream().filter(it -> it.settings.pooled()).map(it -> it.pooled).toList());
@@ -164,9 +210,9 @@ public final class Engine implements AutoCloseable {
     return backends.get(name);
   }
 
-  /** Returns the backends in the order in which they were added. */
+  /** Returns the backends in the order in which they were added. Any change makes a new list. */
   public Collection<Backend> backends() {
-    return List.copyOf(backends.values());
+    return listed;
   }
 
   /** Opens a page that starts now. */

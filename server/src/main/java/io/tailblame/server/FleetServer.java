@@ -13,16 +13,11 @@ import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Units;
-import io.tailblame.server.config.Wiring;
 import io.tailblame.server.status.FailureLog;
-import io.tailblame.source.ChangeFeed;
-import io.tailblame.source.Source;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,7 +32,6 @@ final class FleetServer {
   private final Node node;
   private final ServerOptions options;
   private final Engine engine;
-  private final @Nullable FeedClient relays;
   private final OpenBackends backends;
   private final FleetMember member;
 
@@ -57,9 +51,9 @@ final class FleetServer {
     CacheMemory memory = node.own(CacheMemory.open(options.sharedMemory(), owner, capacityBytes));
     engine = newEngine.apply(memory.store());
     membership.identify(node.network());
-    relays =
+    FeedClient relays =
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
-    backends = node.own(new OpenBackends(node, this::open));
+    backends = node.own(new OpenBackends(node, new EngineOpener(engine, relays)));
     node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
     backends.match(plans);
     awaitReplay();
@@ -101,24 +95,6 @@ final class FleetServer {
   private void warnIfLeftOutOfPool(Fleet fleet) {
     if (fleet.pool() && member.cell() == null && node.fleet().hasPeers()) {
       LOG.warn("This server does not pool, which costs hits: {}", options.poolingAdvice(fleet));
-    }
-  }
-
-  private void open(Plan plan, Wiring wiring) {
-    String name = wiring.backend();
-    Source source = plan.connector().openSource(wiring);
-    ChangeFeed feed =
-        switch (plan.route()) {
-          case NONE -> null;
-          case RELAY -> Objects.requireNonNull(relays).feed(name).of(plan.connector().dataset());
-          case DIRECT -> plan.connector().openFeed(wiring);
-        };
-    engine.addBackend(plan.config().settings(source).withFeed(feed));
-    wiring.own(() -> engine.removeBackend(name));
-    if (feed == null) {
-      LOG.warn("Opened backend {}. It has no feed, so nothing of it stays cached for 2 s", name);
-    } else {
-      LOG.info("Opened backend {}", name);
     }
   }
 

@@ -34,6 +34,12 @@ final class OpenBackends implements AutoCloseable {
   @FunctionalInterface
   interface Opener {
     void open(Plan plan, Wiring wiring);
+
+    /** Does so in the place of an open backend of that name, which it closes in due course. */
+    default void reopen(Plan plan, Wiring wiring, Resources old) {
+      old.close();
+      open(plan, wiring);
+    }
   }
 
   private record Open(Plan plan, Resources resources, long sinceNanos) {}
@@ -73,17 +79,21 @@ final class OpenBackends implements AutoCloseable {
       if (plan != null && plan.opensLike(each.plan())) {
         continue;
       }
-      if (plan == null || wasHalfWritten(each, plan)) {
+      if (plan == null) {
         open.remove(name);
         each.resources().close();
-        LOG.info("Closed backend {}{}", name, plan == null ? "" : ", whose text was unfinished");
+        LOG.info("Closed backend {}", name);
+      } else if (wasHalfWritten(each, plan)) {
+        LOG.info("The text of backend {} has grown, so it starts afresh from that", name);
+        open.remove(name);
+        open(plan, (grown, wiring) -> opener.reopen(grown, wiring, wiring.own(each.resources())));
       } else {
         LOG.warn("The new source or feed of {} takes effect at the next restart", name);
       }
     }
     plans.values().stream()
         .filter(plan -> !open.containsKey(plan.config().name()))
-        .forEach(this::open);
+        .forEach(plan -> open(plan, opener));
   }
 
   /**
@@ -96,11 +106,11 @@ final class OpenBackends implements AutoCloseable {
     return now.config().continues(was.plan().config()) && (isNew || !now.readsLike(was.plan()));
   }
 
-  private void open(Plan plan) {
+  private void open(Plan plan, Opener how) {
     String name = plan.config().name();
     Resources resources = new Resources();
     try {
-      opener.open(plan, node.wiring(name, resources));
+      how.open(plan, node.wiring(name, resources));
     } catch (RuntimeException e) {
       resources.close();
       throw e;

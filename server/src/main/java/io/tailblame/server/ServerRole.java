@@ -50,11 +50,7 @@ final class ServerRole implements Role {
 
   @Override
   public void apply(Fleet fleet) {
-    try {
-      server.apply(fleet);
-    } finally {
-      resp.backendsChanged();
-    }
+    server.apply(fleet);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tailblame.server;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -26,6 +27,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -36,7 +38,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** The operator's commands, started from a file and flags as a shell would, on real sockets. */
@@ -188,17 +189,25 @@ class OperationsTest {
   }
 
   @Test
-  @ExpectedToFail("it looks like the rest of a half-written file, so the backend is opened again")
-  void aLineThatIsAddedInPlaceLeavesItsBackendOpen() throws Exception {
+  void textThatIsAddedInPlaceFailsNoLookupInFlight() throws Exception {
     CapturedLog log = running.own(new CapturedLog());
-    write("- name: b\n  type: shelf\n  source:\n    label: " + directory + "b\n");
-    RawClient client = running.own(new RawClient(start(new ServerCommand(), "").address().port()));
-    eventually(() -> client.call("GET", "b:1") == null);
+    Shelf first = ShelfType.shelf(directory + "b");
+    Shelf second = ShelfType.shelf(directory + "b2");
+    first.put("1", "first");
+    second.put("1", "second");
+    write("- name: b\n  type: shelf\n  deadline: 1.5s\n  source:\n    label: " + directory + "b");
+    int port = start(new ServerCommand(), "").address().port();
+    RawClient client = running.own(new RawClient(port));
+    Files.writeString(Path.of(file()), "2\n", StandardOpenOption.APPEND);
 
-    Files.writeString(Path.of(file()), "    offers: none\n", StandardOpenOption.APPEND);
+    // Each lookup waits for half a second, so one is in flight whenever the edit is applied.
+    while (!log.text().contains("Applied an edit")) {
+      first.hold();
+      CompletableFuture.delayedExecutor(500, MILLISECONDS).execute(first::release);
+      assertThat(client.call("TB.FRESH", "b:1")).asString().containsAnyOf("first", "second");
+    }
 
-    eventually(() -> log.text().contains("Applied an edit"));
-    assertThat(log.text()).doesNotContain("Closed backend b");
+    assertThat(client.call("GET", "b:1")).isEqualTo("second");
   }
 
   @ParameterizedTest

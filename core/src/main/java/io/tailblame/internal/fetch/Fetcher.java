@@ -61,6 +61,9 @@ public final class Fetcher {
 
   private boolean closed;
 
+  /** The fetcher that has replaced this one. Its lock is taken after this one's. */
+  private @Nullable Fetcher successor;
+
   public Fetcher(
       Source source,
       FetchLimits limits,
@@ -100,6 +103,10 @@ public final class Fetcher {
 
   /** Adds a waiter to its key's flight, starting one if need be. */
   public synchronized void join(Waiter waiter, Dispatch dispatch) {
+    if (successor != null) {
+      successor.join(waiter, dispatch);
+      return;
+    }
     if (closed) {
       dispatch.fail(waiter, REMOVED);
       return;
@@ -120,13 +127,16 @@ public final class Fetcher {
       // It starts afresh, or a hot key would sink under newer ones and fail every lookup.
       queued.remove(flight);
     }
-    if (flight.stage != Stage.SENT) {
+    if (flight.stage != Stage.SENT && flight.stage != Stage.HELD) {
       startOrQueue(flight, dispatch);
     }
   }
 
   /** Joins a peer's request, unless the peer would do better to fetch for itself. */
   public synchronized boolean joinForPeer(Waiter waiter, long nowNanos, Dispatch dispatch) {
+    if (successor != null) {
+      return false; // The successor may read other data than the peer does.
+    }
     long deadlineNanos = limits.deadlineNanos();
     Flight flight = flights.get(waiter.key);
     boolean slowKey =
@@ -194,6 +204,7 @@ public final class Fetcher {
     boolean sourceHasRoom =
         concurrency.keysPerBatch() > 1 || 2 * (roomAtSource() - unbatched) > concurrency.batches();
     if (!closed
+        && successor == null
         && sourceHasRoom
         && fetchesInFlight * 2L < mostInFlight()
         && !flights.containsKey(key)) {
@@ -219,7 +230,7 @@ public final class Fetcher {
     if (!flights.isEmpty()) {
       for (Flight flight : List.copyOf(flights.values())) {
         if (!flight.stillWanted(nowNanos) && flight.stage == Stage.QUEUED) {
-          abandon(flight);
+          abandon(flight, dispatch);
         }
       }
     }
@@ -248,10 +259,35 @@ public final class Fetcher {
     flights.values().forEach(flight -> failWaiters(flight, REMOVED, dispatch));
     sent.forEach(batch -> dispatch.later(batch::expire));
     sent.clear();
+    Fetcher next = successor;
+    if (next != null) {
+      next.inherit(outstanding);
+      flights.keySet().forEach(key -> next.release(key, dispatch));
+    }
     return outstanding;
   }
 
-  /** Takes over what {@link #close} returned, before this fetcher is first used. */
+  /**
+   * Leaves all later waiters to a fetcher that is as yet unused. The flights here go on, and the
+   * other starts none for a key until its flight here has ended.
+   */
+  public synchronized void handOverTo(Fetcher next) {
+    successor = next;
+    flights.keySet().forEach(next::hold);
+  }
+
+  private synchronized void hold(Key key) {
+    flights.computeIfAbsent(key, Flight::new).stage = Stage.HELD;
+  }
+
+  private synchronized void release(Key key, Dispatch dispatch) {
+    Flight flight = flights.get(key);
+    if (flight != null && flight.stage == Stage.HELD) {
+      fetchAgainOrForget(flight, dispatch);
+    }
+  }
+
+  /** Takes over what {@link #close} returned. It must have fetched none of those keys. */
   public synchronized void inherit(Map<Key, Long> outstanding) {
     inherited.putAll(outstanding);
     for (Key key : outstanding.keySet()) {
@@ -337,14 +373,25 @@ public final class Fetcher {
   synchronized void endFetch(Flight flight, Dispatch dispatch) {
     flight.batch = null;
     countInFlight(-1);
-    if (!flight.waiters.isEmpty() && flight.stillWanted(clock.nanos())) {
-      startOrQueue(flight, dispatch);
-    } else {
-      flights.remove(flight.key);
-    }
+    fetchAgainOrForget(flight, dispatch);
     // Waiting for room lets queued keys leave in batches, not one for each answer.
     if (mostInFlight() - fetchesInFlight >= mostInFlight() / 4) {
       drainQueue(dispatch);
+    }
+  }
+
+  private void fetchAgainOrForget(Flight flight, Dispatch dispatch) {
+    if (!flight.waiters.isEmpty() && flight.stillWanted(clock.nanos())) {
+      startOrQueue(flight, dispatch);
+    } else {
+      forget(flight, dispatch);
+    }
+  }
+
+  private void forget(Flight flight, Dispatch dispatch) {
+    flights.remove(flight.key);
+    if (successor != null) {
+      successor.release(flight.key, dispatch);
     }
   }
 
@@ -423,7 +470,7 @@ public final class Fetcher {
     Flight oldest = queued.oldest();
     if (oldest != null && queued.size() == MAX_QUEUED) {
       failWaiters(oldest, new Failure(Kind.OVERLOADED, "too many misses are waiting"), dispatch);
-      abandon(oldest);
+      abandon(oldest, dispatch);
     }
     flight.stage = Stage.QUEUED;
     queued.add(flight);
@@ -438,14 +485,14 @@ public final class Fetcher {
         queued.remove(flight);
         start(flight, dispatch);
       } else {
-        abandon(flight);
+        abandon(flight, dispatch);
       }
     }
   }
 
-  private void abandon(Flight flight) {
+  private void abandon(Flight flight, Dispatch dispatch) {
     queued.remove(flight);
-    flights.remove(flight.key);
+    forget(flight, dispatch);
   }
 
   private void noteAnswer(SourceBatch batch, long tookNanos) {

@@ -14,6 +14,9 @@ final class Flight {
     QUEUED,
     SENT,
 
+    /** Waiting for the end of the key's flight at the fetcher that this one replaced. */
+    HELD,
+
     /** No answer will come, but the backend may be at work on it until its lifetime ends. */
     LOST
   }

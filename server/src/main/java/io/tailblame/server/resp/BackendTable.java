@@ -25,9 +25,11 @@ final class BackendTable {
     }
   }
 
+  private final Collection<Backend> backends;
   private final @Nullable Entry[] slots;
 
   BackendTable(Collection<Backend> backends) {
+    this.backends = backends;
     slots = new Entry[Integer.highestOneBit(8 * backends.size() + 1)];
     for (Backend backend : backends) {
       byte[] prefix = (backend.name() + ":").getBytes(UTF_8);
@@ -37,6 +39,12 @@ final class BackendTable {
       }
       slots[slot] = new Entry(backend, prefix);
     }
+  }
+
+  /** Returns whether it was made from this very list. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isOf(Collection<Backend> list) {
+    return backends == list;
   }
 
   /** Returns the backend whose name and a colon start the range, if there is one. */

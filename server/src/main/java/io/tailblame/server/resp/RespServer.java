@@ -76,11 +76,6 @@ public final class RespServer implements AutoCloseable {
     return sidecar.clients();
   }
 
-  /** Must be called after a backend is added to the engine or removed from it. */
-  public void backendsChanged() {
-    sidecar.backendsChanged();
-  }
-
   /** Frees the port, answers the commands that have arrived, and closes every connection. */
   @Override
   public void close() {

@@ -5,9 +5,11 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -131,10 +133,12 @@ final class Sidecar {
   }
 
   BackendTable backends() {
-    return backends;
-  }
-
-  void backendsChanged() {
-    backends = new BackendTable(engine.backends());
+    Collection<Backend> current = engine.backends();
+    BackendTable table = backends;
+    if (!table.isOf(current)) {
+      table = new BackendTable(current);
+      backends = table;
+    }
+    return table;
   }
 }

@@ -23,7 +23,6 @@ class DeadlineTest {
       Phaser gate = rig.addGate("gate");
       rig.engine.addBackend(
           BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
-      rig.server.backendsChanged();
       List<RawClient> clients = new ArrayList<>();
       for (int i = 0; i < 6; i++) {
         clients.add(rig.connect());
@@ -80,7 +79,6 @@ class DeadlineTest {
     try (Rig rig = new Rig()) {
       rig.engine.addBackend(
           BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
-      rig.server.backendsChanged();
       RawClient client = rig.connect();
       client.send(frame("GET", "costly:1") + frame("GET", "costly:2") + frame("GET", "slow:1"));
       rig.awaitSlowFetches(1);

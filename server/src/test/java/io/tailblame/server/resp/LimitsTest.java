@@ -275,7 +275,6 @@ class LimitsTest {
                               frame -> frame.getClassName().equals(Page.class.getName()))),
           () -> {
             rig.engine.addBackend(BackendSettings.of("new", new Shelf()));
-            rig.server.backendsChanged();
           });
       assertThat(client.call("GET", "new:1")).asString().startsWith("-NOBACKEND");
       assertThat(client.call("GET", "new:1")).isNull();

@@ -33,7 +33,6 @@ class LoopPlacementTest {
             "thread",
             batch ->
                 batch.answer(0, Value.wrap(Thread.currentThread().getName().getBytes(UTF_8)))));
-    rig.server.backendsChanged();
     for (int i = 0; i < LOOPS; i++) {
       clients.add(rig.connect());
     }

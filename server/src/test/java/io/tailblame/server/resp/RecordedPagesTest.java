@@ -78,7 +78,6 @@ class RecordedPagesTest {
       Phaser gate = rig.addGate("gate");
       rig.engine.addBackend(
           BackendSettings.of("costly", batch -> rig.time.pause(Duration.ofMillis(100))));
-      rig.server.backendsChanged();
       List<RawClient> clients = new ArrayList<>();
       for (int i = 0; i < 10; i++) {
         clients.add(rig.connect());

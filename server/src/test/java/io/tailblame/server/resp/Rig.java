@@ -106,7 +106,6 @@ final class Rig implements AutoCloseable {
               gate.arriveAndAwaitAdvance();
               gate.arriveAndAwaitAdvance();
             }));
-    server.backendsChanged();
     return gate;
   }
 
