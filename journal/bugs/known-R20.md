@@ -4,15 +4,23 @@
 
 **Showed as** a server that ran policy 3, and policy 1 after a restart on an old copy of its state directory.
 
-**Cause.** It starts on what it finds, and was ready before any controller had answered.
+**Cause.** It starts on what it finds, and was ready before anybody had told it better.
 
-**Fix.** It is now ready only once it runs what the first controller to answer wants, or has waited 2 s. No lookup waits.
+**Fix.** It is ready only once a controller that knows the policy in force has answered, and it runs that policy. A directive now says whether its
+controller knows, since one that has just started does not. An observing controller gives a new server what the others run. Peers send each
+other their policy as a link opens, and a server takes a newer one until a controller has told it which is in force. No lookup waits.
 
-**Open.** With no controller, it still goes back. Alone, no fix is possible: a server that last ran policy 1, and one that ran policy 3 and
-was given the first one's disk, see the same bytes and hear nobody, and both must serve. Where it has peers it could ask them, which was not
-built.
+Controllers and relays have no disk to be old. A controller listens before it issues, and numbers above all that servers report. A relay starts
+with an empty log, and refers a reader that it cannot serve to the backend's feed.
 
-**Cost.** A server whose controllers are all down is ready 2 s later.
+**Tried and failed.** Being ready at the first answer of any controller. One that had restarted with the server answered at once, with no policy.
 
-**Test.** `FleetTest.aServerWithNoSavedPolicyIsReadyOnlyOnceItRunsTheControllers`. The open part is
-`aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerAnswers`, which is expected to fail.
+**Open.** With no controller and no peer, it still goes back, and no fix is possible. Take a server that last ran policy 1, and one that ran
+policy 3 and was given the first one's disk. They see the same bytes and hear nobody, and both must serve. A sidecar's port also answers
+before it is ready, on the shares that it found.
+
+**Cost.** A server whose controllers are all down is ready 2 s later. One that starts with its controllers is ready when one leads, which
+takes about 2 s and is given 5. The control link is in format 4, and peers' format 2 has one more record.
+
+**Test.** `FleetTest`: `aServerWithNoSavedPolicyIsReadyOnlyOnceItRunsTheControllers` and the four after it. The open part is
+`aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerOrPeerAnswers`, which is expected to fail.

@@ -4,9 +4,12 @@
 
 **Showed as** "2 of 2 servers heard", with no warning, while a third was paused.
 
-**Cause.** A controller has no disk, and knows only the servers that have reported to it.
+**Cause.** A controller has no disk, and knew only the servers that had reported to it.
 
-**Open.** Nothing has been tried. Servers could carry the roster, as they carry what the allocator has learned. The file's seeds will not
-do, since one name may stand for many servers.
+**Fix.** The list of servers travels with what the allocator has learned, which servers keep for the next controller. Each has the time since it
+was heard, so it is still forgotten after 10 minutes. The file's seeds would not do, since one name may stand for many servers.
 
-**Test.** `LostServerTest.aRestartedControllerStillMissesASilentServer`, which is expected to fail.
+**Cost.** The control link is in format 4. A server that stops cleanly while no controller runs is shown as unheard until its 10 minutes are
+up, since nobody heard it leave.
+
+**Test.** `LostServerTest.aRestartedControllerStillMissesASilentServer` and the three after it.

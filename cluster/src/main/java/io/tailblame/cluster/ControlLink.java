@@ -19,6 +19,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -47,7 +49,12 @@ import org.slf4j.LoggerFactory;
 final class ControlLink implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ControlLink.class);
   private static final int REPORT_BYTES = 16 << 10;
-  private static final long CATCH_UP_NANOS = SECONDS.toNanos(2);
+
+  /** Time for a controller to answer, and for peers to dial again. */
+  private static final long ANSWER_NANOS = SECONDS.toNanos(2);
+
+  /** Time for a controller that has only just started to find the policy in force. */
+  private static final long LEADER_NANOS = SECONDS.toNanos(5);
 
   private final Engine engine;
   private final PolicyKeeper keeper;
@@ -61,24 +68,21 @@ final class ControlLink implements AutoCloseable {
           new ThreadPoolExecutor.DiscardPolicy());
   private final Dialer dialer;
   private final CompletableFuture<@Nullable Void> caughtUp = new CompletableFuture<>();
-  private volatile boolean offered;
   private boolean left;
 
-  /**
-   * Applies the saved policy, unless no controller could ever replace it, and starts to dial. Each
-   * peer that is named goes to {@code peers}.
-   */
+  /** Starts to dial, and will close the keeper. Each peer that is named goes to {@code peers}. */
   ControlLink(
       Network network,
       List<Address> controllers,
       ServerId self,
       Engine engine,
-      @Nullable PolicyFile saved,
+      PolicyKeeper keeper,
       Consumer<ServerId> peers) {
     this.engine = engine;
     this.reporter = new Reporter(self);
-    this.keeper = new PolicyKeeper(controllers.isEmpty() ? null : saved, this::apply);
+    this.keeper = keeper;
     this.peers = peers;
+    keeper.onApplied(this::applied);
     this.dialer =
         network.dial(
             network.upkeepLoop(), controllers, ControlCodec.PROTOCOL, self.name(), new Handler());
@@ -86,11 +90,26 @@ final class ControlLink implements AutoCloseable {
     if (controllers.isEmpty()) {
       caughtUp.complete(null);
     }
-    var unused = Tasks.schedule(thread, CATCH_UP_NANOS, NANOSECONDS, () -> caughtUp.complete(null));
+    stopWaitingAfter(ANSWER_NANOS, links::isEmpty);
+    stopWaitingAfter(LEADER_NANOS, () -> true);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
+  private void stopWaitingAfter(long nanos, BooleanSupplier inVain) {
+    Tasks.schedule(
+        thread,
+        nanos,
+        NANOSECONDS,
+        () -> {
+          if (inVain.getAsBoolean()) {
+            caughtUp.complete(null);
+          }
+        });
   }
 
   /**
-   * Completes once it runs what the first controller to answer wants, or has waited 2 s for one.
+   * Completes once it runs the policy that a controller knows to be in force. It waits 2 s for a
+   * controller to answer, and 5 s for one to know. Peers' policies are taken meanwhile.
    */
   CompletionStage<@Nullable Void> caughtUp() {
     return caughtUp;
@@ -100,13 +119,9 @@ final class ControlLink implements AutoCloseable {
     return links.stream().map(Link::remoteName).sorted().toList();
   }
 
-  private void apply(Policy policy) {
-    engine.apply(policy);
+  private void applied(PolicyVersion version) {
     synchronized (reporter) {
-      reporter.applied(policy.version(), Clock.SYSTEM.nanos());
-    }
-    if (offered) {
-      caughtUp.complete(null);
+      reporter.applied(version, Clock.SYSTEM.nanos());
     }
   }
 
@@ -181,10 +196,10 @@ final class ControlLink implements AutoCloseable {
         policy = reporter.receive(directive, Clock.SYSTEM.nanos());
       }
       if (policy != null) {
-        offered = true;
         keeper.offer(policy);
-      } else {
-        caughtUp.complete(null);
+      }
+      if (directive.informed()) {
+        keeper.directed(() -> caughtUp.complete(null));
       }
       directive.cell().forEach(peers);
     }

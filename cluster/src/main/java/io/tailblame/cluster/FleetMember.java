@@ -6,6 +6,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.policy.Policy;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -13,6 +14,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,9 +31,14 @@ public final class FleetMember implements AutoCloseable {
 
   private FleetMember(Engine engine, Network network, FleetSettings settings) {
     PolicyFile saved = open(settings.stateDirectory());
+    // With no controller listed, nothing could ever replace a saved policy or a peer's.
+    boolean controlled = !settings.controllers().isEmpty();
+    var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
+    Consumer<Policy> peerPolicies = controlled ? keeper::offerFromPeer : policy -> {};
     CellSettings pooling = settings.cell();
     settings.identify(network);
-    cell = pooling == null ? null : Cell.join(engine, network, settings.name(), pooling);
+    cell =
+        pooling == null ? null : Cell.join(engine, network, settings.name(), pooling, peerPolicies);
     if (cell != null) {
       logPlace(cell.advertised(), settings);
     }
@@ -41,7 +48,8 @@ public final class FleetMember implements AutoCloseable {
             new SecureRandom().nextLong(),
             pooling == null ? "" : pooling.name(),
             cell == null ? null : cell.advertised());
-    control = new ControlLink(network, settings.controllers(), self, engine, saved, this::discover);
+    control =
+        new ControlLink(network, settings.controllers(), self, engine, keeper, this::discover);
   }
 
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
@@ -86,7 +94,7 @@ public final class FleetMember implements AutoCloseable {
 
   /**
    * Completes when the server should be sent pages: it has found its peers, taken its keys, and
-   * asked the controllers for their policy.
+   * caught up with the policy of its controllers or its peers.
    */
   public CompletionStage<Void> ready() {
     CompletionStage<Void> pooled =

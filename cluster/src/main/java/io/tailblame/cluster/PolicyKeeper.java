@@ -2,6 +2,7 @@ package io.tailblame.cluster;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -26,20 +27,51 @@ final class PolicyKeeper implements AutoCloseable {
   private final Consumer<Policy> apply;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-policy", true));
+  private volatile Consumer<PolicyVersion> listener = version -> {};
   private @Nullable Policy waiting;
+  private boolean directed;
   private Policy applied;
   private boolean failing;
 
-  /**
-   * Applies the saved policy, if there is one, before it returns. Its fetch budgets are left out:
-   * they were meant for a few seconds, and would hold fetches back from a backend that is well.
-   */
+  /** Applies the saved policy, if there is one, before it returns. */
   PolicyKeeper(@Nullable PolicyFile file, Consumer<Policy> apply) {
     this.file = file;
     this.apply = apply;
     this.applied = file == null ? Policy.INITIAL : file.load();
     if (applied.version().isAfter(Policy.INITIAL.version())) {
-      apply.accept(new Policy(applied.version(), applied.allocation().withFetchBudgets(Map.of())));
+      apply.accept(withoutBudgets(applied));
+    }
+  }
+
+  /** Budgets are meant for a few seconds. Old ones would hold a healthy backend's fetches back. */
+  private static Policy withoutBudgets(Policy old) {
+    return new Policy(old.version(), old.allocation().withFetchBudgets(Map.of()));
+  }
+
+  /** Tells the listener of each policy that is applied from now on. */
+  void onApplied(Consumer<PolicyVersion> listener) {
+    this.listener = listener;
+  }
+
+  /**
+   * Takes a peer's policy, until a controller has said which is in force. After that a higher
+   * version is no proof of a newer policy: it may be from an old disk, or the losing side of a
+   * split.
+   */
+  synchronized void offerFromPeer(Policy policy) {
+    if (!directed) {
+      offer(withoutBudgets(policy));
+    }
+  }
+
+  /**
+   * Says that the policy in force has been offered, if this server lacked it. The first time, it
+   * runs {@code caughtUp} once that offer has had its turn.
+   */
+  synchronized void directed(Runnable caughtUp) {
+    if (!directed && !thread.isShutdown()) {
+      directed = true;
+      thread.execute(caughtUp);
     }
   }
 
@@ -80,6 +112,7 @@ final class PolicyKeeper implements AutoCloseable {
     failing = false;
     applied = next;
     apply.accept(next);
+    listener.accept(next.version());
     LOG.debug("Applied policy {} from {}", next.version().counter(), next.version().controller());
   }
 

@@ -47,6 +47,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Engines, controllers and cells on real sockets. */
@@ -152,6 +154,10 @@ class FleetTest {
     boolean runs(int millionths) {
       Share share = engine.policy().allocation().shares().get("a");
       return share != null && share.millionths() == millionths;
+    }
+
+    Policy policyWhenReady() {
+      return member.ready().thenApply(unused -> engine.policy()).toCompletableFuture().join();
     }
 
     boolean sees(String... names) {
@@ -363,23 +369,74 @@ class FleetTest {
     Await.until("it has a policy", () -> first.runs(250_000));
     Server second = new Server(FleetSettings.of("t", controllers), 8 << 20);
 
-    assertThat(
-            second
-                .member
-                .ready()
-                .thenApply(unused -> second.runs(250_000))
-                .toCompletableFuture()
-                .join())
-        .isTrue();
+    assertThat(second.policyWhenReady()).isEqualTo(first.engine.policy());
   }
 
   @Test
-  @ExpectedToFail("with no controller to ask, a server cannot tell that its disk is an old copy")
-  void aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerAnswers() throws IOException {
-    ControllerNode gone = controller("c", 0.25);
-    FleetSettings settings =
-        FleetSettings.of("s", List.of(gone.address())).withStateDirectory(directory);
-    gone.close();
+  void andWaitsForAControllerThatHasOnlyJustStarted() {
+    Server server =
+        new Server(FleetSettings.of("s", List.of(controller("c", 0.25).address())), 8 << 20);
+
+    assertThat(server.policyWhenReady()).isNotEqualTo(Policy.INITIAL);
+  }
+
+  @Test
+  void anObserverGivesANewServerWhatTheOthersRun() throws IOException {
+    var observing = new ControllerSettings("static", wanting(0.25).allocator(), true);
+    ControllerNode observer = new ControllerNode(network, ANY_PORT, "c", observing);
+    opened.add(observer);
+    List<Address> controllers = List.of(observer.address());
+    save(3);
+    Server old =
+        new Server(FleetSettings.of("s", controllers).withStateDirectory(directory), 8 << 20);
+    Await.until("it observes", () -> observer.status().role() == Role.OBSERVING);
+
+    assertThat(new Server(FleetSettings.of("t", controllers), 8 << 20).policyWhenReady())
+        .isEqualTo(old.engine.policy());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void withNoControllerAnOldOrEmptyDiskCatchesUpFromAPeer(boolean old) throws IOException {
+    List<Address> gone = goneController();
+    save(3);
+    Server p =
+        new Server(
+            FleetSettings.of("p", gone).withStateDirectory(directory).withCell(EAST), 8 << 20);
+    Path own = directory.resolve("q");
+    if (old) {
+      save(own, 1);
+    }
+    CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
+    Server q =
+        new Server(FleetSettings.of("q", gone).withStateDirectory(own).withCell(seeded), 8 << 20);
+
+    assertThat(q.policyWhenReady()).isEqualTo(p.engine.policy());
+    assertThat(new PolicyFile(own).load()).isEqualTo(p.engine.policy());
+    assertThat(p.engine.policy().version().counter()).isEqualTo(3);
+  }
+
+  @Test
+  void aServerThatHasALeaderTakesNoPolicyFromAPeer() throws IOException {
+    Server p = new Server("p", List.of(controller("c", 0.25).address()), EAST);
+    Await.until("it has a policy", () -> p.runs(250_000));
+    p.member.ready().toCompletableFuture().join();
+    save(1000);
+    CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
+    Server stray =
+        new Server(
+            FleetSettings.of("q", goneController()).withStateDirectory(directory).withCell(seeded),
+            8 << 20);
+    stray.policyWhenReady();
+    Await.until("the cell forms", () -> p.sees("p", "q"));
+
+    assertThat(p.engine.policy().version().counter()).isLessThan(1000);
+  }
+
+  @Test
+  @ExpectedToFail("with nobody to ask, a server cannot tell that its disk is an old copy")
+  void aPolicyDoesNotGoBackWithAnOldDiskWhileNoControllerOrPeerAnswers() throws IOException {
+    FleetSettings settings = FleetSettings.of("s", goneController()).withStateDirectory(directory);
     save(3);
     Server before = new Server(settings, 8 << 20);
     before.member.close();
@@ -390,7 +447,17 @@ class FleetTest {
     assertThat(after.engine.policy().version()).isEqualTo(before.engine.policy().version());
   }
 
+  private List<Address> goneController() {
+    ControllerNode gone = controller("gone", 0.25);
+    gone.close();
+    return List.of(gone.address());
+  }
+
   private void save(long counter) throws IOException {
+    save(directory, counter);
+  }
+
+  private static void save(Path directory, long counter) throws IOException {
     var nothing = new Allocation(Allocation.Mode.HARD, Map.of());
     new PolicyFile(directory).save(new Policy(new PolicyVersion(counter, "c", 1), nothing));
   }

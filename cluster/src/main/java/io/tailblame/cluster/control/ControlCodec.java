@@ -19,10 +19,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do.
  *
- * <p>Format 2 has measurements in their format 1, and no address for the leader's dashboard.
+ * <p>Format 3 does not say whether a controller is informed, and has no servers in what it learned.
+ * Format 2 also has measurements in their format 1, and no address for the leader's dashboard.
  */
 public final class ControlCodec {
-  public static final Protocol PROTOCOL = new Protocol("control", 3, 4 << 20);
+  public static final Protocol PROTOCOL = new Protocol("control", 4, 4 << 20);
 
   private static final int OLDEST_FORMAT = 2;
 
@@ -54,7 +55,7 @@ public final class ControlCodec {
     Wire.writeBytes(
         out, format == OLDEST_FORMAT ? measured.toBytesInFormatOne() : measured.toBytes());
     out.writeLong(report.learnedSteps());
-    Wire.writeOptional(out, report.learned(), ControlCodec::writeLearned);
+    Wire.writeOptional(out, report.learned(), (to, it) -> writeLearned(to, it, format));
     out.writeBoolean(report.leaving());
     Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
   }
@@ -68,7 +69,7 @@ public final class ControlCodec {
         Wire.readList(in, Reporter.MAX_CONTROLLERS, from -> readEcho(from, format)),
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),
-        Wire.readOptional(in, ControlCodec::readLearned),
+        Wire.readOptional(in, from -> readLearned(from, format)),
         in.readBoolean(),
         Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied));
   }
@@ -78,23 +79,29 @@ public final class ControlCodec {
     Wire.writeCount(out, directive.leads());
     out.writeLong(directive.tickNanos()).writeLong(directive.reportEveryNanos());
     Wire.writeOptional(out, directive.policy(), ControlCodec::writePolicy);
-    Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
+    Wire.writeOptional(out, directive.learned(), (to, it) -> writeLearned(to, it, format));
     out.writeBoolean(directive.wantsLearned());
     Wire.writeList(out, directive.cell(), ControlCodec::writeServer);
     writeHttp(out, directive.http(), format);
+    if (format >= 4) {
+      out.writeBoolean(directive.informed());
+    }
   }
 
   public static Directive readDirective(ByteBuf in, int format) {
+    ControllerId controller = readController(in);
+    int leads = Wire.readCount(in, Integer.MAX_VALUE);
     return new Directive(
-        readController(in),
-        Wire.readCount(in, Integer.MAX_VALUE),
+        controller,
+        leads,
         Wire.readNonNegative(in),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readPolicy),
-        Wire.readOptional(in, ControlCodec::readLearned),
+        Wire.readOptional(in, from -> readLearned(from, format)),
         in.readBoolean(),
         Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer),
-        readHttp(in, format));
+        readHttp(in, format),
+        format >= 4 ? in.readBoolean() : leads > 0);
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {
@@ -219,13 +226,30 @@ public final class ControlCodec {
     return format > OLDEST_FORMAT ? Wire.<Address>readOptional(in, Wire::readAddress) : null;
   }
 
-  private static void writeLearned(ByteBuf out, Learned learned) {
+  private static void writeLearned(ByteBuf out, Learned learned, int format) {
     Wire.writeText(out, learned.allocator());
     Wire.writeBytes(out.writeLong(learned.steps()), learned.state());
+    if (format >= 4) {
+      Wire.writeList(out, learned.servers(), ControlCodec::writeSighting);
+    }
   }
 
-  private static Learned readLearned(ByteBuf in) {
+  private static Learned readLearned(ByteBuf in, int format) {
     return new Learned(
-        Wire.readText(in), Wire.readNonNegative(in), Wire.readBytes(in, PROTOCOL.maxFrameBytes()));
+        Wire.readText(in),
+        Wire.readNonNegative(in),
+        Wire.readBytes(in, PROTOCOL.maxFrameBytes()),
+        format >= 4
+            ? Wire.readList(in, Roster.MAX_SERVERS, ControlCodec::readSighting)
+            : List.of());
+  }
+
+  private static void writeSighting(ByteBuf out, Learned.Sighting sighting) {
+    writeServer(out, sighting.server());
+    out.writeLong(sighting.agoNanos());
+  }
+
+  private static Learned.Sighting readSighting(ByteBuf in) {
+    return new Learned.Sighting(readServer(in), Wire.readNonNegative(in));
   }
 }

@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It has no disk. Each server's policy comes back in its reports, so it issues above whatever
  * came before, and a standby's allocator follows the leader's moves. A leader goes on from its own.
- * Each round it also leaves what its allocator has learned with the next server in turn, where a
- * newcomer can ask for it.
+ * Each round it also leaves what it has learned with the next server in turn, where a newcomer can
+ * ask for it.
  */
 public final class Controller {
   public static final long TICK_NANOS = MILLISECONDS.toNanos(250);
@@ -110,11 +110,13 @@ public final class Controller {
       return;
     }
     running.add(report.applied());
-    if (report.learned() != null) {
-      learner.offer(report.learned());
+    Learned learned = report.learned();
+    if (learned != null && learned.steps() > learner.steps()) {
+      learner.adopt(learned);
+      roster.expect(learned.servers(), nowNanos);
     }
     if (report.leaving()) {
-      roster.remove(server.name());
+      roster.remove(server, nowNanos);
       merger.forget(server.name());
       return;
     }
@@ -214,7 +216,8 @@ public final class Controller {
     Map<String, List<ServerId>> cells =
         rounds % ROUNDS_A_CELL_LIST == 0 ? roster.cells(nowNanos) : Map.of();
     for (Roster.Entry entry : roster.all()) {
-      Learned learned = entry.id().equals(keeper) ? learner.learned() : null;
+      Learned learned =
+          entry.id().equals(keeper) ? learner.learned(roster.sightings(nowNanos)) : null;
       direct(entry.id(), entry.applied(), learned, entry.id().equals(teacher), cells, nowNanos);
     }
   }
@@ -230,7 +233,9 @@ public final class Controller {
     // A standby passes the leader's policies on, for a server that the leader cannot reach.
     boolean passesOn =
         role == Role.STANDBY && ControllerId.issuerOf(inForce.version()).equals(election.rival());
-    boolean sendsPolicy = (role == Role.LEADING || passesOn) && inForce.version().isAfter(applied);
+    // An observer moves nothing, but gives a server that has just started what the others run.
+    boolean greets = role == Role.OBSERVING && roster.hasJustJoined(server, nowNanos);
+    boolean informed = role == Role.LEADING || passesOn || greets;
     List<ServerId> cell = server.peerAddress() == null ? null : cells.get(server.cell());
     outbox.send(
         server.name(),
@@ -239,11 +244,12 @@ public final class Controller {
             election.leads(),
             nowNanos,
             roster.all().size() * NANOS_A_REPORT,
-            sendsPolicy ? inForce : null,
+            informed && inForce.version().isAfter(applied) ? inForce : null,
             learned,
             wantsLearned,
             cell == null ? List.of() : cell,
-            role == Role.LEADING ? http : null));
+            role == Role.LEADING ? http : null,
+            informed));
   }
 
   private Decision noMove(long nowNanos) {

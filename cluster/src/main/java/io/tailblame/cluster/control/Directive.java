@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param wantsLearned whether the server should hand over what it keeps
  * @param cell servers of the same cell; empty in most directives
  * @param http where the controller serves its dashboard, if it leads
+ * @param informed whether the controller knows the policy in force, so that a server which is sent
+ *     none is not behind
  */
 public record Directive(
     ControllerId controller,
@@ -26,4 +28,5 @@ public record Directive(
     @Nullable Learned learned,
     boolean wantsLearned,
     List<ServerId> cell,
-    @Nullable Address http) {}
+    @Nullable Address http,
+    boolean informed) {}

@@ -1,10 +1,25 @@
 package io.tailblame.cluster.control;
 
+import java.util.List;
+
 /**
- * What an allocator has learned. Servers keep it for the next controller, without reading it.
+ * What a controller has learned. Servers keep it for the next one.
  *
- * @param allocator the name of the policy that learned it
+ * @param allocator the name of the policy that learned {@code state}
  * @param steps how many observations went into it, over all controllers. The most wins.
+ * @param servers all that it knew of, so that the next controller misses those that are silent
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
-public record Learned(String allocator, long steps, byte[] state) {}
+public record Learned(String allocator, long steps, byte[] state, List<Sighting> servers) {
+  /** A server, and how long ago it last reported. */
+  public record Sighting(ServerId server, long agoNanos) {}
+
+  /** Returns it as it stands after being kept for a time. */
+  Learned after(long nanos) {
+    return new Learned(
+        allocator,
+        steps,
+        state,
+        servers.stream().map(it -> new Sighting(it.server(), it.agoNanos() + nanos)).toList());
+  }
+}

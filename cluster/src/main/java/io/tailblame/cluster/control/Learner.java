@@ -5,6 +5,7 @@ import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.Allocator;
 import io.tailblame.allocator.plan.Decision;
 import io.tailblame.policy.Allocation;
+import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,15 +46,12 @@ final class Learner {
     return steps;
   }
 
-  Learned learned() {
-    return new Learned(settings.policy(), steps, allocator.learned());
+  Learned learned(List<Learned.Sighting> servers) {
+    return new Learned(settings.policy(), steps, allocator.learned(), servers);
   }
 
-  /** Adopts what was learned over more steps. If it is of no use, this learning supersedes it. */
-  void offer(Learned learned) {
-    if (learned.steps() <= steps) {
-      return;
-    }
+  /** Goes on from what another learned. If that is of no use, this learning supersedes it. */
+  void adopt(Learned learned) {
     steps = learned.steps();
     if (learned.allocator().equals(settings.policy())) {
       try {

@@ -46,6 +46,7 @@ public final class Reporter {
   private PolicyVersion newest = PolicyVersion.NONE;
   private final NavigableMap<PolicyVersion, Long> appliedNanos = new TreeMap<>();
   private @Nullable Learned learned;
+  private long learnedNanos;
   private boolean learnedWanted;
 
   public Reporter(ServerId self) {
@@ -75,6 +76,7 @@ public final class Reporter {
     Learned offered = directive.learned();
     if (offered != null && offered.steps() > learnedSteps()) {
       learned = offered;
+      learnedNanos = nowNanos;
     }
     learnedWanted |= directive.wantsLearned();
     Policy policy = directive.policy();
@@ -131,7 +133,8 @@ public final class Reporter {
         controllers.entrySet().stream()
             .map(entry -> echo(entry.getKey(), entry.getValue(), nowNanos))
             .toList();
-    Learned handedOver = learnedWanted ? learned : null;
+    Learned handedOver =
+        learnedWanted && learned != null ? learned.after(nowNanos - learnedNanos) : null;
     learnedWanted = false;
     return new Report(
         self,

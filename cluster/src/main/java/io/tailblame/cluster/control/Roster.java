@@ -1,8 +1,10 @@
 package io.tailblame.cluster.control;
 
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.cluster.control.Learned.Sighting;
 import io.tailblame.cluster.control.Report.Echo;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.policy.PolicyVersion;
@@ -16,16 +18,20 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The servers that a controller knows, each as of its latest report. One thread at a time. */
+/**
+ * The servers that a controller knows, each as of its latest report, and those that it has only
+ * been told of. One thread at a time.
+ */
 final class Roster {
   static final int MAX_CELL_LISTED = Pool.MAX_MEMBERS;
+  static final int MAX_SERVERS = 16_384;
 
   private static final Logger LOG = LoggerFactory.getLogger(Roster.class);
-  private static final int MAX_SERVERS = 16_384;
   private static final long HEARD_NANOS = SECONDS.toNanos(5);
   private static final long FORGOTTEN_NANOS = MINUTES.toNanos(10);
 
@@ -55,6 +61,7 @@ final class Roster {
   }
 
   private final Map<String, Entry> entries = new TreeMap<>();
+  private final Absentees absentees = new Absentees();
   private final Map<String, ServerId> replaced = new HashMap<>();
   private final Set<String> shared = new HashSet<>();
   private Map<String, Status.Change> changes = new TreeMap<>();
@@ -85,9 +92,11 @@ final class Roster {
     boolean sameRun = before != null && before.id().equals(report.server());
     if (before != null && !sameRun) {
       noteReplaced(before.id(), report.server());
-      changes.put(report.server().name(), Status.Change.RESTARTED);
-    } else if (before == null) {
-      changes.put(report.server().name(), Status.Change.STARTED);
+    }
+    ServerId known = before == null ? absentees.arrived(report.server().name()) : before.id();
+    if (!report.server().equals(known)) {
+      changes.put(
+          report.server().name(), known == null ? Status.Change.STARTED : Status.Change.RESTARTED);
     }
     entries.put(
         report.server().name(),
@@ -112,10 +121,32 @@ final class Roster {
     }
   }
 
-  void remove(String server) {
-    if (entries.remove(server) != null) {
-      changes.put(server, Status.Change.STOPPED);
+  void remove(ServerId server, long nowNanos) {
+    absentees.stopped(server.name(), nowNanos);
+    if (entries.remove(server.name()) != null) {
+      changes.put(server.name(), Status.Change.STOPPED);
     }
+  }
+
+  /** Takes the servers that another controller knew, in place of any that it was told of before. */
+  void expect(List<Sighting> servers, long nowNanos) {
+    absentees.expect(
+        servers.stream().filter(it -> !entries.containsKey(it.server().name())).toList(), nowNanos);
+  }
+
+  /** Returns every server that it knows of, for the next controller. */
+  List<Sighting> sightings(long nowNanos) {
+    return Stream.concat(
+            entries.values().stream()
+                .map(it -> new Sighting(it.id(), nowNanos - it.receivedNanos())),
+            absentees.sightings(nowNanos))
+        .limit(MAX_SERVERS)
+        .toList();
+  }
+
+  boolean hasJustJoined(ServerId server, long nowNanos) {
+    Entry entry = entries.get(server.name());
+    return entry != null && nowNanos - entry.joinedNanos() <= HEARD_NANOS;
   }
 
   /** Returns the latest change of each server since the last call. */
@@ -127,6 +158,7 @@ final class Roster {
 
   void forgetSilent(long nowNanos) {
     entries.values().removeIf(entry -> nowNanos - entry.receivedNanos() > FORGOTTEN_NANOS);
+    absentees.forgetBefore(nowNanos - FORGOTTEN_NANOS);
     replaced.keySet().retainAll(entries.keySet());
     shared.retainAll(entries.keySet());
   }
@@ -207,16 +239,23 @@ final class Roster {
   }
 
   List<Status.Server> status(Predicate<String> heard, long nowNanos) {
-    return entries.values().stream()
-        .map(
-            entry ->
-                new Status.Server(
-                    entry.id(),
-                    entry.capacityBytes(),
-                    entry.applied(),
-                    nowNanos - entry.madeNanos(),
-                    heard.test(entry.id().name()),
-                    entry.policyLagNanos()))
-        .toList();
+    Stream<Status.Server> absent =
+        absentees
+            .sightings(nowNanos)
+            .map(
+                it ->
+                    new Status.Server(it.server(), 0, PolicyVersion.NONE, it.agoNanos(), false, 0));
+    Stream<Status.Server> reported =
+        entries.values().stream()
+            .map(
+                entry ->
+                    new Status.Server(
+                        entry.id(),
+                        entry.capacityBytes(),
+                        entry.applied(),
+                        nowNanos - entry.madeNanos(),
+                        heard.test(entry.id().name()),
+                        entry.policyLagNanos()));
+    return Stream.concat(reported, absent).sorted(comparing(it -> it.id().name())).toList();
   }
 }

@@ -8,6 +8,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
+import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -17,6 +18,7 @@ import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.peer.Pool;
+import io.tailblame.policy.Policy;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Scheduler;
 import io.tailblame.time.Tasks;
@@ -29,6 +31,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +50,7 @@ public final class Cell implements AutoCloseable {
 
   private final String self;
   private final Engine engine;
+  private final Consumer<Policy> peerPolicies;
   private final Router router;
   private final Pool pool;
   private final Membership membership;
@@ -55,12 +59,18 @@ public final class Cell implements AutoCloseable {
   private final Future<?> sweeps;
   private volatile List<String> members;
 
-  private Cell(Engine engine, Network network, String self, CellSettings settings) {
+  private Cell(
+      Engine engine,
+      Network network,
+      String self,
+      CellSettings settings,
+      Consumer<Policy> peerPolicies) {
     Protocol protocol = Records.protocol(settings.name());
     String host = reachableHost(network, settings);
     EventLoop loop = network.firstLoop();
     this.self = self;
     this.engine = engine;
+    this.peerPolicies = peerPolicies;
     this.router = new Router(self, network.ticker(), Clock.SYSTEM);
     this.members = List.of(self);
     // Handlers take this lock before they use anything that is set below.
@@ -90,7 +100,17 @@ public final class Cell implements AutoCloseable {
 
   /** Starts to pool an engine. It waits for no peer. */
   public static Cell join(Engine engine, Network network, String self, CellSettings settings) {
-    return new Cell(engine, network, self, settings);
+    return join(engine, network, self, settings, policy -> {});
+  }
+
+  /** Joins, and gives each peer's policy to {@code peerPolicies}, which must not block. */
+  public static Cell join(
+      Engine engine,
+      Network network,
+      String self,
+      CellSettings settings,
+      Consumer<Policy> peerPolicies) {
+    return new Cell(engine, network, self, settings, peerPolicies);
   }
 
   /** A loop runs its timers after reading its sockets, so a reply beats its own timeout. */
@@ -204,6 +224,11 @@ public final class Cell implements AutoCloseable {
           router.send(opened, Records.HELLO, 0, hello);
           updateMembers();
         }
+        if (link.format() >= 2) {
+          ByteBuf policy = Unpooled.buffer();
+          ControlCodec.writePolicy(policy, engine.policy());
+          router.send(opened, Records.POLICY, 0, policy);
+        }
       }
     }
 
@@ -240,6 +265,8 @@ public final class Cell implements AutoCloseable {
           ByteBuf member = frame.slice(frame.readerIndex(), length);
           membership.hearOf(Wire.readText(member), Wire.readAddress(member));
         }
+        case Records.POLICY ->
+            peerPolicies.accept(ControlCodec.readPolicy(frame.slice(frame.readerIndex(), length)));
         default -> throw new IllegalArgumentException("there is no record of kind " + kind);
       }
     }

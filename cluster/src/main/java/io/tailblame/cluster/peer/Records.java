@@ -36,6 +36,9 @@ final class Records {
    */
   static final byte MEMBER = 7;
 
+  /** The policy that the sender runs. Since format 2, each end sends it as a link opens. */
+  static final byte POLICY = 8;
+
   static final int FORMAT = 2;
 
   private Records() {}

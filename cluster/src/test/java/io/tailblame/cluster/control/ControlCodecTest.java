@@ -32,7 +32,9 @@ class ControlCodecTest {
   private static final long SECOND = 1_000_000_000L;
   private static final ControllerId CONTROLLER = new ControllerId("c", -5);
   private static final ServerId SERVER = new ServerId("s", 9, "east", Address.loopback(7300));
-  private static final Learned LEARNED = new Learned(Allocators.TAIL_BLAME, 3, new byte[] {1, 2});
+  private static final Learned LEARNED =
+      new Learned(
+          Allocators.TAIL_BLAME, 3, new byte[] {1, 2}, List.of(new Learned.Sighting(SERVER, 7)));
   private static final Policy POLICY =
       new Policy(
           new PolicyVersion(12, "c", -5),
@@ -80,7 +82,7 @@ class ControlCodecTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
+  @ValueSource(ints = {2, 3, 4})
   void noReportThatParsesCanStopAControllersRound(int format) {
     Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)), format);
     var settings =
@@ -125,7 +127,8 @@ class ControlCodecTest {
             LEARNED,
             true,
             List.of(SERVER),
-            Address.loopback(7401));
+            Address.loopback(7401),
+            true);
     byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, FORMAT));
 
     assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes), FORMAT))

@@ -3,6 +3,8 @@ package io.tailblame.server.status;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server's trouble is put down to that server. */
@@ -10,7 +12,6 @@ class LostServerTest {
   private final VirtualFleet fleet = new VirtualFleet("reviews", "stock");
 
   @Test
-  @ExpectedToFail("a controller knows only the servers that it has heard since it started")
   void aRestartedControllerStillMissesASilentServer() {
     fleet.run(10);
     fleet.silence("s3");
@@ -18,6 +19,43 @@ class LostServerTest {
     fleet.restartController();
 
     assertThat(fleet.run(10).unheard()).containsExactly("s3");
+    fleet.restartController();
+    assertThat(fleet.run(10).unheard()).containsExactly("s3");
+  }
+
+  @Test
+  void butForNoLongerThanTheFirstWouldHave() {
+    fleet.idle = true;
+    fleet.run(10);
+    fleet.silence("s3");
+    fleet.run(300);
+    fleet.restartController();
+
+    assertThat(fleet.run(295).unheard()).containsExactly("s3");
+    assertThat(fleet.run(10).unheard()).isEmpty();
+  }
+
+  @Test
+  void aServerThatFallsSilentAsTheControllerRestartsIsMissedUntilItIsBack() {
+    fleet.run(10);
+    fleet.pause("s3", 12_000);
+    fleet.restartController();
+
+    assertThat(fleet.run(10).unheard()).containsExactly("s3");
+    for (int second = 0; second < 5; second++) {
+      assertThat(fleet.run(1).serverChanges()).isEmpty();
+    }
+    assertThat(fleet.run(1).unheard()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"s1", "s2", "s3"})
+  void aServerThatStopsCleanlyAsTheControllerRestartsIsNotMissed(String name) {
+    fleet.run(10);
+    fleet.restartController();
+    fleet.stop(name);
+
+    assertThat(fleet.run(10).serversKnown()).isEqualTo(2);
   }
 
   @Test

@@ -136,6 +136,14 @@ public final class VirtualFleet implements Scheduler {
     servers.remove(name);
   }
 
+  /** Stops a server cleanly. */
+  public void stop(String name) {
+    Server server = servers.remove(name);
+    Engine engine = server.engine();
+    controller.receive(
+        server.reporter().lastReport(engine.policy(), engine.measure(), nanos), nanos);
+  }
+
   /** Stops a server for a time. Its pages wait for it, and it reports as soon as it wakes. */
   public void pause(String name, int millis) {
     resumeNanos.put(name, nanos + MS * millis);
