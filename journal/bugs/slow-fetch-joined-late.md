@@ -6,7 +6,7 @@
 
 **Cause.** A lookup takes only a value that stays fresh until its deadline. One that joined a fetch late refused the answer, and had no time for another.
 
-**Fix.** Such a miss keeps the answer. It is served once that ends the round, if it stays fresh for 500 ms more. A fresh read never is. With deadlines of 500 ms or less, nothing changes.
+**Fix.** Such a miss keeps the answer. It is served as its page is answered, if it stays fresh for 500 ms more. The first form of this [caused a bug](late-join-ages-in-page.md). A fresh read never is. With deadlines of 500 ms or less, nothing changes.
 
 **Cost.** Such a reply has 500 ms or more to reach its client, and not the rest of its deadline. The lookup still fails if its page waits too long for another miss.
 

@@ -63,6 +63,11 @@ final class MissFuture<T> extends CompletableFuture<T> {
   /** Follows one of its misses, which has not been sent yet. */
   void follow(Miss miss) {
     miss.whenEnded(this::missEnded);
+    miss.awaitedIf(this::isAwaited);
+  }
+
+  private boolean isAwaited() {
+    return getNumberOfDependents() > 0 || waiters.hasCaller();
   }
 
   /** Runs on the engine's thread. */
@@ -204,21 +209,28 @@ final class MissFuture<T> extends CompletableFuture<T> {
     return super.get(Math.max(unit.toNanos(timeout), 0) - waitedNanos, NANOSECONDS);
   }
 
+  private void poll() {
+    if (mustWait()) {
+      waiters.polled();
+    }
+    finishIfFree();
+  }
+
   @Override
   public T getNow(T valueIfAbsent) {
-    finishIfFree();
+    poll();
     return super.getNow(valueIfAbsent);
   }
 
   @Override
   public boolean isDone() {
-    finishIfFree();
+    poll();
     return super.isDone();
   }
 
   @Override
   public boolean isCompletedExceptionally() {
-    finishIfFree();
+    poll();
     return super.isCompletedExceptionally();
   }
 

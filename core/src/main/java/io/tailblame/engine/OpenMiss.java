@@ -11,6 +11,7 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Tasks;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Miss} on its way. Peers, the backend and its deadline race to end it, with no lock. */
@@ -49,11 +50,12 @@ final class OpenMiss extends Search implements Miss {
   private @Nullable Value value;
   private @Nullable LookupException failure;
 
-  /** A value that will do if the rest of its round ends soon enough. */
+  /** See {@link Fallbacks}. */
   private volatile @Nullable Evidenced fallback;
 
   private final Round round;
   private @Nullable Runnable listener;
+  private BooleanSupplier awaited = () -> true;
 
   @SuppressWarnings("FieldCanBeFinal") // Written through STATE.
   private volatile int state = OPEN;
@@ -100,6 +102,15 @@ final class OpenMiss extends Search implements Miss {
     this.listener = listener;
   }
 
+  @Override
+  public void awaitedIf(BooleanSupplier awaited) {
+    this.awaited = awaited;
+  }
+
+  boolean isAwaited() {
+    return awaited.getAsBoolean();
+  }
+
   boolean ended() {
     return state == ENDED;
   }
@@ -137,13 +148,23 @@ final class OpenMiss extends Search implements Miss {
   @Override
   public void makeDoWith(Evidenced answer, long backendNanos) {
     fallback = answer;
-    round.fallBack();
+    round.fallbacks.offer(this);
   }
 
-  /** Returns its fallback, if that could be served now. */
-  @Nullable Evidenced fallback(long nowNanos) {
+  /** Returns its fallback, if it is still waiting and that could be served now. */
+  @Nullable Evidenced fallback() {
     Evidenced held = fallback;
-    return held != null && mayMakeDoWith(held, nowNanos) ? held : null;
+    long nowNanos = backend.scheduler.nanos();
+    return held != null && state == OPEN && mayMakeDoWith(held, backend.freshness, nowNanos)
+        ? held
+        : null;
+  }
+
+  void fallBack() {
+    Evidenced held = fallback();
+    if (held != null) {
+      answer(held, backend.scheduler.nanos() - round.beganNanos());
+    }
   }
 
   @Override

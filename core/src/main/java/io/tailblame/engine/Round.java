@@ -6,7 +6,6 @@ import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Failure;
-import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.lookup.MissRouter;
@@ -25,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  * {@link #send}, so that they leave as one batch for each backend or peer.
  *
  * <p>Deadlines count from when the round began. A value is used only if it stays fresh until the
- * longest deadline of any backend, so a slow sibling cannot carry it past the bound. The exception
- * is a miss that would otherwise fail, and whose value ends the round.
+ * longest deadline of any backend, so a slow sibling cannot carry it past the bound. A miss that
+ * would otherwise fail may end with one of the page's {@link Fallbacks}.
  *
  * <p>Whoever holds the page makes the lookups and sends the round, once.
  */
@@ -35,6 +34,8 @@ public final class Round {
   private static final int DEADLINE_MARGIN_DIVISOR = 10;
 
   private record Refresh(Backend backend, Key key) {}
+
+  final Fallbacks fallbacks;
 
   private final Scheduler scheduler;
   private final PageTrace trace;
@@ -49,12 +50,17 @@ public final class Round {
 
   private final AtomicInteger unanswered = new AtomicInteger();
   private @Nullable Runnable allAnswered;
-  private volatile boolean hasFallbacks;
   private volatile Scheduler.@Nullable Timer timer;
 
-  Round(Scheduler scheduler, PageTrace trace, long beganNanos, long maxAgeNanos) {
+  Round(
+      Scheduler scheduler,
+      PageTrace trace,
+      Fallbacks fallbacks,
+      long beganNanos,
+      long maxAgeNanos) {
     this.scheduler = scheduler;
     this.trace = trace;
+    this.fallbacks = fallbacks;
     this.beganNanos = beganNanos;
     this.oldestNanos = Math.max(beganNanos - maxAgeNanos, scheduler.wokeNanos());
     this.oldestHitNanos = beganNanos;
@@ -155,6 +161,7 @@ public final class Round {
     } else {
       this.allAnswered = allAnswered;
       unanswered.set(misses.size());
+      fallbacks.missesSent(misses.size());
     }
     try {
       for (int i = 0; i < misses.size(); i++) {
@@ -209,27 +216,8 @@ public final class Round {
       allAnswered = null;
       cancelDeadline();
       Tasks.runLogged(finished);
-    } else if (hasFallbacks) {
-      fallBack();
     }
-  }
-
-  /**
-   * Gives the open misses their fallbacks, if that ends the round. While it waits for any other
-   * miss, a fallback could grow stale in the caller's hands.
-   */
-  void fallBack() {
-    hasFallbacks = true;
-    long nowNanos = scheduler.nanos();
-    if (misses.stream().allMatch(miss -> miss.ended() || miss.fallback(nowNanos) != null)) {
-      hasFallbacks = false;
-      for (OpenMiss miss : misses) {
-        Evidenced fallback = miss.fallback(nowNanos);
-        if (fallback != null) {
-          miss.answer(fallback, nowNanos - beganNanos);
-        }
-      }
-    }
+    fallbacks.missEnded();
   }
 
   /** One timer serves all its misses. */

@@ -9,6 +9,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Miss;
+import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.source.Source;
@@ -62,6 +63,51 @@ class SlowBackendTest {
     time.pass(1200 * MS);
 
     assertThat(joined.value()).isNull();
+  }
+
+  @Test
+  void norWhileALaterRoundOfItsPageDoes() {
+    Server server = cell.start("a", SlowBackendTest::patient);
+    server.fetchReplies.delay(1100 * MS, 0);
+    server.send(origin, KEY);
+    time.pass(800 * MS);
+    Page page = server.engine.openPage();
+    Miss joined = send(page.round(), server, KEY);
+    time.pass(100 * MS);
+    send(page.round(), server, "other");
+
+    time.pass(1200 * MS);
+
+    assertThat(joined.value()).isNull();
+  }
+
+  @ParameterizedTest(name = "pooled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aValueThatAgedWhileItsPageWaitedIsFetchedAgain(boolean pooled) {
+    Server server = cell.start("a", SlowBackendTest::patient);
+    Server fetcher = pooled ? cell.start("b", SlowBackendTest::patient) : server;
+    cell.join();
+    fetcher.fetchReplies.delay(950 * MS, 0);
+    fetcher.read(origin, KEY); // It now knows the backend to be slow, and not lost.
+    time.pass(2 * SECOND);
+    fetcher.send(origin, KEY);
+    time.pass(700 * MS);
+    Page page = server.engine.openPage();
+    Miss joined = send(page.round(), server, KEY);
+    server.fetchReplies.delay(1200 * MS, 0);
+    send(page.round(), server, PeerCasesTest.keyWithHome("a", "a", "b"));
+    fetcher.fetchReplies.delay(900 * MS, 0);
+    origin.write(KEY);
+
+    time.pass(1300 * MS);
+
+    assertThat(origin.contentOf(KEY, joined.valueOrThrow())).isEqualTo("v1");
+  }
+
+  private Miss send(Round round, Server server, String key) {
+    Miss miss = round.lookup(server.backend(origin), Key.of(key), new HeapSink());
+    round.send(() -> {});
+    return miss;
   }
 
   @Test

@@ -50,6 +50,23 @@ class SuspendTest {
   }
 
   @Test
+  void norMakesDoWithASlowFetchFromBefore() {
+    Server server = cell.start("a", settings -> settings.withFeed(null));
+    server.fetchReplies.hold();
+    server.send(origin, KEY);
+    time.pass(400 * MS);
+    suspendAcrossAWrite(server);
+    server.host.resume(cell.random);
+    List<Read> reads = server.send(origin, KEY);
+    time.pass(MS);
+
+    server.fetchReplies.heal();
+    time.pass(10 * MS);
+
+    assertThat(reads.get(0).content).isEqualTo("v1");
+  }
+
+  @Test
   void itsFeedRevivesWhatDidNotChange() {
     Server server = cell.start("a", settings -> settings);
     time.pass(SECOND);

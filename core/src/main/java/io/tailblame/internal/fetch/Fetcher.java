@@ -341,7 +341,7 @@ public final class Fetcher {
       if (waiter.takes(answer)) {
         dispatch.answer(waiters.remove(i), answer, tookNanos);
       } else if (isTooLate(waiter, clock.nanos() + tookNanos)
-          && waiter.mayMakeDoWith(answer, clock.nanos())) {
+          && waiter.mayMakeDoWith(answer, freshness, clock.nanos())) {
         dispatch.later(() -> waiter.makeDoWith(answer, tookNanos));
       }
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
 import java.util.List;
 
@@ -37,8 +38,10 @@ public abstract class Waiter {
   }
 
   /** Returns whether a value that it does not {@linkplain #takes take} could yet be served now. */
-  public final boolean mayMakeDoWith(Evidenced answer, long nowNanos) {
-    return !skipsCaches() && answer.evidenceNanos() + Lease.NANOS - nowNanos >= DELIVERY_NANOS;
+  public final boolean mayMakeDoWith(Evidenced answer, Freshness freshness, long nowNanos) {
+    return !skipsCaches()
+        && answer.evidenceNanos() + Lease.NANOS - nowNanos >= DELIVERY_NANOS
+        && !freshness.isFromBeforeWaking(answer.evidenceNanos());
   }
 
   /**

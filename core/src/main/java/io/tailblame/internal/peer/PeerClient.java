@@ -182,7 +182,7 @@ final class PeerClient {
   }
 
   /** Stores a peer's value, and returns whether it is of use to the search. */
-  private static boolean takeValue(
+  private boolean takeValue(
       Ask ask,
       Search search,
       Outcome outcome,
@@ -195,9 +195,13 @@ final class PeerClient {
     }
     Evidenced answer = search.keep(ask.arrival(value, outcome, nowNanos));
     if (!search.takes(answer)) {
-      boolean mayDo = backendNanos > 0 && search.mayMakeDoWith(answer, nowNanos);
+      boolean mayDo =
+          backendNanos > 0 && search.mayMakeDoWith(answer, search.pooled.freshness, nowNanos);
       if (mayDo) {
         dispatch.later(() -> search.makeDoWith(answer, backendNanos));
+        if (ask.awaited && search.waiting(nowNanos)) {
+          askHome(search, nowNanos, dispatch); // In case it ages before its page can take it.
+        }
       }
       return mayDo;
     }
