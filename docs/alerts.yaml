@@ -55,7 +55,7 @@ groups:
         for: 1m
         labels: {severity: warning}
         annotations:
-          summary: "{{ $labels.instance }} cannot use the fleet file as it now is, so its next start will fail. Read its log."
+          summary: "{{ $labels.instance }} cannot use the fleet file as it now is, and its next start may fail. Read its log."
       - alert: TailblameShedsPages
         expr: rate(tailblame_shed_pages_total[1m]) > 0
         for: 1m

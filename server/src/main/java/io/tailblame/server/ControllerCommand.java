@@ -33,6 +33,11 @@ final class ControllerCommand extends Daemon {
   }
 
   @Override
+  boolean readsSources() {
+    return false;
+  }
+
+  @Override
   Role start(Node node) {
     warnIfLeftOn(USUAL, node.fleet().controllers());
     return new ControllerRole(node, listen);

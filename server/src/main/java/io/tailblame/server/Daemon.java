@@ -67,6 +67,10 @@ abstract class Daemon implements Callable<Integer> {
     return 2;
   }
 
+  boolean readsSources() {
+    return true;
+  }
+
   @Nullable Address defaultHttp() {
     return null;
   }
@@ -140,7 +144,7 @@ abstract class Daemon implements Callable<Integer> {
   }
 
   private Running open(Resources resources) {
-    FleetWatcher watcher = new FleetWatcher(file);
+    FleetWatcher watcher = new FleetWatcher(file, readsSources());
     int loops = threads == null ? defaultThreads() : threads;
     if (loops < 1 || loops > MAX_THREADS) {
       throw new ConfigException("--threads takes a number from 1 to " + MAX_THREADS);

@@ -37,7 +37,7 @@ public final class EmbeddedServer implements AutoCloseable {
 
   private EmbeddedServer(Path file, String id, ServerOptions options, Resources resources) {
     this.resources = resources;
-    FleetWatcher watcher = new FleetWatcher(file);
+    FleetWatcher watcher = new FleetWatcher(file, /* readsSources= */ true);
     Network network = resources.own(new Network(watcher.first().security(), EVENT_LOOPS));
     SystemScheduler scheduler = resources.own(new SystemScheduler());
     AtomicReference<Tailblame> opened = new AtomicReference<>();

@@ -271,6 +271,27 @@ public final class Field {
     return this;
   }
 
+  /** Returns whether this, or any field under it, names a variable that is not set. */
+  boolean lacksVariable() {
+    if (content instanceof Mapping mapping) {
+      return mapping.fields().values().stream().anyMatch(Field::lacksVariable);
+    }
+    if (content instanceof Sequence sequence) {
+      return sequence.items().stream().anyMatch(Field::lacksVariable);
+    }
+    Map<String, String> environment = origin.environment();
+    return environment != null
+        && content instanceof String typed
+        && VARIABLE
+            .matcher(typed)
+            .results()
+            .anyMatch(match -> match.group(1) != null && !environment.containsKey(match.group(1)));
+  }
+
+  String path() {
+    return path;
+  }
+
   /** Returns the content as plain lists, maps and strings, to tell whether an edit changed it. */
   Object plain() {
     if (content instanceof Mapping mapping) {
@@ -341,7 +362,8 @@ public final class Field {
     children.stream().filter(child -> !child.deferred).forEach(Field::refuseUnknown);
   }
 
-  private Map<String, Field> fields() {
+  /** Returns this mapping's own fields, by their folded names. */
+  Map<String, Field> fields() {
     if (content instanceof Mapping mapping) {
       return mapping.fields();
     }

@@ -38,12 +38,11 @@ public record Fleet(
   }
 
   static Fleet parse(Path file, byte[] content, Map<String, String> environment) {
-    return parse(file, content, false, environment);
+    return read(Yaml.parse(file.toString(), content, false, environment), file);
   }
 
-  /** Does so for an edit, which may have been written over the file before it. */
-  static Fleet parse(Path file, byte[] content, boolean inPlace, Map<String, String> environment) {
-    return Yaml.parse(file.toString(), content, inPlace, environment).read(top -> from(top, file));
+  static Fleet read(Field top, Path file) {
+    return top.read(unused -> from(top, file));
   }
 
   /** Parses a server's capacity, for the file and for the flag that overrides it. */

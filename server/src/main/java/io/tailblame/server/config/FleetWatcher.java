@@ -27,22 +27,30 @@ import org.slf4j.LoggerFactory;
 public final class FleetWatcher implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FleetWatcher.class);
   private static final long POLL_MILLIS = 500;
+  private static final String LACKS_VARIABLE =
+      "names a variable that this process lacks, and so takes effect at the next restart. That"
+          + " will fail unless the variable is set for it";
 
   private final Path file;
   private final Fleet first;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("tailblame-file", true));
+  private final boolean readsSources;
+  private Fleet inForce;
   private byte[] seen;
   private byte[] tried;
   private @Nullable Object appliedFrom;
   private volatile String problem = "";
 
-  public FleetWatcher(Path file) {
+  /** Takes whether this process reads its backends' {@code source} sections. */
+  public FleetWatcher(Path file, boolean readsSources) {
     this.file = file;
+    this.readsSources = readsSources;
     this.seen = Yaml.load(file);
     this.tried = seen;
     this.appliedFrom = fileKey(file);
     this.first = Fleet.parse(file, seen, System.getenv());
+    this.inForce = first;
   }
 
   /** Returns the file as it was at the start. */
@@ -70,15 +78,7 @@ public final class FleetWatcher implements AutoCloseable {
       seen = Yaml.load(file);
       if (Arrays.equals(seen, before) && !Arrays.equals(seen, tried)) {
         tried = seen;
-        Object key = fileKey(file);
-        Fleet edited = Fleet.parse(file, seen, Objects.equals(key, appliedFrom), System.getenv());
-        apply.accept(edited);
-        appliedFrom = key;
-        problem = problemAtRestart(edited, checkStart);
-        LOG.info("Applied an edit of {}", file);
-        for (String field : first.changesNeedingRestart(edited)) {
-          LOG.warn("The change to '{}' takes effect at the next restart", field);
-        }
+        applyEdit(fileKey(file), apply, checkStart);
       }
     } catch (RuntimeException | Error e) {
       String message = e instanceof ConfigException ? String.valueOf(e.getMessage()) : e.toString();
@@ -87,6 +87,33 @@ public final class FleetWatcher implements AutoCloseable {
       }
       problem = message;
       tried = new byte[] {0};
+    }
+  }
+
+  private synchronized void applyEdit(
+      @Nullable Object key, Consumer<Fleet> apply, Consumer<Fleet> checkStart) {
+    if (thread.isShutdown()) {
+      return;
+    }
+    boolean inPlace = Objects.equals(key, appliedFrom);
+    Field top = Yaml.parse(file.toString(), seen, inPlace, System.getenv());
+    NewVariables waiting = new NewVariables(readsSources);
+    waiting.takeOutOf(top, inForce.top());
+    Fleet edited = Fleet.read(top, file);
+    apply.accept(edited);
+    inForce = edited;
+    appliedFrom = key;
+    problem = problemAtRestart(edited, checkStart);
+    LOG.info("Applied an edit of {}", file);
+    for (String field : first.changesNeedingRestart(edited)) {
+      LOG.warn("The change to '{}' takes effect at the next restart", field);
+    }
+    for (String field : waiting.keptFields) {
+      LOG.warn("'{}' {}", field, LACKS_VARIABLE);
+    }
+    for (String backend : waiting.skippedBackends) {
+      problem = "The new " + backend + " is not served: it " + LACKS_VARIABLE;
+      LOG.error("{}", problem);
     }
   }
 
@@ -109,12 +136,12 @@ public final class FleetWatcher implements AutoCloseable {
     }
   }
 
-  /** Waits for an edit that is being applied, so that nothing is opened afterwards. */
+  /**
+   * Waits for an edit that is being applied, so that nothing is opened afterwards. It does not wait
+   * for a read of the file, whose disk may have hung.
+   */
   @Override
-  public void close() throws InterruptedException {
+  public synchronized void close() {
     thread.shutdown();
-    if (!thread.awaitTermination(10_000, MILLISECONDS)) {
-      LOG.warn("Stopping in the middle of an edit");
-    }
   }
 }

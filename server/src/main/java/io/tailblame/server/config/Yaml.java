@@ -45,14 +45,21 @@ public final class Yaml {
   private static final Pattern QUOTATION =
       Pattern.compile("(?<=tag handle).*|, but found: .*", Pattern.DOTALL);
 
+  private static final String QUOTES_AND_BLOCKS = "'\"|>";
+  private static final String OR_QUOTE = ", or put quotes round a value that starts with that sign";
+
   private static final YAMLFactory FACTORY = new YAMLFactory();
 
   private final Field.Origin origin;
   private final YAMLParser parser;
 
+  /** The text, as the parser counts it. */
+  private final int[] codePoints;
+
   private Yaml(Field.Origin origin, YAMLParser parser) {
     this.origin = origin;
     this.parser = parser;
+    this.codePoints = origin.text().codePoints().toArray();
   }
 
   /** Gives the file's top level to {@code reader}, then refuses any field that it did not read. */
@@ -142,7 +149,12 @@ public final class Yaml {
       throw origin.error(line, path, "nested over the limit of " + MAX_DEPTH + " levels");
     }
     if (parser.isCurrentAlias()) {
-      throw origin.error(line, path, "aliases are not supported; write the value out");
+      throw origin.error(line, path, "aliases are not supported; write the value out" + OR_QUOTE);
+    }
+    if (parser.currentToken().isScalarValue() && startsWithOneOf("!&") && !isTaggedAsText()) {
+      // YAML would leave the first word out of the value.
+      throw origin.error(
+          line, path, "tags (!), anchors (&) and aliases are not supported; remove it" + OR_QUOTE);
     }
     Object content =
         switch (parser.currentToken()) {
@@ -159,7 +171,7 @@ public final class Yaml {
     if (CURLY_QUOTE.matcher(text).lookingAt()) {
       throw origin.error(line, path, "this starts with a curly quote; use a straight one: \"");
     }
-    if (JOINED_SECRET.matcher(text).find() && !isQuoted()) {
+    if (JOINED_SECRET.matcher(text).find() && !startsWithOneOf(QUOTES_AND_BLOCKS)) {
       throw origin.error(
           line,
           path,
@@ -168,11 +180,14 @@ public final class Yaml {
     return text;
   }
 
-  /** Returns whether the current scalar has quotes round it, or is a block. */
-  private boolean isQuoted() {
-    int codePoints = (int) parser.currentTokenLocation().getCharOffset();
-    char first = origin.text().charAt(origin.text().offsetByCodePoints(0, codePoints));
-    return "'\"|>".indexOf(first) >= 0;
+  /** Returns whether the current token, as it was typed, starts with one of these characters. */
+  private boolean startsWithOneOf(String characters) {
+    int at = (int) parser.currentTokenLocation().getCharOffset();
+    return at < codePoints.length && characters.indexOf(codePoints[at]) >= 0;
+  }
+
+  private boolean isTaggedAsText() throws IOException {
+    return "tag:yaml.org,2002:str".equals(parser.getTypeId());
   }
 
   private Field.Mapping mapping(String path, int depth) throws IOException {

@@ -11,6 +11,8 @@ import java.util.ServiceConfigurationError;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FleetWatcherTest {
   private static final String FILE =
@@ -21,7 +23,7 @@ class FleetWatcherTest {
   @Test
   void anErrorIsReportedAndTheEditIsTriedAgain() throws IOException {
     Path file = Files.writeString(directory.resolve("fleet.yaml"), FILE);
-    FleetWatcher watcher = new FleetWatcher(file);
+    FleetWatcher watcher = new FleetWatcher(file, true);
     Consumer<Fleet> broken =
         fleet -> {
           throw new ServiceConfigurationError("a jar has gone");
@@ -36,5 +38,51 @@ class FleetWatcherTest {
     watcher.poll(applied::add, fleet -> {});
     assertThat(applied).extracting(Fleet::goalNanos).containsExactly(1_000_000_000L);
     assertThat(watcher.problem()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{label: a}}\nsecond_secret: ${NOT_SET_HERE}",
+        "{label: a}}\ndeadline: ${NOT_SET_HERE}",
+        "{label: a}, max_fetches: '${NOT_SET_HERE}'}",
+        "{label: '${NOT_SET_HERE}'}}"
+      })
+  void aFieldWithANewVariableWaitsForTheRestartAndHoldsNothingUp(String end) throws IOException {
+    FleetWatcher watcher = watcher(true);
+
+    Fleet applied = edit(watcher, FILE.replace("{label: a}}", end) + "goal: 1s\n");
+
+    assertThat(applied.goalNanos()).isEqualTo(1_000_000_000L);
+    assertThat(applied.backends().get("a").connector().dataset()).isEqualTo("a");
+    assertThat(watcher.problem()).isEmpty();
+  }
+
+  @Test
+  void aNewBackendWithANewVariableIsReportedAndLeftOutWhereItsSourceIsRead() throws IOException {
+    FleetWatcher server = watcher(true);
+    FleetWatcher controller = watcher(false);
+    String edited =
+        FILE
+            + "- {name: b, type: shelf, source: {label: '${NOT_SET_HERE}'}}\n"
+            + "- {name: c, type: shelf, source: {label: c}}\n";
+
+    assertThat(edit(server, edited).backends()).containsOnlyKeys("a", "c");
+    assertThat(server.problem()).contains("backends[1] is not served");
+    assertThat(edit(controller, edited).backends()).containsOnlyKeys("a", "b", "c");
+    assertThat(controller.problem()).isEmpty();
+  }
+
+  private FleetWatcher watcher(boolean readsSources) throws IOException {
+    return new FleetWatcher(Files.writeString(directory.resolve("fleet.yaml"), FILE), readsSources);
+  }
+
+  private Fleet edit(FleetWatcher watcher, String text) throws IOException {
+    Files.writeString(directory.resolve("fleet.yaml"), text);
+    List<Fleet> applied = new ArrayList<>();
+    watcher.poll(applied::add, fleet -> {});
+    watcher.poll(applied::add, fleet -> {});
+    assertThat(applied).hasSize(1);
+    return applied.get(0);
   }
 }

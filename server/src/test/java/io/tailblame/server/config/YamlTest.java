@@ -41,6 +41,7 @@ class YamlTest {
         FILE.getBytes(UTF_8),
         ("\uFEFF" + FILE.replace("\n", "\r\n")).getBytes(UTF_8),
         FILE.getBytes(UTF_16),
+        FILE.replace("name: no", "name: !!str no").getBytes(UTF_8),
         ("---\n# caf\u00e9\n" + FILE.replace("\n", "  \n\n").strip()).getBytes(UTF_8),
         FILE.replace("cache: 1.5GB", "Cache: \"1536 mb\"")
             .replace("150ms", "0.15 S")
@@ -103,6 +104,7 @@ class YamlTest {
         Arguments.of(FILE.replace("    pin", "\tpin"), "f.yaml:7: this is not valid YAML"),
         Arguments.of(FILE + "deadline: &d 1s\npool: *d", "aliases are not supported"),
         Arguments.of(FILE.replace("goal: ", "goal:\u00a0"), "no-break spaces"),
+        Arguments.of("# \ud83d\ude00\n" + FILE + "fleet: !shop", "f.yaml:10: fleet: tags (!)"),
         Arguments.of(FILE + "---\n" + FILE, "a second document"),
         Arguments.of("a: " + "[".repeat(100_000), "nested over the limit of 16"),
         Arguments.of(FILE + "#".repeat(1 << 20), "over the limit of 1MB"));
@@ -134,6 +136,12 @@ class YamlTest {
         "{label: first,hunter2}",
         "{label: a,hunter2,hunter2}",
         "{label: !hunter2!x }",
+        "{label: !hunter2 }",
+        "{label: !!hunter2 }",
+        "{label: ! hunter2}",
+        "{label: &hunter2 }",
+        "{label: &hunter2 x}",
+        "{label: *hunter2 }",
         "{label: \"\\Uhunter2x\"}"
       })
   void aSlipOfTheKeyboardPutsNoPasswordInTheMessage(String source) {
