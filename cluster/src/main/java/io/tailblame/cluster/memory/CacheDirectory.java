@@ -92,17 +92,20 @@ final class CacheDirectory {
   }
 
   /**
-   * Deletes the files that crashed servers left and those that have waited too long. If the machine
-   * or the tmpfs then lacks {@code neededBytes}, it deletes those of stopped servers until it has
-   * them.
+   * Deletes the files that crashed servers left and those that have waited too long. It then
+   * deletes those of stopped servers while the machine lacks {@code neededBytes}, or while the
+   * tmpfs does and would not without them.
    */
   void sweep(long neededBytes) throws IOException {
-    sweep(file -> !Trailer.ends(file) || waitedTooLong(file), "its server is long gone or crashed");
-    if (neededBytes <= directory.toFile().getTotalSpace()) {
-      sweep(
-          file -> Math.min(availableBytes(), freeBytes()) < neededBytes,
-          "this server needs the memory");
-    }
+    long idleBytes =
+        sweep(
+            file -> !Trailer.ends(file) || waitedTooLong(file),
+            "its server is long gone or crashed");
+    boolean canFit = neededBytes <= freeBytes() + idleBytes;
+    var unused =
+        sweep(
+            file -> availableBytes() < neededBytes || (canFit && freeBytes() < neededBytes),
+            "this server needs the memory");
   }
 
   @FunctionalInterface
@@ -110,7 +113,9 @@ final class CacheDirectory {
     boolean test(SharedFile file) throws IOException;
   }
 
-  private void sweep(Unwanted unwanted, String reason) throws IOException {
+  /** Returns the size of the idle files that it leaves. */
+  private long sweep(Unwanted unwanted, String reason) throws IOException {
+    long leftBytes = 0;
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory, "*" + SUFFIX)) {
       for (Path path : paths) {
         try (SharedFile file = SharedFile.tryLock(path)) {
@@ -118,12 +123,19 @@ final class CacheDirectory {
           if (file != null && file.length() > 0 && unwanted.test(file)) {
             Files.delete(path);
             LOG.info("Deleted {}, since {}", path, reason);
+          } else if (file != null) {
+            leftBytes += file.length();
           }
         } catch (IOException e) {
           LOG.warn("Passed over {}: {}", path, e.getMessage());
         }
       }
     }
+    return leftBytes;
+  }
+
+  long totalBytes() {
+    return directory.toFile().getTotalSpace();
   }
 
   long freeBytes() {

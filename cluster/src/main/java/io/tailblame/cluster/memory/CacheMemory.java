@@ -89,13 +89,18 @@ public final class CacheMemory implements AutoCloseable {
     SharedFile file = directory.lock(owner.id());
     try {
       long trailerRoomBytes = SharedFile.inHugePages(wantedBytes / 1024 + LEAST_TRAILER_ROOM_BYTES);
-      long capacityBytes = fit(directory, file, wantedBytes, trailerRoomBytes);
+      long capacityBytes = fit(directory, wantedBytes, trailerRoomBytes);
       long arenaBytes = SharedFile.inHugePages(capacityBytes);
+      makeRoom(directory, file, arenaBytes);
       byte[] layout = takeLayout(file, trailer, owner, arenaBytes);
       // From here until a clean stop the file has no trailer, which is how a crash shows.
       file.setLength(arenaBytes);
       SharedFile.Mapping mapping = file.map(ArenaStore.CHUNK_BYTES);
-      file.reserveAfterTheEnd(trailerRoomBytes);
+      if (!file.reserveAfterTheEnd(trailerRoomBytes)) {
+        LOG.warn(
+            "The cache may not outlive this process, unless its tmpfs has {} MB free at the stop",
+            trailerRoomBytes >> 20);
+      }
       if (!mapping.huge()) {
         LOG.warn(
             "Some of the cache may lack huge pages, which slows hits. Before Linux 6.1, mount the"
@@ -113,30 +118,34 @@ public final class CacheMemory implements AutoCloseable {
   }
 
   /**
-   * Makes room, and returns the capacity to use. A tmpfs is often given just the cache's size, and
-   * then the trailer's room comes out of the cache.
+   * Returns the capacity to use. A tmpfs is often given just the cache's size, and then the
+   * trailer's room comes out of the cache. What is free does not count, since the next start must
+   * come to the same capacity.
    */
-  private static long fit(
-      CacheDirectory directory, SharedFile file, long wantedBytes, long trailerRoomBytes)
-      throws IOException {
+  private static long fit(CacheDirectory directory, long wantedBytes, long trailerRoomBytes) {
     long arenaBytes = SharedFile.inHugePages(wantedBytes);
-    if (!Trailer.ends(file)) {
-      file.freeAfterTheEnd();
-    }
-    directory.sweep(arenaBytes - Math.min(arenaBytes, file.length()));
-    long roomBytes = directory.freeBytes() + file.length() + SharedFile.PAGE_BYTES;
-    if (roomBytes >= arenaBytes + trailerRoomBytes) {
+    long spareBytes = directory.totalBytes() - arenaBytes;
+    if (spareBytes < 0 || spareBytes >= trailerRoomBytes || arenaBytes < 4 * trailerRoomBytes) {
       return wantedBytes;
-    }
-    if (roomBytes < arenaBytes || arenaBytes < 4 * trailerRoomBytes) {
-      throw new IOException(
-          "it has room for %d MB, and the cache needs %d MB; make it larger"
-              .formatted(roomBytes >> 20, (arenaBytes + trailerRoomBytes) >> 20));
     }
     LOG.warn(
         "The cache has {} MB less than its capacity, which its tmpfs needs in order to keep it",
         trailerRoomBytes >> 20);
     return arenaBytes - trailerRoomBytes;
+  }
+
+  private static void makeRoom(CacheDirectory directory, SharedFile file, long arenaBytes)
+      throws IOException {
+    if (!Trailer.ends(file)) {
+      file.freeAfterTheEnd();
+    }
+    long neededBytes = arenaBytes - Math.min(arenaBytes, file.length());
+    directory.sweep(neededBytes);
+    if (directory.freeBytes() < neededBytes) {
+      throw new IOException(
+          "it has room for %d MB, and the cache needs %d MB; make it larger"
+              .formatted((directory.freeBytes() + file.length()) >> 20, arenaBytes >> 20));
+    }
   }
 
   /** Returns the layout that a clean stop left, or null if there is none that can be trusted. */

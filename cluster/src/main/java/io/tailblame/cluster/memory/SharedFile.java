@@ -133,9 +133,9 @@ final class SharedFile implements AutoCloseable {
         && Libc.madvise(address + from, HUGE_PAGE_BYTES, Libc.MADV_COLLAPSE) == 0;
   }
 
-  /** Holds room for what will be {@linkplain #append appended}. */
-  void reserveAfterTheEnd(long bytes) throws IOException {
-    check("reserving shared memory", reserve(length(), bytes));
+  /** Holds room for what will be {@linkplain #append appended}, or returns false. */
+  boolean reserveAfterTheEnd(long bytes) throws IOException {
+    return reserve(length(), bytes) == 0;
   }
 
   void freeAfterTheEnd() throws IOException {

@@ -287,6 +287,36 @@ class CacheMemoryTest {
     assertThat(outputOf(javaWithTmpfs(32), Restarted.class, "1")).contains("kept: " + KEYS);
   }
 
+  @Test
+  void aTmpfsThatIsStillFullAtTheNextStartGivesTheCacheBack() throws Exception {
+    assertThat(outputOf(javaWithTmpfs(32), BesideOthers.class, "a")).contains("kept: " + KEYS);
+  }
+
+  @Test
+  void aCacheIsNotDeletedForOneThatStillWouldNotFit() throws Exception {
+    assertThat(outputOf(javaWithTmpfs(32), BesideOthers.class, "larger")).contains("kept: " + KEYS);
+  }
+
+  /** Stops a server, lets another program fill the tmpfs, and starts it again after some other. */
+  static final class BesideOthers {
+    private BesideOthers() {}
+
+    public static void main(String[] arguments) throws IOException {
+      Path place = Path.of(arguments[0]);
+      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 16 << 20)) {
+        fillAndKeep(memory.store());
+      }
+      Files.write(place.resolve("filler"), new byte[(int) place.toFile().getUsableSpace()]);
+      if (!arguments[1].equals("a")) {
+        CacheMemory.open(arguments[0], new Owner(arguments[1], ""), 24 << 20).close();
+        Files.delete(place.resolve("filler"));
+      }
+      try (CacheMemory memory = CacheMemory.open(arguments[0], new Owner("a", ""), 16 << 20)) {
+        System.out.println("kept: " + inherited(memory.store()));
+      }
+    }
+  }
+
   /** The tmpfs is mounted where only the child sees it, which needs user namespaces. */
   private List<String> javaWithTmpfs(int megabytes) throws Exception {
     String mount = "mount -t tmpfs -o size=" + megabytes + "m none \"$0\" && exec \"$@\"";
