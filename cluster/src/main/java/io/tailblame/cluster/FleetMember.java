@@ -7,8 +7,6 @@ import io.tailblame.cluster.peer.Cell;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.policy.Policy;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
@@ -30,7 +28,8 @@ public final class FleetMember implements AutoCloseable {
   private final ControlLink control;
 
   private FleetMember(Engine engine, Network network, FleetSettings settings) {
-    PolicyFile saved = open(settings.stateDirectory());
+    Path state = settings.stateDirectory();
+    PolicyFile saved = state == null ? null : new PolicyFile(state);
     // With no controller listed, nothing could ever replace a saved policy or a peer's.
     boolean controlled = !settings.controllers().isEmpty();
     var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
@@ -55,14 +54,6 @@ public final class FleetMember implements AutoCloseable {
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
   public static FleetMember join(Engine engine, Network network, FleetSettings settings) {
     return new FleetMember(engine, network, settings);
-  }
-
-  private static @Nullable PolicyFile open(@Nullable Path directory) {
-    try {
-      return directory == null ? null : new PolicyFile(directory);
-    } catch (IOException e) {
-      throw new UncheckedIOException("cannot use " + directory + " as a state directory: " + e, e);
-    }
   }
 
   private static void logPlace(Address advertised, FleetSettings settings) {
@@ -102,15 +93,20 @@ public final class FleetMember implements AutoCloseable {
     return pooled.runAfterBoth(control.caughtUp(), () -> {});
   }
 
-  /**
-   * Hands its entries to its peers, which may take 15 s, and leaves the fleet. The engine goes on
-   * alone, on the last policy.
-   */
-  @Override
-  public void close() {
+  /** Hands its entries to its peers, which may take 15 s. Lookups can go on meanwhile. */
+  public void handOver() {
     if (cell != null) {
       cell.handOver();
     }
+  }
+
+  /**
+   * Hands its entries over, unless it has, and leaves the fleet. The engine goes on alone, on the
+   * last policy.
+   */
+  @Override
+  public void close() {
+    handOver();
     control.close();
     if (cell != null) {
       cell.close();

@@ -34,8 +34,9 @@ final class PolicyFile {
   private final Path directory;
   private final Path file;
 
-  PolicyFile(Path directory) throws IOException {
-    this.directory = made(directory);
+  /** The directory is made by the first save, so that a bad disk stops no start. */
+  PolicyFile(Path directory) {
+    this.directory = directory;
     this.file = directory.resolve("policy");
   }
 

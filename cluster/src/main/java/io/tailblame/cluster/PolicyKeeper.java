@@ -124,7 +124,7 @@ final class PolicyKeeper implements AutoCloseable {
       thread.shutdown();
     }
     try {
-      if (!thread.awaitTermination(5, TimeUnit.SECONDS)) {
+      if (!thread.awaitTermination(1, TimeUnit.SECONDS)) {
         LOG.warn("A policy is still being saved");
       }
     } catch (InterruptedException e) {

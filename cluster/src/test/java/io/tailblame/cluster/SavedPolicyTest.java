@@ -53,6 +53,8 @@ class SavedPolicyTest {
   @Test
   void makesItsDirectoryAgainIfThatIsDeleted() throws IOException {
     PolicyFile file = new PolicyFile(directory.resolve("state"));
+    file.save(policy(4));
+    Files.delete(directory.resolve("state/policy"));
     Files.delete(directory.resolve("state"));
     file.save(policy(5));
 

@@ -98,6 +98,11 @@ final class FleetServer {
     }
   }
 
+  /** See {@link FleetMember#handOver}. */
+  void handOver() {
+    member.handOver();
+  }
+
   /** See {@link FleetMember#ready}. */
   CompletionStage<Void> ready() {
     return member.ready();

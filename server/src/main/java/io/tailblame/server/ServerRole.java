@@ -30,6 +30,9 @@ final class ServerRole implements Role {
                 server.engine(),
                 node.fleet().maxConnections(),
                 clients -> status(clients).info()));
+    // At a stop these run in reverse, so the clients' time and the handover's overlap.
+    node.own(server::handOver);
+    node.own(resp::drain);
   }
 
   private Engine newEngine(ArenaStore store) {

@@ -329,6 +329,31 @@ class OperationsTest {
   }
 
   @Test
+  void aHandoverDoesNotWaitForASlowClient() throws Exception {
+    write(backend("a", ""));
+    Running controller = start(new ControllerCommand(), "");
+    write(backend("a", "") + "deadline: 1.5s\ncontrollers: [" + controller.address().port() + "]");
+    ShelfType.shelf(directory + "a").put("large", "x".repeat(15_000_000));
+    Running leaving = start(new ServerCommand(), "--http 0");
+    Running staying = start(new ServerCommand(), "--http 0");
+    eventually(() -> get(leaving, "/ready", null).statusCode() == 200);
+    eventually(() -> get(staying, "/ready", null).statusCode() == 200);
+    RawClient client = running.own(new RawClient(leaving.address().port()));
+    for (int i = 0; i < 100; i++) {
+      client.call("GET", "a:k" + i);
+    }
+    client.send("TB.FRESH a:large\r\n");
+    eventually(() -> client.socket.getInputStream().available() > 0);
+
+    CompletableFuture<Void> stopped = CompletableFuture.runAsync(leaving::close);
+
+    eventually(
+        () -> get(staying, "/status", null).body().matches("(?s).*\"taken_from_peers\":[1-9].*"));
+    assertThat(String.valueOf(client.read()).length()).isGreaterThan(15_000_000);
+    stopped.join();
+  }
+
+  @Test
   void aStandbyLinksToTheLeadersDashboard() throws Exception {
     write(backend("a", ""));
     List<Running> both =

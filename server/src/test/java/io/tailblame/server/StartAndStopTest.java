@@ -81,6 +81,15 @@ class StartAndStopTest {
   }
 
   @Test
+  void aStateDirectoryThatCannotBeMadeStopsNoStart() throws Exception {
+    launch("exec \"$@\" 2>&1", "--state=fleet.yaml/state");
+
+    await().atMost(LONG).until(() -> output().matches("(?s).*(ready on|tailblame: ).*"));
+    assertThat(output()).contains("ready on");
+    assertThat(connect().call("GET", "a:1")).isNull();
+  }
+
+  @Test
   @ExpectedToFail("it is ready before its code is compiled, so its first pages cost far more")
   void aServerThatIsReadyHasLittleLeftToCompile() throws Exception {
     Child redis = running.own(new Child());

@@ -76,11 +76,16 @@ public final class RespServer implements AutoCloseable {
     return sidecar.clients();
   }
 
-  /** Frees the port, answers the commands that have arrived, and closes every connection. */
-  @Override
-  public void close() {
+  /** Frees the port, and lets each connection close once it has answered what has arrived. */
+  public void drain() {
     port.stopAccepting();
     sidecar.drain();
-    port.closeWithin(Sidecar.DRAIN);
+  }
+
+  /** Drains, unless it has begun to, and closes every connection when the time for that is up. */
+  @Override
+  public void close() {
+    drain();
+    port.closeWithin(sidecar.leftToDrain());
   }
 }

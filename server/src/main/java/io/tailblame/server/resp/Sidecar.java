@@ -25,6 +25,8 @@ final class Sidecar {
   private static final long LAST_ROUND_NANOS =
       BackendSettings.MAX_DEADLINE_NANOS + AdmissionQueue.HOPELESS_NANOS;
 
+  private static final long NEVER = Long.MAX_VALUE;
+
   private final Engine engine;
   private final Security security;
   private final Limits limits;
@@ -35,7 +37,7 @@ final class Sidecar {
   private final LoopPlacement placement;
   private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
-  private volatile long lastFetchNanos = Long.MAX_VALUE;
+  private volatile long drainedNanos = NEVER;
 
   /** Takes what tells how long ago a connection's last data reached this machine. */
   Sidecar(
@@ -107,13 +109,18 @@ final class Sidecar {
 
   /** Stops each connection taking requests, and closes it once it has answered those it has. */
   void drain() {
-    lastFetchNanos = now() + DRAIN.toNanos() - LAST_ROUND_NANOS;
+    drainedNanos = Math.min(drainedNanos, now() + DRAIN.toNanos());
     clients.drain();
+  }
+
+  /** Returns how much of {@link #DRAIN} is left, once it has begun. */
+  Duration leftToDrain() {
+    return Duration.ofNanos(Math.max(0, drainedNanos - now()));
   }
 
   /** Returns whether a miss that began now could outlast the server. */
   boolean tooLateToFetch() {
-    return lastFetchNanos != Long.MAX_VALUE && now() > lastFetchNanos;
+    return drainedNanos != NEVER && now() > drainedNanos - LAST_ROUND_NANOS;
   }
 
   Security security() {
