@@ -6,8 +6,8 @@
 
 **Cause.** The drop was compared with evidence that the feed had raised; see [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md). In a pool, the key's home also handed the old value back after 1.5 s.
 
-**Fix.** A value fetched before a drop is neither stored nor renewable, and for 2 s the key's misses skip all caches. The drop is sent to the key's first three homes. See also [drop-skips-paused-home](drop-skips-paused-home.md).
+**Fix.** A value fetched before a drop is neither stored nor renewable, and for 2 s the key's misses skip all caches. The drop is [sent to the cell](drop-misses-other-servers.md).
 
-**Cost.** Up to three small messages for each drop, and a fetch at the home.
+**Cost.** A fetch at the home.
 
 **Test.** `UnannouncedWriteTest.aDropIsNotUndoneByAFetchThatBeganBeforeIt` and `aHomeDoesNotHandBackWhatWasDropped`.

@@ -113,12 +113,14 @@ final class Server {
     feedReplies = cell.wire();
     engine = new Engine(store, host, cell.random.nextLong());
     pool = engine.joinCell(name, this::sendToPeer, host);
-    for (Origin origin : cell.origins.values()) {
-      engine.addBackend(
-          settings.apply(
-              BackendSettings.of(origin.name, sourceOf(origin))
-                  .withFeed(since -> changesSince(origin, since))));
-    }
+    cell.origins.values().forEach(origin -> add(origin, settings));
+  }
+
+  void add(Origin origin, UnaryOperator<BackendSettings> settings) {
+    engine.addBackend(
+        settings.apply(
+            BackendSettings.of(origin.name, sourceOf(origin))
+                .withFeed(since -> changesSince(origin, since))));
   }
 
   /** Stops cleanly, and returns the store that the next process on this machine would find. */
@@ -169,6 +171,19 @@ final class Server {
       cell.time.pass(Time.MS);
     }
     return read;
+  }
+
+  /** Returns what the keys that are hits would give, with no judgement of it. */
+  List<String> peek(Origin origin, String... keys) {
+    Round round = engine.openPage().round();
+    HeapSink sink = new HeapSink();
+    List<String> hits = new ArrayList<>();
+    for (String key : keys) {
+      if (round.lookup(backend(origin), Key.of(key), sink) == null) {
+        hits.add(origin.contentOf(key, sink.value()));
+      }
+    }
+    return hits;
   }
 
   /** Makes another server this one's only peer, under a name that is not its own. */

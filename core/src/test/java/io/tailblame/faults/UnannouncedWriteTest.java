@@ -14,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fresh read, a drop and a server with no feed all see a write that the feed does not name. */
 class UnannouncedWriteTest {
@@ -136,7 +135,6 @@ class UnannouncedWriteTest {
   }
 
   @Test
-  @ExpectedToFail("A drop reaches three homes, so a fourth server's old copy can come back")
   void norAServerThatBecomesHomeWhenAllTheKeysHomesDie() {
     List<String> names = List.of("b", "c", "d", "e", "f", "g");
     names.forEach(this::start);

@@ -165,8 +165,8 @@ final class Router implements PeerNetwork {
 
   /**
    * Answers can be lost on a direct link while the hub still reaches the peer. So a repeat goes
-   * direct, to show that, and so does a ping, or the peer would at once seem well again. A drop
-   * goes direct since it is sent again only if that link closes.
+   * direct, to show that, and so does a ping, or the peer would at once seem well again. Drops go
+   * direct, so that a hub's crash does not hold them up.
    */
   private static boolean mayBeRelayed(Frame frame) {
     return frame.length() <= MAX_RELAYED_BYTES

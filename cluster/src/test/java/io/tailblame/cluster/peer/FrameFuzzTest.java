@@ -44,10 +44,12 @@ class FrameFuzzTest {
     time.runMillis(2000);
     sendPage(a);
     sendPage(b);
+    List.of(a, b).forEach(each -> each.backend("stock").drop(Key.of("k0")));
     time.runMillis(1000);
     var unused = pools.get("b").handOver();
     time.runMillis(1000);
     assertThat(longestToA).containsKeys(MessageKind.ASK, MessageKind.TRANSFER, MessageKind.PONG);
+    assertThat(longestToA).containsKeys(MessageKind.DROP, MessageKind.DROPS_HEARD);
     Fuzzer.of(List.copyOf(longestToA.values()))
         .refusingWith(IllegalArgumentException.class)
         .allowingBytes(1 << 20)

@@ -49,6 +49,7 @@ public final class Freshness {
   private final Clock clock;
   private final RecentChanges changes;
   private final RecentDrops drops = new RecentDrops();
+  private final RecentDrops peersDrops = new RecentDrops();
   private final Refill refill;
 
   /** Guards the writing of {@link #feed}. It is taken before this object's lock. */
@@ -120,7 +121,7 @@ public final class Freshness {
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
   public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
-    if (drops.bars(key, arrival)) {
+    if (drops.bars(key, arrival) || peersDrops.bars(key, arrival)) {
       return arrival.unrenewable();
     }
     FeedState before = feed;
@@ -337,12 +338,39 @@ public final class Freshness {
 
   /** Removes the key's entry, and bars any value that was fetched before now. */
   public synchronized void drop(Key key) {
-    drops.add(key, clock.nanos());
+    remove(key, drops);
+  }
+
+  /** Does the same for a peer's drop, but leaves the key's misses to go to its home as usual. */
+  public synchronized void droppedByPeer(Key key) {
+    remove(key, peersDrops);
+  }
+
+  private void remove(Key key, RecentDrops recent) {
+    recent.add(key, clock.nanos());
     partition.remove(key);
     listener.settled(key);
   }
 
-  /** Returns when the key was last dropped, or {@code nanos} if that is later. */
+  /** Renews no entry from before now, nor any that a peer that missed them too may hand over. */
+  public void missedDrops() {
+    if (feed.position() == null) {
+      return;
+    }
+    synchronized (applying) {
+      feed = feed.trusted(feed.trust(), clock.nanos() + RecentDrops.HEARD_NANOS);
+    }
+    wasReset("this server was out of a peer's reach for more drops than the peer remembers");
+  }
+
+  /** Returns whether it may yet serve a value that was fetched before this instant. */
+  public boolean mayHoldValuesFrom(long nanos) {
+    long firstNanos = feed.firstNanos();
+    return firstNanos == Lease.NO_EVIDENCE
+        || nanos > Math.min(firstNanos, clock.nanos()) - Lease.NANOS;
+  }
+
+  /** Returns when the key was last dropped here, or {@code nanos} if that is later. */
   public long droppedAfter(Key key, long nanos) {
     return drops.latest(key, nanos);
   }
@@ -350,5 +378,6 @@ public final class Freshness {
   /** Lets go of the drops that no longer bear on any value. */
   public void forgetOldDrops() {
     drops.trim(clock.nanos());
+    peersDrops.trim(clock.nanos());
   }
 }

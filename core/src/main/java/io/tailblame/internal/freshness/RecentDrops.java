@@ -11,8 +11,8 @@ import java.util.Map;
 final class RecentDrops {
   private static final int MAX_KEYS = 1 << 16;
 
-  /** The key's homes have been told of a drop by this much later. */
-  private static final long HEARD_NANOS = Lease.NANOS / 2;
+  /** The rest of the cell has been told of a drop by this much later. */
+  static final long HEARD_NANOS = Lease.NANOS / 2;
 
   private static final long KEEP_NANOS = Lease.NANOS + HEARD_NANOS;
 

@@ -1,87 +1,188 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.data.Key;
-import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.data.ValueSink;
+import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.peer.DropLog.Drop;
+import io.tailblame.internal.peer.DropLog.Section;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
- * Passes a drop on to its key's homes. If the feed does not name the key, they would otherwise hand
- * the old value back. A peer that was silent, unlinked or restarting is told what it missed as it
- * becomes a home again. Guarded by the pool's lock.
+ * Passes this server's drops on to the whole cell. If the feed does not name a dropped key, any
+ * server that holds it would otherwise go on serving the old value, or hand it back. Guarded by the
+ * pool's lock.
+ *
+ * <p>Peers acknowledge what they have applied. One that falls silent is probed with empty frames,
+ * and when it answers one it is sent all that it has not acknowledged. If the log no longer reaches
+ * back that far, it gives up all its entries of that backend. A home that hears late may have
+ * handed the old value out meanwhile, so it passes the drop on as its own.
  */
 final class DropNews {
-  /** A key's first home, and those that a miss may turn to next. */
-  private static final int HOMES = 3;
+  /** Drops that come closer together than this share frames. */
+  private static final long FLUSH_EVERY_NANOS = MILLISECONDS.toNanos(10);
 
-  private static final int MAX_LOG_BYTES = 4 << 20;
+  private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(200);
 
-  /** What a drop takes of the heap, beyond its key. */
-  private static final int DROP_BYTES = 96;
+  /** By then, the servers that heard at once will soon store a home's value again. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
 
-  private record Drop(long backendId, Key key, long nanos) {}
+  /** How far one peer has got with one backend's drops. */
+  static final class Cursor {
+    private long sent;
+    private long heard;
+    private long waitingSinceNanos;
+    private boolean silent;
+
+    private Cursor(long start) {
+      sent = start;
+      heard = start;
+    }
+  }
 
   private final Members members;
   private final PeerNetwork network;
   private final Frame frame;
-  private final Deque<Drop> log = new ArrayDeque<>();
-  private int logBytes;
+  private final LongConsumer flushIn;
+  private final DropLog log;
+  private boolean flushDue;
+  private long nextFlushNanos;
 
-  DropNews(Members members, PeerNetwork network, Frame frame) {
+  /** Takes what calls {@link #flush} after a delay. */
+  DropNews(Members members, PeerNetwork network, Frame frame, LongConsumer flushIn) {
     this.members = members;
     this.network = network;
     this.frame = frame;
+    this.flushIn = flushIn;
+    this.log = new DropLog(members.self.run);
   }
 
   void dropped(PooledBackend backend, Key key, long nowNanos) {
-    Drop drop = new Drop(backend.id, Key.wrap(key.toBytes()), nowNanos);
-    log.add(drop);
-    logBytes += DROP_BYTES + key.length();
-    while (logBytes > MAX_LOG_BYTES) {
-      logBytes -= DROP_BYTES + log.remove().key().length();
+    Section section = log.add(backend.id, key, nowNanos);
+    if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
+      flush(nowNanos);
+    } else if (!flushDue) {
+      flushDue = true;
+      flushIn.accept(nextFlushNanos - nowNanos);
     }
-    List<Peer> homes = members.holders().homes(key, HOMES);
-    for (Peer peer : members.peers()) {
-      if (!peer.holdsKeys()) {
-        peer.mayHaveMissedDropsSince(nowNanos);
-      } else if (homes.contains(peer)) {
-        send(drop, peer);
+  }
+
+  /** Sends each peer that is not silent the drops that it has not been sent. */
+  void flush(long nowNanos) {
+    flushDue = false;
+    nextFlushNanos = nowNanos + FLUSH_EVERY_NANOS;
+    forEachCursor((section, peer, cursor) -> sendRest(section, peer, cursor, nowNanos));
+  }
+
+  /** Probes the peers that owe an answer, and catches up those that have joined. */
+  void tick(long nowNanos) {
+    forEachCursor(
+        (section, peer, cursor) -> {
+          cursor.silent |=
+              cursor.heard < cursor.sent
+                  && nowNanos - cursor.waitingSinceNanos > SILENT_AFTER_NANOS;
+          if (cursor.silent) {
+            begin(MessageKind.DROP, section.backendId, cursor.heard, cursor.heard);
+            network.send(peer.name, frame);
+          }
+          sendRest(section, peer, cursor, nowNanos);
+        });
+  }
+
+  private interface CursorAction {
+    void run(Section section, Peer peer, Cursor cursor);
+  }
+
+  private void forEachCursor(CursorAction action) {
+    for (Section section : log.sections()) {
+      for (Peer peer : members.peers()) {
+        if (peer.knowsFormatTwo()) {
+          action.run(
+              section,
+              peer,
+              peer.drops.computeIfAbsent(section.backendId, id -> new Cursor(section.lost)));
+        }
       }
     }
   }
 
-  /** Sends a peer what it may have missed, if it is now a home. */
-  void catchUp(Peer peer) {
-    if (peer.missedDropsNanos == Peer.NONE_MISSED || !peer.holdsKeys()) {
+  private void sendRest(Section section, Peer peer, Cursor cursor, long nowNanos) {
+    if (cursor.heard == cursor.sent) {
+      cursor.waitingSinceNanos = nowNanos;
+    }
+    while (!cursor.silent && cursor.sent < section.newest) {
+      List<Drop> drops = section.after(cursor.sent, Frame.MAX_KEYS);
+      long through = Math.max(cursor.sent, section.lost) + drops.size();
+      long newestNanos = drops.isEmpty() ? section.lostNanos : drops.get(drops.size() - 1).nanos();
+      boolean late = !drops.isEmpty() && nowNanos - drops.get(0).nanos() > LATE_NANOS;
+      begin(MessageKind.DROP, section.backendId, cursor.sent, through)
+          .putLong(nowNanos - newestNanos)
+          .put((byte) (cursor.sent < section.lost ? 1 : 0))
+          .put((byte) (late ? 1 : 0));
+      drops.forEach(drop -> frame.putKey(drop.key()));
+      network.send(peer.name, frame);
+      cursor.sent = through;
+    }
+  }
+
+  private ByteBuffer begin(MessageKind kind, long backendId, long after, long through) {
+    return frame.begin(kind).putLong(backendId).putLong(after).putLong(through);
+  }
+
+  /** Applies a peer's drops. It does not answer for a backend that it has yet to open. */
+  void onDrops(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
+    PooledBackend backend = backends.get(in.getLong());
+    long after = in.getLong();
+    long through = in.getLong();
+    if (backend == null) {
       return;
     }
-    for (var newestFirst = log.descendingIterator(); newestFirst.hasNext(); ) {
-      Drop drop = newestFirst.next();
-      if (drop.nanos() < peer.missedDropsNanos) {
-        break;
-      }
-      if (members.holders().homes(drop.key(), HOMES).contains(peer)) {
-        send(drop, peer);
-      }
+    if (in.hasRemaining() && backend.freshness.mayHoldValuesFrom(nowNanos - in.getLong())) {
+      apply(in, backend, nowNanos);
     }
-    peer.missedDropsNanos = Peer.NONE_MISSED;
+    begin(MessageKind.DROPS_HEARD, backend.id, after, through);
+    network.send(from, frame);
   }
 
-  private void send(Drop drop, Peer to) {
-    if (to.knowsFormatTwo()) {
-      frame.begin(MessageKind.DROP);
-      frame.putKey(drop.backendId(), drop.key());
-      network.send(to.name, frame);
+  private void apply(ByteBuffer in, PooledBackend backend, long nowNanos) {
+    Freshness freshness = backend.freshness;
+    if (in.get() != 0) {
+      freshness.missedDrops();
+    }
+    boolean askedMeanwhile = in.get() != 0 && members.self.phase.holds();
+    for (int count = 0; in.hasRemaining(); count++) {
+      Frame.checkCount(count);
+      Key key = Frame.readKey(in);
+      if (askedMeanwhile
+          && freshness.peek(key, ValueSink.DISCARD).renewed()
+          && !freshness.holdsCopy(key)) {
+        dropped(backend, key, nowNanos);
+      }
+      freshness.droppedByPeer(key);
     }
   }
 
-  static void receive(ByteBuffer in, BackendTable backends, Dispatch dispatch) {
-    PooledBackend backend = backends.get(in.getLong());
-    Key key = Frame.readKey(in);
-    if (backend != null) {
-      dispatch.later(() -> backend.freshness.drop(key));
+  void onHeard(String from, ByteBuffer in, long nowNanos) {
+    long backendId = in.getLong();
+    long after = in.getLong();
+    long through = in.getLong();
+    Peer peer = members.get(from);
+    Section section = log.section(backendId);
+    Cursor cursor = peer == null ? null : peer.drops.get(backendId);
+    if (peer == null || section == null || cursor == null) {
+      return;
+    }
+    if (after <= cursor.heard && cursor.heard < through && through <= cursor.sent) {
+      cursor.heard = through;
+      cursor.waitingSinceNanos = nowNanos;
+    }
+    if (after == through && cursor.silent) {
+      cursor.silent = false;
+      cursor.sent = cursor.heard;
+      sendRest(section, peer, cursor, nowNanos);
     }
   }
 }

@@ -88,8 +88,13 @@ public final class Frame {
 
   /** Writes a backend and a key, and returns the buffer with room for one more number. */
   ByteBuffer putKey(long backendId, Key key) {
-    return room(2 * Long.BYTES + Short.BYTES + key.length())
-        .putLong(backendId)
+    room(Long.BYTES).putLong(backendId);
+    return putKey(key);
+  }
+
+  /** Does the same for a key alone. */
+  ByteBuffer putKey(Key key) {
+    return room(Long.BYTES + Short.BYTES + key.length())
         .putShort((short) key.length())
         .put(key.array(), key.offset(), key.length());
   }

@@ -92,7 +92,6 @@ final class Members {
       if (peer == null) {
         peer = requireNonNullElse(departed.remove(name), new Peer(name));
         peer.prompt = false;
-        peer.startedAfresh();
         ping(peer, nowNanos);
       }
       peers.put(name, peer);
@@ -188,9 +187,6 @@ final class Members {
   private void learn(Peer peer, PeerStatus status, long nowNanos) {
     boolean restarted = status.run() != peer.run;
     peer.format = status.format();
-    if (restarted) {
-      peer.startedAfresh();
-    }
     peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
     if (restarted || status.phase().compareTo(peer.phase) > 0) {
       peer.run = status.run();

@@ -52,8 +52,14 @@ public enum MessageKind {
    * format 2, for how long it is not to be believed (8).
    */
   SPOT_CHECK,
-  /** Has a backend, and a key that the sender has dropped. Since format 2. */
-  DROP;
+  /**
+   * Has a backend, and the numbers after which and up to which it covers the sender's drops (8
+   * each). Unless it is only a probe, it goes on with the age of the newest (8), whether any are
+   * left out (1), whether they come late (1), and their keys. Since format 2.
+   */
+  DROP,
+  /** Echoes the backend and the two numbers of drops that have been applied. Since format 2. */
+  DROPS_HEARD;
 
   private static final MessageKind[] ALL = values();
 
@@ -71,6 +77,6 @@ public enum MessageKind {
 
   /** Returns whether it answers a frame. */
   public boolean isAnswer() {
-    return this == PONG || this == REPLY || this == FETCHED;
+    return this == PONG || this == REPLY || this == FETCHED || this == DROPS_HEARD;
   }
 }

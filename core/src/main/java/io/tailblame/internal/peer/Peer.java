@@ -1,7 +1,5 @@
 package io.tailblame.internal.peer;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,10 +7,6 @@ import org.jspecify.annotations.Nullable;
 /** A server of the cell, and what has been heard of it. Guarded by the pool's lock. */
 final class Peer {
   static final long NO_PING = Long.MIN_VALUE;
-  static final long NONE_MISSED = Long.MAX_VALUE;
-
-  /** A link can lose frames for a few seconds before it is closed. */
-  private static final long UNSURE_NANOS = SECONDS.toNanos(10);
 
   final String name;
 
@@ -40,8 +34,8 @@ final class Peer {
   /** By backend id, how many asks in a row it has been too slow to fetch for. */
   final Map<Long, Integer> lateAsks = new HashMap<>();
 
-  /** It may not have heard of the drops since this instant. */
-  long missedDropsNanos = NONE_MISSED;
+  /** By backend id, how far it has heard of this server's drops. */
+  final Map<Long, DropNews.Cursor> drops = new HashMap<>();
 
   /** The ask that is being put together for it. */
   @Nullable Ask forming;
@@ -53,15 +47,6 @@ final class Peer {
   /** Returns whether misses are sent to it. */
   boolean holdsKeys() {
     return prompt && phase.holds();
-  }
-
-  void mayHaveMissedDropsSince(long nanos) {
-    missedDropsNanos = Math.min(missedDropsNanos, nanos);
-  }
-
-  /** Notes a new link or a new run, which the last frames sent to it may not have outlived. */
-  void startedAfresh() {
-    mayHaveMissedDropsSince(heardNanos - UNSURE_NANOS);
   }
 
   /** Format 2 has drops and busy outcomes, and makes a real fetch for a second ask. */

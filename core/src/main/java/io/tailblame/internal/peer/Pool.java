@@ -56,7 +56,8 @@ public final class Pool {
         new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, network, frame);
-    drops = new DropNews(members, network, frame);
+    drops =
+        new DropNews(members, network, frame, delay -> scheduler.schedule(delay, this::flushDrops));
     server = new PeerServer(lock, scheduler, network, frame, spares, members);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
@@ -72,6 +73,7 @@ public final class Pool {
     synchronized (lock) {
       backends = new BackendTable(shared);
       rebalancer.setBackends(shared);
+      shared.forEach(backend -> backend.cell = this);
     }
   }
 
@@ -155,7 +157,8 @@ public final class Pool {
       case ASK, SECOND_ASK -> server.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
-      case DROP -> DropNews.receive(in, backends, dispatch);
+      case DROP -> drops.onDrops(from, in, backends, nowNanos);
+      case DROPS_HEARD -> drops.onHeard(from, in, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }
@@ -171,9 +174,6 @@ public final class Pool {
     } else if (kind == MessageKind.PING || kind == MessageKind.PONG) {
       if (members.onStatus(from, kind, in, nowNanos)) {
         advance(nowNanos, dispatch);
-      }
-      if (peer != null) {
-        drops.catchUp(peer);
       }
     } else if (peer != null) {
       if (kind == MessageKind.TRANSFER) {
@@ -230,15 +230,19 @@ public final class Pool {
   public void close(Dispatch dispatch) {
     synchronized (lock) {
       closed = true;
+      backends = new BackendTable(List.of());
+      drops.flush(scheduler.nanos());
       client.bypassAll(scheduler.nanos(), dispatch);
     }
     dispatch.later(() -> lifecycle.handedOver.complete(null));
   }
 
-  /** Tells the servers that this one may ask for a key that it has dropped the key. */
+  /** Tells the cell that a key was dropped here. */
   void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
-      drops.dropped(backend, key, scheduler.nanos());
+      if (backends.get(backend.id) != null) {
+        drops.dropped(backend, key, scheduler.nanos());
+      }
     }
   }
 
@@ -256,6 +260,7 @@ public final class Pool {
     members.tick(nowNanos);
     client.tick(nowNanos);
     spares.tick();
+    drops.tick(nowNanos);
     backends.all.forEach(backend -> news.send(backend, nowNanos));
     backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
     advance(nowNanos, dispatch);
@@ -263,6 +268,10 @@ public final class Pool {
 
   private void watch() {
     owned(client::watch);
+  }
+
+  private void flushDrops() {
+    owned((nowNanos, dispatch) -> drops.flush(nowNanos));
   }
 
   private void advance(long nowNanos, Dispatch dispatch) {

@@ -33,6 +33,9 @@ public final class PooledBackend implements KeyHomes {
   final RetryGate retries = new RetryGate();
   final Redundancy redundancy;
 
+  /** The pool that last named it to peers, even if its misses do not go through that. */
+  volatile @Nullable Pool cell;
+
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
   private volatile long maxAgeNanos;
@@ -81,10 +84,10 @@ public final class PooledBackend implements KeyHomes {
     }
   }
 
-  /** Forgets a key here, and at the homes from which it could come back. */
+  /** Forgets a key here, and soon on every server of the cell. */
   public void drop(Key key) {
     freshness.drop(key);
-    Pool current = pool;
+    Pool current = cell;
     if (current != null && key.length() <= Key.MAX_BYTES) {
       current.dropped(this, key);
     }

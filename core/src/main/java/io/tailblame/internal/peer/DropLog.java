@@ -1,0 +1,83 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The latest drops that were made on this server, by backend. Guarded by the pool's lock. */
+final class DropLog {
+  private static final int MAX_BYTES = 4 << 20;
+
+  /** What a drop takes of the heap, beyond its key. */
+  private static final int DROP_BYTES = 128;
+
+  record Drop(Key key, long nanos) {}
+
+  /** One backend's drops, numbered in order. */
+  static final class Section {
+    final long backendId;
+    private final NavigableMap<Long, Drop> drops = new TreeMap<>();
+
+    /** The number of the newest drop. */
+    long newest;
+
+    /** The number and the time of the newest drop that is no longer here. */
+    long lost;
+
+    long lostNanos;
+
+    private Section(long backendId, long start) {
+      this.backendId = backendId;
+      this.newest = start;
+      this.lost = start;
+    }
+
+    /** Returns the first drops that are here after this number. */
+    List<Drop> after(long number, int most) {
+      return List.copyOf(drops.subMap(number, false, Math.max(number, lost) + most, true).values());
+    }
+  }
+
+  private final long start;
+  private final Map<Long, Section> sections = new LinkedHashMap<>();
+
+  /** Each drop's section, oldest drop first. */
+  private final Deque<Section> order = new ArrayDeque<>();
+
+  private int bytes;
+
+  /** Numbers drops from a point that differs with each run, so that no two runs' are confused. */
+  DropLog(long run) {
+    this.start = run >>> 2;
+  }
+
+  Section add(long backendId, Key key, long nowNanos) {
+    Section section = sections.computeIfAbsent(backendId, id -> new Section(id, start));
+    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nowNanos));
+    order.add(section);
+    bytes += DROP_BYTES + key.length();
+    while (bytes > MAX_BYTES) {
+      Section oldest = order.remove();
+      Drop drop = oldest.drops.pollFirstEntry().getValue();
+      oldest.lost++;
+      oldest.lostNanos = drop.nanos();
+      bytes -= DROP_BYTES + drop.key().length();
+    }
+    return section;
+  }
+
+  @Nullable Section section(long backendId) {
+    return sections.get(backendId);
+  }
+
+  Collection<Section> sections() {
+    return sections.values();
+  }
+}

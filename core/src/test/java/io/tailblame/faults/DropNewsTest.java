@@ -1,0 +1,186 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Policy;
+import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Keys are written with no word to the feed, and dropped on one server of seven. */
+class DropNewsTest {
+  private static final String[] KEYS =
+      IntStream.range(0, 50).mapToObj(rank -> "k" + rank).toArray(String[]::new);
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("prices");
+  private final Server dropper = cell.start("a", settings -> settings);
+
+  @BeforeEach
+  void fillEveryServer() {
+    List.of("b", "c", "d", "e", "f", "g").forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+    cell.servers.values().forEach(this::read);
+  }
+
+  @Test
+  void noServerKeepsItsCopy() {
+    writeAndDrop();
+    time.pass(100 * MS);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  void theCellStillFetchesEachKeyOnce() {
+    int before = fetches();
+    writeAndDrop();
+    time.pass(100 * MS);
+
+    cell.servers.values().stream().filter(server -> server != dropper).forEach(this::read);
+
+    assertThat(fetches() - before).isLessThan(KEYS.length * 3 / 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void dropsThatAreLostOrReorderedAreSentAgain(int tenthsLost) {
+    for (String name : cell.servers.keySet()) {
+      for (Wire wire : List.of(cell.peerWire("a", name), cell.peerWire(name, "a"))) {
+        wire.lose(tenthsLost / 10.0);
+        wire.delay(0, 30 * MS);
+      }
+    }
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      dropper.drop(origin, key);
+      time.pass(20 * MS);
+    }
+    time.pass(20 * SECOND);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  void aHomeThatHearsLateTakesBackWhatItHandedOutMeanwhile() {
+    cell.peerWire("a", "b").lose(1);
+    writeAndDrop();
+    time.pass(1400 * MS);
+    assertThat(read(cell.servers.get("c"))).contains("v0");
+    cell.peerWire("a", "b").heal();
+    time.pass(SECOND);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries() {
+    cell.peerWire("a", "b").lose(1);
+    writeAndDrop();
+    dropManyOthers();
+    time.pass(SECOND);
+    cell.peerWire("a", "b").heal();
+    time.pass(3 * SECOND);
+
+    assertThat(read(cell.servers.get("b"))).containsOnly("v1");
+  }
+
+  @Test
+  void butOneThatIsOnlyHeldUpThroughABurstKeepsThem() {
+    Server held = cell.servers.get("b");
+    cell.peerWire("a", "b").hold();
+    dropManyOthers();
+    time.pass(SECOND);
+    cell.peerWire("a", "b").heal();
+    time.pass(3 * SECOND);
+
+    assertThat(held.send(origin, KEYS)).allMatch(read -> read.hit);
+  }
+
+  @Test
+  void oldDropsDoNotKeepANewServerFromBeingFilled() {
+    for (String name : List.of("a", "b", "c")) {
+      IntStream.range(0, 30_000).forEach(key -> cell.servers.get(name).drop(origin, name + key));
+    }
+    time.pass(10 * SECOND);
+    cell.start("h", settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+    int before = fetches();
+
+    read(cell.servers.get("h"));
+
+    assertThat(fetches()).isEqualTo(before);
+  }
+
+  @Test
+  void aBackendThatIsAddedLateToAKeptCacheIsToldToo() {
+    ArenaStore kept = cell.servers.get("b").stop();
+    writeAndDrop();
+    cell.origins.clear();
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(20 * SECOND);
+
+    back.add(origin, settings -> settings);
+    time.pass(SECOND);
+
+    assertThat(read(back)).containsOnly("v1");
+  }
+
+  @Test
+  void soIsOneThatThePolicyDoesNotPool() {
+    var share = new Share(0, 0, false, false, Terms.guaranteeing(0, Share.WHOLE));
+    var allocation = new Allocation(Allocation.Mode.LENDING, Map.of(origin.name, share));
+    var policy = new Policy(new PolicyVersion(1, "c", 0), allocation);
+    cell.servers.values().forEach(server -> server.engine.apply(policy));
+    writeAndDrop();
+    time.pass(100 * MS);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  @ExpectedToFail("A server that the dropping one cannot reach keeps a key that the feed omits")
+  void soIsAServerThatIsCutOffFromTheDropper() {
+    cell.peerWire("a", "b").lose(1);
+    writeAndDrop();
+    time.pass(3 * SECOND);
+
+    assertThat(cell.servers.get("b").peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  private void writeAndDrop() {
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      dropper.drop(origin, key);
+    }
+  }
+
+  private void dropManyOthers() {
+    IntStream.range(0, 50_000).forEach(key -> dropper.drop(origin, "other" + key));
+  }
+
+  private int fetches() {
+    return cell.servers.values().stream().mapToInt(server -> server.fetches).sum();
+  }
+
+  private List<String> read(Server server) {
+    List<Server.Read> reads = server.send(origin, KEYS);
+    time.pass(500 * MS);
+    return reads.stream().map(read -> read.content).toList();
+  }
+}
