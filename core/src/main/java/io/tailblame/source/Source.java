@@ -38,6 +38,16 @@ public interface Source {
   }
 
   /**
+   * Returns whether a value that is known to be good only up to this reading of {@link
+   * io.tailblame.time.Clock#SYSTEM} may be from a server that had been replaced by then, as in a
+   * failover. It is then no hit, unless the feed has vouched for it since. Lookups call this, so it
+   * must be quick. A source that wraps another must pass the call on.
+   */
+  default boolean doubts(long evidenceNanos) {
+    return false;
+  }
+
+  /**
    * Returns the feed through which to renew its values, given the one that was configured. The
    * engine calls this once. A source that wraps another must pass the call on.
    */
@@ -67,6 +77,11 @@ public interface Source {
       @Override
       public boolean sameHistory(long epoch, long otherEpoch) {
         return inner.sameHistory(epoch, otherEpoch);
+      }
+
+      @Override
+      public boolean doubts(long evidenceNanos) {
+        return inner.doubts(evidenceNanos);
       }
 
       @Override

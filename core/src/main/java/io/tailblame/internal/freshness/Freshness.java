@@ -213,14 +213,20 @@ public final class Freshness {
     return reading(before, partition.peek(key, sink));
   }
 
-  /** A time to live may have run out while the clock stood still. */
   private Reading reading(FeedState before, long stamp) {
+    long ownNanos = Lease.evidenceNanos(stamp);
+    if (stamp != Partition.ABSENT
+        && before.evidenceFor(stamp) == ownNanos
+        && source.doubts(ownNanos)) {
+      return new Reading(before, Lease.stamp(Lease.NO_EVIDENCE, 0));
+    }
+    // A time to live may have run out while the clock stood still.
     boolean mayHaveEnded =
         stamp != Partition.ABSENT
             && Lease.renewable(stamp)
             && Lease.renewalLimitNanos(stamp) != Lease.FOREVER
-            && isFromBeforeWaking(Lease.evidenceNanos(stamp));
-    return new Reading(before, mayHaveEnded ? Lease.stamp(Lease.evidenceNanos(stamp), 0) : stamp);
+            && isFromBeforeWaking(ownNanos);
+    return new Reading(before, mayHaveEnded ? Lease.stamp(ownNanos, 0) : stamp);
   }
 
   /** Returns whether the clock has stood still since this reading of it. */

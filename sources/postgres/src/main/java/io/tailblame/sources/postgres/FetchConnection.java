@@ -35,7 +35,8 @@ final class FetchConnection {
   private static final String SERVER =
       """
       SELECT %s, %s, pg_is_in_recovery(),
-        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active)
+        (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active),
+        pg_conf_load_time()
       """
           .formatted(Session.ROLE_DEFAULTS, Session.STATE);
 
@@ -84,13 +85,18 @@ final class FetchConnection {
   private @Nullable String steadySum;
 
   private long summedNanos;
+  private String loadTime;
+  private boolean sawReload;
 
   FetchConnection(Connection connection, Session session) throws SQLException, Outdated {
     this.connection = connection;
     pooled = !Database.isDirect(connection);
     String sum = "SELECT " + session.catalogSum() + ";";
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
-    defaults = Database.ask(connection, "SELECT " + Session.ROLE_DEFAULTS);
+    List<String> first =
+        Database.rows(connection, "SELECT pg_conf_load_time(), " + Session.ROLE_DEFAULTS).get(0);
+    loadTime = first.get(0);
+    defaults = first.get(1);
     settings = Settings.read(session, connection, pooled);
     String trial =
         RESET + DEFAULTS + settings.statement(true) + ";SELECT " + Session.STATE + ";ROLLBACK";
@@ -161,6 +167,8 @@ final class FetchConnection {
     if (!hasSameDefaults(row) || !state.equals(row.getString(2))) {
       throw new Outdated();
     }
+    sawReload = !pooled && !loadTime.equals(row.getString(5));
+    loadTime = row.getString(5);
     Stream<String> slots = Stream.of(String.valueOf(row.getString(4)).split(" "));
     return slots.flatMap(name -> Slot.parse(name).stream()).toList();
   }
@@ -195,6 +203,11 @@ final class FetchConnection {
         throw e;
       }
     }
+  }
+
+  /** Returns whether our own session read the server's files again before its last transaction. */
+  boolean sawReload() {
+    return sawReload;
   }
 
   boolean alive() {

@@ -132,7 +132,11 @@ public final class PostgresBackend {
     var links = new QueryLink.Opener(database, session(), requiredQuery(), new Allowance());
     var source =
         new FetchThreads(
-            "tailblame-postgres", dataset(), connections, database.names().links(links));
+            "tailblame-postgres",
+            dataset(),
+            connections,
+            database.names().links(links),
+            Primary.of(database)::doubts);
     source.warmUp();
     return source;
   }

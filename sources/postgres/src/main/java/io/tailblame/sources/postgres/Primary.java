@@ -9,8 +9,9 @@ import java.lang.ref.WeakReference;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /**
  * The primary that a URL leads to now. Any thread may call it.
@@ -20,16 +21,23 @@ import org.jspecify.annotations.Nullable;
  * reached. The backends of one URL and login share those connections.
  */
 final class Primary {
-  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
-  private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(1000);
+  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(150);
+  private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
   private static final Map<Long, WeakReference<Primary>> BY_LOGIN = new HashMap<>();
+  private static final String RUN = "extract(epoch FROM pg_postmaster_start_time())";
 
-  /** The {@linkplain #run run} of the server that a connection begun then reached. */
-  record Sighting(String run, long beganNanos) {
-    private Sighting orNewer(@Nullable Sighting other) {
-      return other != null && other.beganNanos - beganNanos > 0 ? other : this;
-    }
-  }
+  private static final String IDENTIFY =
+      "SELECT pg_is_in_recovery(), "
+          + RUN
+          + ", CASE WHEN pg_backend_pid() = ? THEN current_setting('DateStyle') END";
+
+  /**
+   * What a connection reached.
+   *
+   * @param dateStyle the server's own, unless through a pooler. The driver fixes it as it logs in,
+   *     so only a new connection shows that a reload has changed it.
+   */
+  record Sighting(String run, String dateStyle) {}
 
   private final Database database;
   private final Lookout<Sighting> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
@@ -52,28 +60,51 @@ final class Primary {
 
   /** Names this run of a server. A restore or a failover always leads to another. */
   static String run(Connection connection) throws SQLException {
-    return Database.ask(connection, "SELECT extract(epoch FROM pg_postmaster_start_time())");
+    return Database.ask(connection, "SELECT " + RUN);
   }
 
   /** Identifies the server behind a connection that began to open at that instant, if a primary. */
   Sighting identify(Connection connection, long beganNanos) throws SQLException, Refusal {
-    if (Database.ask(connection, "SELECT pg_is_in_recovery()").equals("t")) {
+    int process = connection.unwrap(PGConnection.class).getBackendPID();
+    List<String> row = Database.rows(connection, IDENTIFY, process).get(0);
+    if (row.get(0).equals("t")) {
       throw new Refusal(Database.STANDBY);
     }
-    Sighting sighting = new Sighting(run(connection), beganNanos);
+    Sighting sighting = new Sighting(row.get(1), row.get(2));
     forFeeds.saw(sighting, beganNanos);
     forFetches.saw(sighting, beganNanos);
     return sighting;
   }
 
-  /** Returns, at once, the latest sighting, which may be the feed's own. */
-  Sighting latestSince(Sighting own) {
-    return own.orNewer(forFeeds.latest());
+  /** Returns, at once, whether a feed's connection has been left behind. */
+  boolean hasLeftFeedAt(Sighting own) {
+    return !own.equals(forFeeds.latest());
   }
 
-  /** Returns whether a connection that fetches has been left on an old primary. */
+  /** Waits for the look that goes with a feed's round. See {@link Lookout#checkSince}. */
+  long checkRound(long beganNanos) throws InterruptedException {
+    return forFeeds.checkSince(beganNanos - FEEDS_LOOK_EVERY_NANOS);
+  }
+
+  /** Returns, at once, whether a connection that fetches has been left behind. */
   boolean hasMovedFrom(Sighting own) {
-    return !own.orNewer(forFetches.latest()).run().equals(own.run());
+    return !own.equals(forFetches.latest());
+  }
+
+  /** Returns the same, by a look that began no earlier than this. */
+  boolean hasMovedFrom(Sighting own, long sinceNanos) throws Refusal {
+    try {
+      forFetches.checkSince(sinceNanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refusal("the fetch was interrupted");
+    }
+    return hasMovedFrom(own);
+  }
+
+  /** See {@link Lookout#doubts}. */
+  boolean doubts(long fetchedNanos) {
+    return forFetches.doubts(fetchedNanos);
   }
 
   private Sighting look() throws SQLException, Refusal {

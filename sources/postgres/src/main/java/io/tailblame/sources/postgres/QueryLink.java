@@ -277,7 +277,7 @@ final class QueryLink implements FetchThreads.Link {
 
   @Override
   public boolean isLeftBehind() {
-    return transactions.isOnOldPrimary();
+    return transactions.isLeftBehind();
   }
 
   @Override

@@ -58,7 +58,6 @@ final class Replication implements Follower.Session {
       """;
 
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
-  private static final long READERS_HEAR_MILLIS = 300;
   private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -75,6 +74,7 @@ final class Replication implements Follower.Session {
 
   private Primary.@Nullable Sighting reached;
 
+  private long checkedNanos;
   private String view = "";
   private boolean temporary;
   private int movesPutOff;
@@ -96,10 +96,10 @@ final class Replication implements Follower.Session {
         throw new Refusal(
             "a feed cannot go through a pooler; set feed_url to PostgreSQL's own URL");
       }
+      reached = primary.identify(control, beganNanos);
       Database.execute(control, CONTROL_SETTINGS);
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
-      reached = primary.identify(control, beganNanos);
       String run = reached.run();
       String history = run + Database.ask(control, HISTORY);
       Proof proof = prove(control, slots, history);
@@ -259,7 +259,8 @@ final class Replication implements Follower.Session {
   @Override
   public void catchUp() throws SQLException, IOException, Refusal, InterruptedException {
     try {
-      requireSamePrimary();
+      long beganNanos = Clock.SYSTEM.nanos();
+      requireSamePrimary(); // This also starts a look, if one is due.
       requireSameCatalog(requireNonNull(control));
       SlotReader current = requireNonNull(reader);
       current.catchUp(commit -> false);
@@ -269,22 +270,21 @@ final class Replication implements Follower.Session {
       } else if (move.isPresent()) {
         moveBetweenStreams(current, move.get().lsn());
       }
+      checkedNanos = primary.checkRound(beganNanos);
+      requireSamePrimary();
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
   }
 
-  /**
-   * The new primary may already have taken writes, and its feed may be slow to start. So readers
-   * are first given time to hear that nothing from the old one stands.
-   */
-  private void requireSamePrimary() throws Refusal, InterruptedException {
-    String run = primary.latestSince(requireNonNull(reached)).run();
-    if (!run.equals(reached.run())) {
-      progress.loss = "new connections now reach another primary";
-      log.restartAt(Slot.of("", "", run, "", 0).position(0), progress.loss);
-      Thread.sleep(READERS_HEAR_MILLIS);
-      throw new Refusal(progress.loss);
+  @Override
+  public long checkedNanos() {
+    return checkedNanos;
+  }
+
+  private void requireSamePrimary() throws Refusal {
+    if (primary.hasLeftFeedAt(requireNonNull(reached))) {
+      throw new Refusal("new connections now reach another primary, or get another DateStyle");
     }
   }
 

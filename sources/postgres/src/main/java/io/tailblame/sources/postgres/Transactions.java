@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
+import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
@@ -83,13 +84,24 @@ final class Transactions implements AutoCloseable {
       throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       try {
-        return connection.run(statements, parameters, limit.remainingMillis());
+        requireSameServer(Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
+        Transaction ended = connection.run(statements, parameters, limit.remainingMillis());
+        if (connection.sawReload()) {
+          requireSameServer(Clock.SYSTEM.nanos());
+        }
+        return ended;
       } catch (Outdated e) {
         connection.close();
         reconnect();
       }
     }
     throw new Refusal(UNSETTLED);
+  }
+
+  private void requireSameServer(long sinceNanos) throws Refusal, Outdated {
+    if (primary.hasMovedFrom(requireNonNull(reached), sinceNanos)) {
+      throw new Outdated();
+    }
   }
 
   /** Connects again, once for each epoch, if the feed has moved to another server than this. */
@@ -101,7 +113,7 @@ final class Transactions implements AutoCloseable {
     }
   }
 
-  boolean isOnOldPrimary() {
+  boolean isLeftBehind() {
     return primary.hasMovedFrom(requireNonNull(reached));
   }
 

@@ -13,6 +13,7 @@ import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,12 +85,27 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("the driver fixes a connection's order of dates as it logs in")
   void aReloadedOrderOfDatesReachesAnOpenConnection() {
     try (OpenSource direct = at(db.url(), DAY).openSource()) {
       fetch(direct);
       reload("ALTER SYSTEM SET DateStyle = 'ISO, DMY'", "ISO, DMY");
       assertThat(fetch(direct)).isEqualTo("2027-02-01");
+    } finally {
+      reload("ALTER SYSTEM RESET DateStyle", "ISO, MDY");
+    }
+  }
+
+  @Test
+  void aReloadedOrderOfDatesEndsWhatTheFeedWasRenewing() {
+    try (OpenFeed feed = at(db.url(), DAY).openFeed();
+        OpenSource direct = at(db.url(), DAY).openSource();
+        TestCache cache = new TestCache(direct, feed)) {
+      cache.awaitCached(Map.of("1", "2027-01-02"));
+      cache.awaitRenewal("1");
+      reload("ALTER SYSTEM SET DateStyle = 'ISO, DMY'", "ISO, DMY");
+      TestCache.letTheBoundPass();
+      assertThat(cache.get("1")).isEqualTo("2027-02-01");
+      cache.awaitRenewal("1");
     } finally {
       reload("ALTER SYSTEM RESET DateStyle", "ISO, MDY");
     }

@@ -16,9 +16,13 @@ import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
+import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
@@ -61,13 +65,57 @@ class FailoverTest {
   }
 
   @Test
-  void readersAreResetBeforeTheNewPrimarysFeedStarts() throws Exception {
+  void aRelayThatWasPausedVouchesForNothingSinceTheMove() throws Exception {
     try (SteppedRelay relay = new SteppedRelay(url())) {
       Position before = relay.connect().log.head();
       name.moveTo(promoted);
-      eventually().until(() -> catchThrowable(relay::round) != null);
+      letTheBoundPass();
 
-      assertThat(relay.log.read(before).reason()).contains("another primary");
+      assertThat(catchThrowable(relay::round)).hasMessageContaining("another primary");
+      assertThat(relay.log.read(before).ageNanos()).isGreaterThan(2_000_000_000L);
+    }
+  }
+
+  @Test
+  void aRelayThatDiesBeforeItSeesTheMoveHasVouchedForNothingSince() throws Exception {
+    try (SteppedRelay relay = new SteppedRelay(url())) {
+      Position before = relay.connect().log.head();
+      name.moveTo(promoted);
+      long movedNanos = Clock.SYSTEM.nanos();
+      eventually().pollDelay(Duration.ZERO).until(() -> catchThrowable(relay::round) != null);
+
+      long sinceTheMoveNanos = Clock.SYSTEM.nanos() - movedNanos;
+      assertThat(relay.log.read(before).ageNanos()).isGreaterThan(sinceTheMoveNanos);
+    }
+  }
+
+  @Test
+  void withNoFeedWhatWasReadJustAfterTheMoveIsNotServedPastTheBound() {
+    try (OpenSource justOpened = named().connections(1).openSource();
+        TestCache cache = new TestCache(justOpened, since -> new CompletableFuture<>())) {
+      cache.get("1");
+      name.moveTo(promoted);
+      var bound =
+          CompletableFuture.runAsync(TestCache::letTheBoundPass, task -> new Thread(task).start());
+      LockSupport.parkNanos(700_000_000); // The next look comes at 900 ms.
+      cache.get("2");
+      bound.join();
+
+      assertThat(cache.get("2")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aFetchAfterAPauseWaitsForALook() throws Exception {
+    Database database = new Database(url() + "?ApplicationName=paused", ScratchPostgres.USER, null);
+    try (QueryLink link =
+        new QueryLink.Opener(database, Shop.SESSION, Shop.QUERY, new Allowance()).call()) {
+      name.moveTo(promoted);
+      letTheBoundPass();
+      Outcomes fetched = Outcomes.of("1");
+      link.fetch(Job.of(fetched));
+
+      assertThat(fetched.await()).containsExactly("new");
     }
   }
 

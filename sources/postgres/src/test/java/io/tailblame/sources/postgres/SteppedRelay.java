@@ -34,7 +34,7 @@ final class SteppedRelay implements AutoCloseable {
   SteppedRelay round() throws Exception {
     long beganNanos = Clock.SYSTEM.nanos();
     session.catchUp();
-    log.confirm(beganNanos);
+    log.confirm(Math.min(beganNanos, session.checkedNanos()));
     return this;
   }
 

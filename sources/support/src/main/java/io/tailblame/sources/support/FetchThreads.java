@@ -16,6 +16,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ public final class FetchThreads implements OpenSource {
 
   private final String dataset;
   private final int maxLinks;
+  private final LongPredicate doubts;
   private final LinkPool links;
   private final ThreadFactory factory;
   private final ThreadPoolExecutor threads;
@@ -74,11 +76,22 @@ public final class FetchThreads implements OpenSource {
 
   /** Connects only as needed, so a backend that is down does not stop a server from starting. */
   public FetchThreads(String threadName, String dataset, int maxLinks, Callable<Link> connector) {
+    this(threadName, dataset, maxLinks, connector, evidenceNanos -> false);
+  }
+
+  /** Also takes what answers {@link #doubts}. */
+  public FetchThreads(
+      String threadName,
+      String dataset,
+      int maxLinks,
+      Callable<Link> connector,
+      LongPredicate doubts) {
     if (maxLinks < 1) {
       throw new IllegalArgumentException("a source needs at least one connection");
     }
     this.dataset = dataset;
     this.maxLinks = maxLinks;
+    this.doubts = doubts;
     links = new LinkPool(connector);
     factory = Tasks.daemons(threadName);
     threads =
@@ -146,6 +159,11 @@ public final class FetchThreads implements OpenSource {
   @Override
   public String dataset() {
     return dataset;
+  }
+
+  @Override
+  public boolean doubts(long evidenceNanos) {
+    return doubts.test(evidenceNanos);
   }
 
   private void work() {

@@ -35,6 +35,14 @@ public final class Follower implements OpenFeed {
     /** Returns once the log holds every write that was acknowledged before this call. */
     void catchUp() throws Exception;
 
+    /**
+     * Returns an instant before which no other server had taken this one's place, as of the last
+     * round. The feed vouches for nothing later, since a successor's writes are not in the stream.
+     */
+    default long checkedNanos() {
+      return Long.MAX_VALUE;
+    }
+
     @Override
     void close();
   }
@@ -106,7 +114,7 @@ public final class Follower implements OpenFeed {
   private void runRound(Session session) throws Exception {
     long beganNanos = Clock.SYSTEM.nanos();
     session.catchUp();
-    log.confirm(beganNanos);
+    log.confirm(Math.min(beganNanos, session.checkedNanos()));
     if (problem != null) {
       problem = null;
       retryMillis = 0;

@@ -1,5 +1,7 @@
 package io.tailblame.sources.support;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.time.Clock;
@@ -12,13 +14,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps up with where a new connection would go, for as long as anyone asks. Any thread may call
- * it. It looks in the background, and a look that fails changes nothing.
+ * it. It looks in the background.
+ *
+ * <p>A backend that is full or slow looks just like one whose successor is. So a look that fails
+ * counts as finding no change, and so does time in which looks go unanswered.
  *
  * @param <T> what a look finds
  */
 public final class Lookout<T> {
+  /**
+   * A value may be given out only if a look has begun within this time. That leaves 500 ms of the
+   * promised 2 s for the reply.
+   */
+  public static final long LASTS_NANOS = MILLISECONDS.toNanos(1490);
+
+  /** How long looks are waited for. After that they also start no oftener than this. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** If nobody has asked for this long, the process may have stood still, and its looks with it. */
+  private static final long PAUSE_NANOS = SECONDS.toNanos(1);
+
   /** A look can hang just as the address moves, so the next does not wait for it. */
-  private static final int MAX_LOOKS_AT_ONCE = 8;
+  private static final int MAX_LOOKS_AT_ONCE = 64;
+
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+  private static final long NOT_WAITING = Long.MAX_VALUE / 2;
 
   private static final Executor THREADS =
       new ThreadPoolExecutor(
@@ -29,14 +49,26 @@ public final class Lookout<T> {
           new SynchronousQueue<>(),
           Tasks.daemons("tailblame-look"));
 
+  private final Clock clock;
   private final long periodNanos;
   private final Callable<T> look;
   private @Nullable T latest;
-  private long latestNanos = Long.MIN_VALUE;
-  private long triedNanos = Long.MIN_VALUE / 2;
+  private long latestNanos = LONG_AGO;
+  private long triedNanos = LONG_AGO;
   private int looking;
 
+  // These are written under the lock.
+  private volatile long checkedNanos = LONG_AGO;
+  private volatile long movedNanos = LONG_AGO;
+  private volatile long askedNanos = LONG_AGO;
+  private volatile long waitingSinceNanos = NOT_WAITING;
+
   public Lookout(long periodNanos, Callable<T> look) {
+    this(Clock.SYSTEM, periodNanos, look);
+  }
+
+  Lookout(Clock clock, long periodNanos, Callable<T> look) {
+    this.clock = clock;
     this.periodNanos = periodNanos;
     this.look = look;
   }
@@ -44,21 +76,66 @@ public final class Lookout<T> {
   /** Takes what a look found, or a connection that the caller began to open at that instant. */
   public synchronized void saw(T found, long beganNanos) {
     if (beganNanos >= latestNanos) {
+      if (latest != null && !latest.equals(found)) {
+        movedNanos = clock.nanos();
+      }
       latest = found;
       latestNanos = beganNanos;
       triedNanos = Math.max(triedNanos, beganNanos);
+      checked(beganNanos);
     }
   }
 
   /** Returns the last thing found, at once, and starts a look if one is due. */
   public synchronized @Nullable T latest() {
-    long nowNanos = Clock.SYSTEM.nanos();
-    if (looking < MAX_LOOKS_AT_ONCE && nowNanos - triedNanos >= periodNanos) {
+    lookUnlessTriedSince(clock.nanos() - periodNanos);
+    return latest;
+  }
+
+  /**
+   * Waits, for half a second at most, until a look that began no earlier than this has ended.
+   * Returns an instant before which nothing has moved but what {@link #latest} then shows.
+   */
+  public synchronized long checkSince(long nanos) throws InterruptedException {
+    while (checkedNanos < nanos) {
+      lookUnlessTriedSince(nanos);
+      long nowNanos = clock.nanos();
+      waitingSinceNanos = Math.min(waitingSinceNanos, nowNanos);
+      if (isUnanswered(nowNanos)) {
+        return nowNanos;
+      }
+      NANOSECONDS.timedWait(this, waitingSinceNanos + PATIENCE_NANOS - nowNanos);
+    }
+    return checkedNanos;
+  }
+
+  /**
+   * Returns, with no lock, whether what was fetched at that instant may be from a place that has
+   * been left. A peer may go on fetching there until its own last look runs out.
+   */
+  public boolean doubts(long fetchedNanos) {
+    long nowNanos = clock.nanos();
+    return fetchedNanos < movedNanos + LASTS_NANOS
+        || (nowNanos - checkedNanos > LASTS_NANOS && !isUnanswered(nowNanos));
+  }
+
+  private boolean isUnanswered(long nowNanos) {
+    return nowNanos - askedNanos < PAUSE_NANOS && nowNanos - waitingSinceNanos >= PATIENCE_NANOS;
+  }
+
+  private void lookUnlessTriedSince(long nanos) {
+    long nowNanos = clock.nanos();
+    if (nowNanos - askedNanos >= PAUSE_NANOS) {
+      waitingSinceNanos = NOT_WAITING;
+    }
+    askedNanos = nowNanos;
+    boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < PATIENCE_NANOS;
+    if (triedNanos < nanos && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
       THREADS.execute(() -> look(nowNanos));
       looking++;
       triedNanos = nowNanos;
+      waitingSinceNanos = Math.min(waitingSinceNanos, nowNanos);
     }
-    return latest;
   }
 
   private void look(long beganNanos) {
@@ -69,7 +146,16 @@ public final class Lookout<T> {
     } finally {
       synchronized (this) {
         looking--;
+        checked(beganNanos);
       }
     }
+  }
+
+  private void checked(long beganNanos) {
+    checkedNanos = Math.max(checkedNanos, beganNanos);
+    if (clock.nanos() - beganNanos < PATIENCE_NANOS) {
+      waitingSinceNanos = NOT_WAITING;
+    }
+    notifyAll();
   }
 }

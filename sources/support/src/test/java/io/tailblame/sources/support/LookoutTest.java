@@ -1,21 +1,93 @@
 package io.tailblame.sources.support;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class LookoutTest {
+  private static final long MILLI = 1_000_000;
+
+  private final AtomicLong clock = new AtomicLong();
+  private final CompletableFuture<String> hung = new CompletableFuture<>();
+
+  @AfterEach
+  void endTheLooks() {
+    hung.complete("old");
+  }
+
   @Test
-  void aLookThatHangsDoesNotHoldUpTheNext() {
-    var hung = new CompletableFuture<String>();
+  void looksThatHangDoNotHoldUpTheNext() {
     var looks = new AtomicInteger();
-    var lookout = new Lookout<>(1_000_000, () -> looks.getAndIncrement() == 0 ? hung.get() : "new");
-    try {
-      eventually().until(() -> "new".equals(lookout.latest()));
-    } finally {
-      hung.complete("old");
+    var lookout =
+        new Lookout<>(clock::get, MILLI, () -> looks.getAndIncrement() < 20 ? hung.get() : "new");
+
+    eventually().until(() -> "new".equals(askAfter(250, lookout)));
+  }
+
+  @Test
+  void whatWasFetchedAroundAMoveIsInDoubt() {
+    var lookout = new Lookout<>(clock::get, MILLI, hung::get);
+    lookout.saw("old", clock.get());
+    lookout.saw("old", clock.addAndGet(900 * MILLI));
+    assertThat(lookout.doubts(800 * MILLI)).isFalse();
+
+    lookout.saw("new", clock.addAndGet(900 * MILLI));
+    lookout.saw("new", clock.addAndGet(2000 * MILLI));
+
+    assertThat(lookout.doubts(1700 * MILLI)).isTrue();
+    assertThat(lookout.doubts(3000 * MILLI)).as("a peer may not have seen the move").isTrue();
+    assertThat(lookout.doubts(3300 * MILLI)).isFalse();
+  }
+
+  @Test
+  void afterAPauseEverythingIsInDoubtThoughALookWasUnderWay() {
+    var lookout = new Lookout<>(clock::get, MILLI, hung::get);
+    lookout.saw("old", clock.get());
+    askAfter(900, lookout);
+
+    clock.addAndGet(1100 * MILLI);
+    assertThat(lookout.doubts(900 * MILLI)).isTrue();
+    askAfter(0, lookout);
+    assertThat(lookout.doubts(900 * MILLI)).isTrue();
+  }
+
+  @Test
+  void looksThatGoUnansweredAreNotWaitedFor() throws InterruptedException {
+    var lookout = new Lookout<>(clock::get, MILLI, hung::get);
+    lookout.saw("old", clock.get());
+    for (int i = 0; i < 10; i++) {
+      askAfter(250, lookout);
     }
+
+    assertThat(lookout.doubts(clock.get())).isFalse();
+    assertThat(lookout.checkSince(clock.get())).isEqualTo(clock.get());
+  }
+
+  @Test
+  void aLookThatFailsFindsNoChange() throws InterruptedException {
+    var lookout =
+        new Lookout<String>(
+            clock::get,
+            MILLI,
+            () -> {
+              throw new IOException("too many connections");
+            });
+    lookout.saw("old", clock.get());
+
+    assertThat(lookout.checkSince(clock.addAndGet(5000 * MILLI))).isEqualTo(clock.get());
+    assertThat(lookout.doubts(clock.get())).isFalse();
+    assertThat(lookout.latest()).isEqualTo("old");
+  }
+
+  private @Nullable String askAfter(long millis, Lookout<String> lookout) {
+    clock.addAndGet(millis * MILLI);
+    return lookout.latest();
   }
 }
