@@ -8,6 +8,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
@@ -112,6 +113,28 @@ class BurstCasesTest {
     readAtRandom(server, 2 * SECOND);
 
     assertThat(readAtRandom(server, SECOND)).allMatch(read -> read.content.equals("v0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norIsItAtAllByARestartedServerThatHasNeverTimedIt(boolean reset) {
+    time.pass(SECOND);
+    server.read(origin, "kept");
+    ArenaStore kept = server.stop();
+    if (reset) {
+      origin.restart();
+    }
+    time.pass(10 * SECOND);
+    Server restarted = cell.start("a", 1, kept, settings -> settings);
+    restarted.fetchReplies.delay(150 * MS, 0);
+    if (!reset) {
+      restarted.feedReplies.hold();
+    }
+    time.pass(3 * SECOND);
+
+    List<Read> reads = readAtRandom(restarted, 4 * SECOND);
+
+    assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
   }
 
   @Test

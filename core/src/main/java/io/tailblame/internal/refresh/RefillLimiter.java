@@ -11,6 +11,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
  * are. The limit then halves with each such run, and grows with quick answers. If answers stay slow
  * with one fetch in flight, the backend is slow and not queueing, so that speed is accepted and the
  * limit is lifted.
+ *
+ * <p>A server may start with its entries lost. Its first answers then show what is usual, as those
+ * of a server that starts empty do.
  */
 public final class RefillLimiter {
   private static final double NONE = Integer.MAX_VALUE;
@@ -24,6 +27,7 @@ public final class RefillLimiter {
   private static final int SLOW_ROUNDS_ALONE = 2;
 
   private long calmAnswers;
+  private long firstAnswerNanos;
   private long calmAnswerNanos;
   private double usualNanos;
   private double acceptedNanos;
@@ -39,6 +43,9 @@ public final class RefillLimiter {
 
   /** Notes the end of a fetch while no entries have been lost, which lifts any limit. */
   public void answeredInCalm(long tookNanos, long nowNanos) {
+    if (calmAnswers == 0) {
+      firstAnswerNanos = nowNanos;
+    }
     double weight = Math.max(1.0 / ++calmAnswers, (nowNanos - calmAnswerNanos) / USUAL_OVER_NANOS);
     usualNanos += Math.min(1, weight) * (tookNanos - usualNanos);
     calmAnswerNanos = nowNanos;
@@ -55,6 +62,10 @@ public final class RefillLimiter {
    */
   public void answered(
       long tookNanos, boolean firstOfItsRequest, int inFlight, long deadlineNanos, long nowNanos) {
+    if (calmAnswers == 0 || nowNanos - firstAnswerNanos < deadlineNanos) {
+      answeredInCalm(tookNanos, nowNanos);
+      return;
+    }
     double targetNanos =
         Math.max(Math.max(2 * usualNanos, LEAST_TARGET * deadlineNanos), acceptedNanos);
     if (tookNanos < targetNanos) {
