@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SourceConcurrencyTest {
   private final Cell cell = new Cell(1);
   private final Origin prices = cell.addOrigin("prices");
+  private int keysAtGateway;
 
   @ParameterizedTest
   @CsvSource({"64, 1, 0.2", "16, 1, 0.8", "16, 4, 0.2", "4, 128, 0"})
@@ -103,6 +104,47 @@ class SourceConcurrencyTest {
 
     assertThat(server.read(prices, "next").content).isEqualTo("v0");
     assertThat(lost.content).isEqualTo(Read.FAILED);
+  }
+
+  @Test
+  void keysThatAGatewayGivesUpOnCostOtherKeysNothing() {
+    Server server = cell.start("a", settings -> settings.withSource(this::gateway));
+    List<Read> good = new ArrayList<>();
+
+    for (int i = 0; i < 1000; i++) {
+      server.send(prices, "dead" + i);
+      good.addAll(server.send(prices, "k" + i));
+      cell.time.pass(5 * MS);
+    }
+    cell.time.pass(SECOND);
+
+    assertThat(good.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
+    assertThat(server.read(prices, "dead999").content).isEqualTo(Read.FAILED);
+    assertThat(keysAtGateway).as("each is barred for its lifetime").isEqualTo(2000);
+  }
+
+  @Test
+  void aBackendThatAnswersNothingStillGetsNoMoreThanMaxFetches() {
+    Server server = cell.start("a", settings -> settings.withSource(this::gateway));
+    server.read(prices, "k");
+
+    for (int i = 0; i < 1000; i++) {
+      server.send(prices, "dead" + i);
+      cell.time.pass(2 * MS);
+    }
+
+    assertThat(keysAtGateway).isEqualTo(1 + 256);
+  }
+
+  private void gateway(Batch batch) {
+    keysAtGateway += batch.keys().size();
+    for (int i = 0; i < batch.keys().size(); i++) {
+      String key = batch.keys().get(i).toString();
+      if (!key.startsWith("dead")) {
+        batch.answer(i, prices.value(key));
+      }
+    }
+    batch.lose("the gateway gave up");
   }
 
   @Test

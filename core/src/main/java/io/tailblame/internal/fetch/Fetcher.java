@@ -15,6 +15,7 @@ import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,13 @@ public final class Fetcher {
   private final Map<Key, Long> inherited = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
   private final Set<SourceBatch> sent = new LinkedHashSet<>();
+
+  /**
+   * The lost fetches that still count as in flight. Each does until a later fetch is answered,
+   * which shows that the backend is not hung. Its key stays barred for its lifetime all the same.
+   */
+  private final Set<Flight> cutOff = new HashSet<>();
+
   private final FetchLimiter limiter;
   private final BackendReachability reachability = new BackendReachability();
   private final RefillLimiter refill = new RefillLimiter();
@@ -367,12 +375,15 @@ public final class Fetcher {
   synchronized void fetchLost(Flight flight, String reason, Dispatch dispatch) {
     failWaiters(flight, new Failure(Kind.BACKEND, reason), dispatch);
     flight.stage = Stage.LOST;
+    cutOff.add(flight);
   }
 
   /** Ends a fetch, and starts another if any waiter is left. */
   synchronized void endFetch(Flight flight, Dispatch dispatch) {
     flight.batch = null;
-    countInFlight(-1);
+    if (flight.stage != Stage.LOST || cutOff.remove(flight)) {
+      countInFlight(-1);
+    }
     fetchAgainOrForget(flight, dispatch);
     // Waiting for room lets queued keys leave in batches, not one for each answer.
     if (mostInFlight() - fetchesInFlight >= mostInFlight() / 4) {
@@ -501,6 +512,10 @@ public final class Fetcher {
     reachability.took(tookNanos, limits.deadlineNanos(), nowNanos);
     refetcher.answered(tookNanos, nowNanos);
     noteLoad(batch, tookNanos, nowNanos);
+    int before = cutOff.size();
+    if (before > 0 && cutOff.removeIf(lost -> lost.sentNanos <= batch.beganNanos)) {
+      countInFlight(cutOff.size() - before);
+    }
   }
 
   private void noteLoad(SourceBatch batch, long tookNanos, long nowNanos) {
