@@ -163,6 +163,7 @@ public final class Backend {
     refreshes.tick(scheduler.nanos());
     refetcher.tick();
     Dispatch.after(fetcher::tick);
+    pooled.shareSpotChecks();
   }
 
   /** Leaves to the dispatch whatever may run a caller's code. */

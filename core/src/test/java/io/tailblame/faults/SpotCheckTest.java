@@ -26,6 +26,8 @@ import java.util.function.LongFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Feeds that omit changes are caught, and honest ones are left alone. */
@@ -110,12 +112,13 @@ class SpotCheckTest {
     assertEveryKeyIsFreshFromNowOn();
   }
 
-  @Test
-  void oneServersVerdictEndsItsPeersCopies() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void oneServersVerdictEndsItsPeersCopies(int misses) {
     Server checking = start(1, settings -> settings);
     start(3, settings -> settings.withRefresh(false));
     omittedShare = 1;
-    missesAStep = 2;
+    missesAStep = misses;
     runUntil(() -> disbelieves(checking), 60);
 
     run(2);
@@ -173,6 +176,27 @@ class SpotCheckTest {
     }
     time.pass(3 * SECOND);
     assertThat(server.read(origin, "k").hit).isTrue();
+  }
+
+  @Test
+  void aCellStaysWaryWhenTheOneServerThatFoundAnOmissionCrashes() {
+    Server finder = start(3, settings -> settings);
+    writesAStep = 0;
+    finder.read(origin, "k");
+    origin.writeUnannounced("k");
+    while (!disbelieves(finder)) {
+      lookUp(finder, List.of("k"));
+      time.pass(STEP_NANOS);
+    }
+    time.pass(SECOND);
+    finder.host.kill();
+    servers.remove(finder);
+    run(100);
+    long checks = count(Counter.SPOT_CHECKS);
+
+    run(30);
+
+    assertThat(count(Counter.SPOT_CHECKS) - checks).isBetween(20L, 31L);
   }
 
   @Test
@@ -279,8 +303,7 @@ class SpotCheckTest {
     long whileYoung = count(Counter.SPOT_CHECKS);
     run(600);
 
-    // Now and then two servers check before either has heard of the other.
-    assertThat(count(Counter.SPOT_CHECKS) - whileYoung).isBetween(600L / 45, 600L / 20);
+    assertThat(count(Counter.SPOT_CHECKS) - whileYoung).isBetween(600L / 45, 600L / 30);
   }
 
   @Test
@@ -301,7 +324,7 @@ class SpotCheckTest {
     for (int second = 0; second < 90; second++) {
       long before = count(Counter.SPOT_CHECKS);
       run(1);
-      assertThat(count(Counter.SPOT_CHECKS) - before).isLessThan(10);
+      assertThat(count(Counter.SPOT_CHECKS) - before).isLessThanOrEqualTo(5);
     }
   }
 

@@ -53,6 +53,7 @@ final class FeedJudge {
   private long cleanAtNanos;
   private long distrustedUntilNanos = Long.MIN_VALUE;
   private long warnAtNanos = Long.MIN_VALUE;
+  private boolean wary;
   private Trust trust = Trust.BELIEVED;
 
   FeedJudge(String backend, BackendRecorder recorder) {
@@ -97,6 +98,11 @@ final class FeedJudge {
     return omissions > 0 && trust == Trust.BELIEVED;
   }
 
+  /** Returns whether any verdict ended under ten minutes ago, wherever it was reached. */
+  boolean isWary() {
+    return wary;
+  }
+
   Trust trust() {
     return trust;
   }
@@ -105,6 +111,7 @@ final class FeedJudge {
     if (nowNanos >= cleanAtNanos) {
       omissions = 0;
     }
+    wary = nowNanos < distrustedUntilNanos + CLEAN_NANOS;
     Trust next = nowNanos < distrustedUntilNanos ? Trust.CAUGHT : Trust.BELIEVED;
     if (next != trust) {
       trust = next;

@@ -39,6 +39,9 @@ public final class SpotChecks {
 
   private static final double MOST_STRETCH = 1.5;
 
+  /** A wary cell checks about once a second, even if the server that found the omission is gone. */
+  private static final int WARY_TICKS_APART = 4;
+
   private static final int MAX_SUSPECTS = 16;
   private static final long EXPLAINED_WITHIN_NANOS = SECONDS.toNanos(2);
   private static final long GIVE_UP_NANOS = SECONDS.toNanos(60);
@@ -128,7 +131,7 @@ public final class SpotChecks {
     }
     Suspect suspect = suspect(key);
     boolean second = suspect != null && suspect.awaitsSecondFetch();
-    if (!isPaidFor() || busyTicks - sharedAtTick >= MOST_TICKS_APART / 2) {
+    if (!isPaidFor() || judge.isWary() || busyTicks - sharedAtTick >= MOST_TICKS_APART / 2) {
       checkIsNews = true;
       sharedAtTick = busyTicks;
     }
@@ -281,7 +284,7 @@ public final class SpotChecks {
     boolean affordable =
         checkedAtTick == 0 || (checks + 1) * LEAST_FETCHES_A_CHECK <= creditedFetches - checks;
     long byAge = Math.max(LEAST_TICKS_APART, Math.min(MOST_TICKS_APART, busyTicks / AGE_DIVISOR));
-    long apart = affordable ? byAge : MOST_TICKS_APART;
+    long apart = judge.isWary() ? WARY_TICKS_APART : affordable ? byAge : MOST_TICKS_APART;
     return isPaidFor() || busyTicks - checkedAtTick >= stretch * apart;
   }
 

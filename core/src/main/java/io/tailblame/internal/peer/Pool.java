@@ -246,6 +246,14 @@ public final class Pool {
     }
   }
 
+  void shareSpotChecks(PooledBackend backend) {
+    synchronized (lock) {
+      if (backends.get(backend.id) == backend) {
+        news.send(backend, scheduler.nanos());
+      }
+    }
+  }
+
   void fetched(PooledBackend backend, Key key, int sizeBytes) {
     synchronized (lock) {
       spares.fetched(backend, key, sizeBytes);
@@ -261,7 +269,6 @@ public final class Pool {
     client.tick(nowNanos);
     spares.tick();
     drops.tick(nowNanos);
-    backends.all.forEach(backend -> news.send(backend, nowNanos));
     backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
     advance(nowNanos, dispatch);
   }

@@ -93,6 +93,14 @@ public final class PooledBackend implements KeyHomes {
     }
   }
 
+  /** Tells the cell at once of a check that has just begun, before any peer makes its own. */
+  public void shareSpotChecks() {
+    Pool current = cell;
+    if (current != null && hasFeed) {
+      current.shareSpotChecks(this);
+    }
+  }
+
   /** Returns whether a hit on this entry should also fetch it in the background. */
   public boolean needsRefresh(Reading entry, long nowNanos) {
     if (entry.renewed() || !fetcher.limits().refresh()) {
