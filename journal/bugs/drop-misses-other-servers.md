@@ -6,7 +6,7 @@
 
 **Cause.** A drop went to three homes, though a key may have four and any server may hold a copy. Whether a peer had heard was guessed from the state of its link.
 
-**Fix.** A drop goes to every server of the cell, which acknowledges it. A peer removes its entry and stores no older value, but its misses still go to the key's home, so the
+**Fix.** A drop goes to every server of the cell, which acknowledges it. A peer takes it as it does a change in the feed: its entry serves out its 2 s and is refreshed from the key's home, so the
 cell fetches the key once. A silent peer is probed until it answers, and is then sent what it missed, even for a backend that an app opens late. If the log no longer reaches back,
 it gives up that backend's entries. A home that hears late passes the drop on, since it may have handed the old value out meanwhile.
 
@@ -14,6 +14,8 @@ it gives up that backend's entries. A home that hears late passes the drop on, s
 giving up the feed whenever any server is silent: a peer that has crashed and one that is cut off with a drop look alike. Other cells and unpooled backends are not told, and a peer that
 first meets the dropping server after the log has wrapped hears only what is left in it.
 
-**Cost.** A frame to each peer and one back, at most every 10 ms or 1,024 drops for each backend. For about 1 s after a drop, other servers ask the key's home at each lookup.
+**Tried and failed.** Having peers remove the entry. A hot key of a slow backend was then a miss everywhere after each drop, with a median of 151 ms.
+
+**Cost.** A frame to each peer and one back, at most every 10 ms or 1,024 drops for each backend. For about 1 s after a drop, other servers refresh a hot key from its home four times a second.
 
 **Test.** `DropNewsTest`, and `UnannouncedWriteTest.norAServerThatBecomesHomeWhenAllTheKeysHomesDie`. `DropNewsTest.soIsAServerThatIsCutOffFromTheDropper` is expected to fail.

@@ -88,7 +88,8 @@ class DeadlineTest {
         () -> forAWhile(() -> anyServer.broken = 0.5, () -> anyServer.broken = 0),
         () -> forAWhile(peer.host::pause, () -> peer.host.resume(random)),
         () -> forAWhile(peer.host::kill, () -> restart(peer.name)),
-        () -> forAWhile(() -> server.pool.setMembers(List.of()), () -> server.pool.setMembers(NAMES)),
+        () ->
+            forAWhile(() -> server.pool.setMembers(List.of()), () -> server.pool.setMembers(NAMES)),
         () -> server.engine.replaceBackend(backend.settings(), () -> {}),
         () -> server.engine.changeBackend(settings(backend.settings())),
         () -> backend.drop(Key.of(anyKey())),
@@ -107,7 +108,8 @@ class DeadlineTest {
 
   private void spoil(Wire wire) {
     long delayNanos = random.nextLong(2 * SECOND);
-    List<Runnable> ways = List.of(wire::hold, () -> wire.lose(0.5), () -> wire.delay(0, delayNanos));
+    List<Runnable> ways =
+        List.of(wire::hold, () -> wire.lose(0.5), () -> wire.delay(0, delayNanos));
     forAWhile(any(ways), wire::heal);
   }
 

@@ -39,7 +39,7 @@ class DropNewsTest {
   @Test
   void noServerKeepsItsCopy() {
     writeAndDrop();
-    time.pass(100 * MS);
+    time.pass(1500 * MS);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
@@ -48,11 +48,25 @@ class DropNewsTest {
   void theCellStillFetchesEachKeyOnce() {
     int before = fetches();
     writeAndDrop();
-    time.pass(100 * MS);
+    time.pass(1500 * MS);
 
     cell.servers.values().stream().filter(server -> server != dropper).forEach(this::read);
 
     assertThat(fetches() - before).isLessThan(KEYS.length * 3 / 2);
+  }
+
+  @Test
+  void aHotKeyThatIsDroppedOftenStaysAHitElsewhere() {
+    Server other = cell.servers.get("b");
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
+    for (int step = 0; step < 400; step++) {
+      if (step % 10 == 0) {
+        origin.write("k1");
+        dropper.drop(origin, "k1");
+      }
+      assertThat(other.read(origin, "k1").hit).isTrue();
+      time.pass(25 * MS);
+    }
   }
 
   @ParameterizedTest
@@ -81,7 +95,7 @@ class DropNewsTest {
     time.pass(1400 * MS);
     assertThat(read(cell.servers.get("c"))).contains("v0");
     cell.peerWire("a", "b").heal();
-    time.pass(SECOND);
+    time.pass(2 * SECOND);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
@@ -148,7 +162,7 @@ class DropNewsTest {
     var policy = new Policy(new PolicyVersion(1, "c", 0), allocation);
     cell.servers.values().forEach(server -> server.engine.apply(policy));
     writeAndDrop();
-    time.pass(100 * MS);
+    time.pass(1500 * MS);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }

@@ -121,13 +121,14 @@ public final class Freshness {
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
   public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
-    if (drops.bars(key, arrival) || peersDrops.bars(key, arrival)) {
+    if (drops.bars(key, arrival)) {
       return arrival.unrenewable();
     }
     FeedState before = feed;
     boolean mayHaveEnded =
         spanNanos != Lease.FOREVER && isFromBeforeWaking(arrival.evidenceNanos());
-    boolean renewable = !mayHaveEnded && missedNoChange(key, arrival, before);
+    boolean renewable =
+        !mayHaveEnded && !peersDrops.bars(key, arrival) && missedNoChange(key, arrival, before);
     long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
     Evidenced best = arrival.with(before.vouchFor(arrival.value(), stamp));
     Reading held = new Reading(before, partition.stamp(key));
@@ -344,18 +345,24 @@ public final class Freshness {
 
   /** Removes the key's entry, and bars any value that was fetched before now. */
   public synchronized void drop(Key key) {
-    remove(key, drops);
-  }
-
-  /** Does the same for a peer's drop, but leaves the key's misses to go to its home as usual. */
-  public synchronized void droppedByPeer(Key key) {
-    remove(key, peersDrops);
-  }
-
-  private void remove(Key key, RecentDrops recent) {
-    recent.add(key, clock.nanos());
+    drops.add(key, clock.nanos());
     partition.remove(key);
     listener.settled(key);
+  }
+
+  /**
+   * Takes a peer's drop as it does a change in the feed: the key's entry serves out its lease from
+   * that instant, and neither it nor a value that is on its way is renewed.
+   */
+  public synchronized void droppedByPeer(Key key, long droppedNanos) {
+    peersDrops.add(key, clock.nanos());
+    FeedState before = feed;
+    partition.restamp(
+        key,
+        stamp -> {
+          listener.changed(key);
+          return Lease.stamp(Math.min(before.evidenceFor(stamp), droppedNanos), 0);
+        });
   }
 
   /** Renews no entry from before now, nor any that a peer that missed them too may hand over. */

@@ -117,11 +117,11 @@ final class DropNews {
       List<Drop> drops = section.after(cursor.sent, Frame.MAX_KEYS);
       long through = Math.max(cursor.sent, section.lost) + drops.size();
       long newestNanos = drops.isEmpty() ? section.lostNanos : drops.get(drops.size() - 1).nanos();
-      boolean late = !drops.isEmpty() && nowNanos - drops.get(0).nanos() > LATE_NANOS;
+      long oldestNanos = drops.isEmpty() ? newestNanos : drops.get(0).nanos();
       begin(MessageKind.DROP, section.backendId, cursor.sent, through)
           .putLong(nowNanos - newestNanos)
-          .put((byte) (cursor.sent < section.lost ? 1 : 0))
-          .put((byte) (late ? 1 : 0));
+          .putLong(nowNanos - oldestNanos)
+          .put((byte) (cursor.sent < section.lost ? 1 : 0));
       drops.forEach(drop -> frame.putKey(drop.key()));
       network.send(peer.name, frame);
       cursor.sent = through;
@@ -149,10 +149,11 @@ final class DropNews {
 
   private void apply(ByteBuffer in, PooledBackend backend, long nowNanos) {
     Freshness freshness = backend.freshness;
+    long ageNanos = in.getLong();
     if (in.get() != 0) {
       freshness.missedDrops();
     }
-    boolean askedMeanwhile = in.get() != 0 && members.self.phase.holds();
+    boolean askedMeanwhile = ageNanos > LATE_NANOS && members.self.phase.holds();
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
       Key key = Frame.readKey(in);
@@ -161,7 +162,7 @@ final class DropNews {
           && !freshness.holdsCopy(key)) {
         dropped(backend, key, nowNanos);
       }
-      freshness.droppedByPeer(key);
+      freshness.droppedByPeer(key, nowNanos - ageNanos);
     }
   }
 

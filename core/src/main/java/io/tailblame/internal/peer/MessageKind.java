@@ -54,8 +54,8 @@ public enum MessageKind {
   SPOT_CHECK,
   /**
    * Has a backend, and the numbers after which and up to which it covers the sender's drops (8
-   * each). Unless it is only a probe, it goes on with the age of the newest (8), whether any are
-   * left out (1), whether they come late (1), and their keys. Since format 2.
+   * each). Unless it is only a probe, it goes on with the ages of the newest and the oldest (8
+   * each), whether any are left out (1), and their keys. Since format 2.
    */
   DROP,
   /** Echoes the backend and the two numbers of drops that have been applied. Since format 2. */
