@@ -10,11 +10,12 @@ import java.util.stream.Stream;
 
 /**
  * Sums up the catalog rows that can come and go and leave no trace: partitions, policies, roles,
- * and objects that take over a name. A relay that looks only before and after cannot see those, so
- * each fetch takes this sum before and after its query, and its value is renewed only if the feed's
- * slot has the same.
+ * operators, casts, and objects that take over a name. A relay that looks only before and after
+ * cannot see those, so each fetch takes this sum before and after its query, and its value is
+ * renewed only if the feed's slot has the same.
  *
  * <p>A server has no {@link Proof} to say what the query uses, so this goes by the words in it.
+ * Operators and casts can be used with no word, so all of the user's count.
  */
 final class CatalogSum {
   /** For a backend that has no feed. */
@@ -22,7 +23,7 @@ final class CatalogSum {
 
   private static final Pattern PLAIN = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_$]*");
   private static final Pattern QUOTED = Pattern.compile("\"((?:[^\"]|\"\")++)\"");
-  private static final Pattern OPERATOR = Pattern.compile("[-+*/<>=~!@#%^&|`]+");
+  private static final Pattern ASCII_CAPITAL = Pattern.compile("[A-Z]");
 
   private static final String SQL =
       """
@@ -30,8 +31,8 @@ final class CatalogSum {
           SELECT oid, relname, relkind FROM pg_class WHERE relname = word AND relnamespace = n.oid
           UNION ALL SELECT oid, NULL, NULL FROM pg_proc WHERE proname = word AND pronamespace = n.oid
           UNION ALL SELECT oid, NULL, NULL FROM pg_type WHERE typname = word AND typnamespace = n.oid
-          UNION ALL SELECT oid, NULL, NULL FROM pg_operator
-            WHERE oprname = word AND oprnamespace = n.oid OFFSET 0) found
+          UNION ALL SELECT oid, NULL, NULL FROM pg_collation
+            WHERE collname = word AND collnamespace = n.oid OFFSET 0) found
         WHERE nspname = ANY((SELECT current_schemas(false) || %1$s)::name[])
           AND NOT starts_with(nspname, 'pg_')),
       family(id) AS (SELECT oid FROM named WHERE relname = ANY(%2$s)
@@ -45,8 +46,12 @@ final class CatalogSum {
         UNION SELECT roleid FROM pg_auth_members JOIN role ON member = id)
       SELECT sum(part) FROM (SELECT hashoid(oid) FROM named UNION ALL SELECT hashoid(id) FROM family
         UNION ALL SELECT hashoid(oid) FROM pg_policy WHERE polrelid = ANY(ARRAY(TABLE family))
-        UNION ALL SELECT hashoid(oid) FROM pg_cast
-          WHERE oid >= 16384 AND castsource < 16384 AND casttarget < 16384
+        UNION ALL SELECT hashoid(oid) FROM pg_cast WHERE oid >= 16384
+        UNION ALL SELECT hashoid(oid) FROM pg_operator WHERE oid >= 16384
+        UNION ALL SELECT hashoid(oid) FROM pg_opclass WHERE oid >= 16384 AND opcdefault
+        UNION ALL SELECT hashoid(datdba) FROM pg_database WHERE datname = current_database()
+        UNION ALL SELECT hashtext((roleid, member)::text) FROM pg_auth_members
+          WHERE member = ANY(ARRAY(TABLE role))
         UNION ALL SELECT hashtext((oid, rolsuper, rolinherit, rolbypassrls)::text) FROM pg_roles
           WHERE oid = ANY(ARRAY(TABLE role))) parts(part))""";
 
@@ -64,13 +69,19 @@ final class CatalogSum {
   private static String words(String sql) {
     Stream<String> plain = PLAIN.matcher(sql).results().map(MatchResult::group);
     return Stream.of(
-            plain.flatMap(word -> Stream.of(word, word.toLowerCase(Locale.ROOT))),
-            QUOTED.matcher(sql).results().map(name -> name.group(1).replace("\"\"", "\"")),
-            OPERATOR.matcher(sql).results().map(MatchResult::group))
+            plain.flatMap(word -> Stream.of(word, word.toLowerCase(Locale.ROOT), foldAscii(word))),
+            QUOTED.matcher(sql).results().map(name -> name.group(1).replace("\"\"", "\"")))
         .flatMap(words -> words)
         .distinct()
         .sorted()
         .map(word -> "E'" + word.replace("\\", "\\\\").replace("'", "''") + "'")
         .collect(joining(",", "ARRAY[", "]::name[]"));
+  }
+
+  /** PostgreSQL folds other letters too only where a character is one byte. */
+  private static String foldAscii(String word) {
+    return ASCII_CAPITAL
+        .matcher(word)
+        .replaceAll(letter -> letter.group().toLowerCase(Locale.ROOT));
   }
 }

@@ -2,6 +2,7 @@ package io.tailblame.sources.postgres;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
@@ -12,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the catalog may be made and undone between two of a relay's rounds. */
 class UndoneChangeTest extends EachVersion {
@@ -103,12 +103,50 @@ class UndoneChangeTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("a fetch's sum of the catalog leaves out who owns the database")
   void norIsItWhenTheDatabaseChangedHandsAndBack() throws Exception {
     db.sql("CREATE POLICY proprietor ON p TO pg_database_owner USING (true)");
     String change = "ALTER DATABASE postgres OWNER TO ";
 
     assertThat(beforeDuringAndAfter(QUERY, change + "owner", change + "postgres"))
+        .containsExactly("OLD1", "expiring: SECRET2", "OLD1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          v LIKE 'o%'     # CREATE OPERATOR early.~~ (function = texteq, leftarg = text, rightarg = text) # DROP OPERATOR early.~~ (text, text)
+          v BETWEEN 'a' AND 'z' # CREATE OPERATOR early.<= (function = texteq, leftarg = text, rightarg = text) # DROP OPERATOR early.<= (text, text)
+          v < 'P' COLLATE "C" # CREATE COLLATION early."C" (provider = icu, locale = 'en') # DROP COLLATION early."C"
+          'sad'::mood::text # CREATE CAST (mood AS text) WITH FUNCTION cheer # DROP CAST (mood AS text)
+          Ébauche_A(v) # CREATE FUNCTION early.Ébauche_A(text) RETURNS text RETURN 'x' # DROP FUNCTION early.Ébauche_A
+          """)
+  void norIsItWhenSomethingThatTheQueryDoesNotSpellOutCameAndWent(
+      String value, String change, String undoing) throws Exception {
+    assumeTrue(
+        !change.contains("icu")
+            || db.sql("SELECT 1 FROM pg_collation WHERE collprovider = 'i'").equals("1"));
+    db.sql(
+        """
+        CREATE TYPE mood AS ENUM ('sad'); CREATE FUNCTION cheer(mood) RETURNS text RETURN 'glad';
+        CREATE FUNCTION Ébauche_A(text) RETURNS text RETURN $1
+        """);
+    String query = "SELECT id, " + value + " FROM p WHERE id = ANY(?)";
+
+    List<String> answers = beforeDuringAndAfter(query, change, undoing);
+
+    assertThat(answers.get(1)).startsWith("expiring: ").doesNotEndWith(answers.get(0));
+    assertThat(answers.get(2)).isEqualTo(answers.get(0)).doesNotContain(": ");
+  }
+
+  @Test
+  void norIsItWhenARoleThatWasNotInheritedBrieflyWas() throws Exception {
+    db.sql(
+        "DROP ROLE IF EXISTS aloof; CREATE ROLE aloof NOINHERIT; GRANT staff TO aloof; GRANT aloof TO owner");
+
+    assertThat(beforeDuringAndAfter(QUERY, "GRANT staff TO owner", "REVOKE staff FROM owner"))
         .containsExactly("OLD1", "expiring: SECRET2", "OLD1");
   }
 
