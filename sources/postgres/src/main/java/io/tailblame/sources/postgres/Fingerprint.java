@@ -60,6 +60,9 @@ record Fingerprint(List<String> objects, String publication, Map<String, String>
           WHERE inhparent = ANY(rels)
         UNION ALL SELECT 'a partition', (inhrelid, xmin)::text FROM pg_inherits
           WHERE inhrelid = ANY(ARRAY(TABLE rel))
+        UNION ALL SELECT 'an extension', (objid, refobjid)::text FROM p, pg_depend
+          WHERE classid = 'pg_class'::regclass AND objid = ANY(rels)
+            AND refclassid = 'pg_extension'::regclass
         UNION ALL SELECT 'a view', (oid, xmin)::text FROM p, pg_rewrite
           WHERE ev_class = ANY(rels)
         UNION ALL SELECT 'a policy', (oid, xmin)::text FROM p, pg_policy WHERE polrelid = ANY(rels)

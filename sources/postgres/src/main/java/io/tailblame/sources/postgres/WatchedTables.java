@@ -5,8 +5,10 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -25,6 +27,9 @@ final class WatchedTables {
   /**
    * All tables at once, since PostgreSQL lists a publication's tables afresh for each statement.
    * Columns that later versions added are read by way of JSON.
+   *
+   * <p>Only the heap's writes are sure to be decoded. A table of Citus's is an empty heap that
+   * depends on that extension.
    */
   private static final String TABLES =
       """
@@ -43,6 +48,8 @@ final class WatchedTables {
         CASE
           WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR c.oid < 16384
             THEN 'is not an ordinary logged table, so its changes cannot be followed'
+          WHEN store IS NOT NULL THEN format('is stored by %s, whose changes cannot be followed;'
+            ' query an ordinary table, or remove watch', store)
           WHEN EXISTS (SELECT FROM pg_subscription_rel WHERE srrelid = ANY(lineage)) THEN ?
           WHEN lineage && ARRAY(SELECT oid FROM published WHERE filtered)
             THEN 'is published with a row filter, which would hide changes; remove it'
@@ -62,10 +69,16 @@ final class WatchedTables {
           AND NOT attisdropped AND current_setting('server_version_num')::int >= 180000),
         lineage && ARRAY(
           SELECT prrelid FROM pg_publication_rel r WHERE to_jsonb(r) ->> 'prattrs' IS NOT NULL),
-        relkind = 'p', c.oid
+        relkind = 'p', c.oid, lineage,
+        EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisprimary AND indimmediate)
       FROM watched JOIN pg_class c ON c.oid = rel
         LEFT JOIN pg_attribute key ON attrelid = rel AND attnum > 0
           AND attname = CASE WHEN col <> '*' THEN (parse_ident(col))[1] END
+        LEFT JOIN LATERAL (SELECT amname FROM pg_am
+            WHERE oid = relam AND amhandler <> 'pg_catalog.heap_tableam_handler'::regproc
+          UNION ALL SELECT extname FROM pg_depend JOIN pg_extension e ON e.oid = refobjid
+            WHERE classid = c.tableoid AND objid = rel AND refclassid = e.tableoid AND deptype = 'n'
+          LIMIT 1) stores(store) ON true
       ORDER BY c.oid
       """;
 
@@ -77,6 +90,7 @@ final class WatchedTables {
    *
    * @param identity the columns of the index that is its replica identity, if it has one
    * @param generated the columns that version 18 and later do not allow in a replica identity
+   * @param lineage its own OID, and those of the tables that it is a partition of, nearest first
    */
   private record Table(
       String name,
@@ -90,7 +104,9 @@ final class WatchedTables {
       List<Long> generated,
       boolean hasColumnList,
       boolean partitioned,
-      long oid) {
+      long oid,
+      List<Long> lineage,
+      boolean hasPrimaryKey) {
     static Table of(List<String> row) {
       return new Table(
           row.get(0),
@@ -106,7 +122,9 @@ final class WatchedTables {
           Database.numbers(row.get(9)),
           row.get(10).equals("t"),
           row.get(11).equals("t"),
-          Long.parseLong(row.get(12)));
+          Long.parseLong(row.get(12)),
+          Database.numbers(row.get(13)),
+          row.get(14).equals("t"));
     }
 
     /** An update of a published table fails unless it has a replica identity that can be sent. */
@@ -142,14 +160,16 @@ final class WatchedTables {
       throws SQLException, Refusal {
     List<String> problems = new ArrayList<>();
     List<String> steps = new ArrayList<>();
-    List<String> unpublished = new ArrayList<>();
+    Set<String> unpublished = new LinkedHashSet<>();
     Map<Long, KeyColumn> keyColumns = new HashMap<>();
     boolean exists = publicationExists(connection, publication);
     String[] oids = watched.keySet().stream().map(String::valueOf).toArray(String[]::new);
     String[] columns = watched.values().toArray(String[]::new);
-    for (List<String> row :
-        Database.rows(connection, TABLES, publication, oids, columns, Database.SUBSCRIBED)) {
-      Table table = Table.of(row);
+    Map<Long, Table> tables = new TreeMap<>();
+    Database.rows(connection, TABLES, publication, oids, columns, Database.SUBSCRIBED).stream()
+        .map(Table::of)
+        .forEach(table -> tables.put(table.oid(), table));
+    for (Table table : tables.values()) {
       requireFollowable(table);
       keyColumns.put(table.oid(), table.key());
       if (table.partitioned()) {
@@ -161,7 +181,7 @@ final class WatchedTables {
       }
       if (!table.published()) {
         problems.add(table.name() + " is not in the publication");
-        unpublished.add((table.hasChildren() ? "ONLY " : "") + table.name());
+        unpublished.add(nameToPublish(table, tables));
       }
     }
     if (!exists && unpublished.isEmpty()) {
@@ -178,6 +198,21 @@ final class WatchedTables {
       throw new Refusal(problems.get(0) + "; run " + String.join("; ", steps));
     }
     return keyColumns;
+  }
+
+  /**
+   * A partitioned table brings its later partitions with it. Those would fail updates if it had no
+   * primary key to hand down, so then each is named as it comes.
+   */
+  private static String nameToPublish(Table table, Map<Long, Table> watched) {
+    String name = (table.hasChildren() ? "ONLY " : "") + table.name();
+    for (long oid : table.lineage()) {
+      Table parent = watched.get(oid);
+      if (parent != null && parent.partitioned() && parent.hasPrimaryKey()) {
+        name = parent.name();
+      }
+    }
+    return name;
   }
 
   private static void requireFollowable(Table table) throws Refusal {

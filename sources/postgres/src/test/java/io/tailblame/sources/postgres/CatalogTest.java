@@ -191,6 +191,57 @@ class CatalogTest extends EachVersion {
     assertThat(Integer.parseInt(db.sql("SELECT n FROM t"))).isGreaterThan(1);
   }
 
+  @Test
+  void theAdviceCoversPartitionsThatAreAddedLater() {
+    db.sql("DROP PUBLICATION tailblame");
+    PostgresBackend backend =
+        Store.backend(db, "SELECT id, id FROM offers WHERE id = ANY(?)", "offers:id");
+    String advice = verdict(backend);
+
+    db.sql(advice.substring(advice.indexOf("; run ") + 6));
+    db.sql("CREATE TABLE high PARTITION OF offers DEFAULT");
+
+    assertThat(verdict(backend)).isEqualTo(FOLLOWED);
+  }
+
+  @Test
+  void unlessTheyWouldHaveNoReplicaIdentity() {
+    db.sql(
+        "CREATE TABLE t (id int) PARTITION BY LIST (id); CREATE TABLE t1 PARTITION OF t FOR VALUES IN (1)");
+
+    assertThat(verdict(Store.backend(db, "SELECT id, id FROM t WHERE id = ANY(?)", "t:id")))
+        .endsWith("ADD TABLE t1");
+  }
+
+  @Test
+  void aTableThatAnotherAccessMethodStoresIsRefusedAtAnyTime() {
+    assumeTrue(version() >= 15);
+    db.sql(
+        """
+        CREATE FUNCTION handler(internal) RETURNS table_am_handler LANGUAGE internal AS 'heap_tableam_handler';
+        CREATE ACCESS METHOD columnar TYPE TABLE HANDLER handler
+        """);
+    try (OpenFeed feed = Store.backend(db, Shop.QUERY, "p:id").openFeed()) {
+      FeedReader.caughtUp(feed);
+      db.sql("ALTER TABLE p SET ACCESS METHOD columnar");
+      FeedReader.awaitRefusal(feed, "p is stored by columnar");
+    }
+  }
+
+  /** This is how Citus marks a table whose rows are in shards. */
+  @Test
+  void soIsOneThatAnExtensionTakesOver() {
+    try (OpenFeed feed = Store.backend(db, Shop.QUERY, "p:id").openFeed()) {
+      FeedReader.caughtUp(feed);
+      db.sql(
+          """
+          INSERT INTO pg_depend SELECT 'pg_class'::regclass, 'p'::regclass, 0, tableoid, oid, 0, 'n'
+          FROM pg_extension WHERE extname = 'seg'
+          """);
+      FeedReader.awaitRefusal(feed, "p is stored by seg");
+    }
+  }
+
   private static String verdict(PostgresBackend backend) {
     try (OpenFeed feed = backend.openFeed()) {
       return FeedReader.verdict(feed);

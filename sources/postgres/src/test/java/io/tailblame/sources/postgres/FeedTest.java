@@ -3,6 +3,7 @@ package io.tailblame.sources.postgres;
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
@@ -148,6 +149,8 @@ class FeedTest {
           ALTER TABLE p ALTER id TYPE numeric                        | has type numeric
           """)
   void aSetUpThatWouldHideChangesIsRefusedAtAnyTime(String statements, String words) {
+    assumeTrue(
+        !words.equals("row filter") || DB.sql("SHOW server_version_num").compareTo("15") > 0);
     try (OpenFeed feed = backend.openFeed()) {
       FeedReader.caughtUp(feed);
       DB.sql(statements);
