@@ -199,6 +199,12 @@ final class Database {
     return String.valueOf(error.getSQLState()).matches("57014|55P03|53.*");
   }
 
+  /** Returns whether a fault, or another process, is to blame, so that the next try may do. */
+  static boolean isPassing(SQLException error) {
+    return !isFromServer(error)
+        || String.valueOf(error.getSQLState()).matches("(08|40|53|57).*|55006|55P03");
+  }
+
   /** Words an error without quoting a row. */
   static String reasonFor(SQLException error) {
     ServerErrorMessage said = said(error);

@@ -1,11 +1,18 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.Refusal;
 import org.jspecify.annotations.Nullable;
 
 /** What a feed remembers from one connection to the next. For the feed's thread. */
 final class Progress {
+  static final String GAP =
+      "the slot could not be shown to hold every change since it was last read";
+
   /** The slot that was read last. */
   @Nullable Slot slot;
+
+  /** The server process that streamed it to us. */
+  int sender;
 
   /** The last commit published from that slot. */
   Commit.@Nullable Id lastCommit;
@@ -21,4 +28,10 @@ final class Progress {
 
   /** The history that it was made in. */
   @Nullable String provedIn;
+
+  /** Gives the slot up, and returns the refusal that ends the session. */
+  Refusal lose(String reason) {
+    loss = reason;
+    return new Refusal(reason);
+  }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
+import org.postgresql.replication.LogSequenceNumber;
 
 /**
  * One connection's reading of the database's log: it proves the query, takes a slot, and then
@@ -117,6 +119,7 @@ final class Replication implements Follower.Session {
               run,
               history + proof.fingerprint().sums() + new TreeMap<>(proof.keyColumns()),
               RANDOM.nextInt());
+      requireNoRewind(control, wanted);
       Optional<Slot> left = slotToResume(slots, wanted);
       if (left.isPresent()) {
         resume(left.get(), slots);
@@ -172,12 +175,28 @@ final class Replication implements Follower.Session {
     long giveUpNanos = Clock.SYSTEM.nanos() + RELEASE_NANOS;
     while (progress.slot != null) {
       Optional<Slots.State> state = slots.find(progress.slot);
-      if (state.filter(Slots.State::active).isEmpty() || Clock.SYSTEM.nanos() > giveUpNanos) {
+      if (state.filter(this::isOurs).isEmpty() || Clock.SYSTEM.nanos() > giveUpNanos) {
         return state;
       }
       Thread.sleep(20);
     }
     return Optional.empty();
+  }
+
+  private boolean isOurs(Slots.State state) {
+    return progress.sender != 0 && state.reader() == progress.sender;
+  }
+
+  /**
+   * A machine that goes back to a snapshot with its memory keeps its epoch. A log that began before
+   * the old one's end would take that one's readers for its own.
+   */
+  private void requireNoRewind(Connection connection, Slot wanted) throws SQLException, Refusal {
+    Position head = log.head();
+    String end = Database.ask(connection, "SELECT pg_current_wal_lsn()");
+    if (head != null && head.isAfter(wanted.position(LogSequenceNumber.valueOf(end).asLong()))) {
+      throw progress.lose("the log has gone back, as to a machine's snapshot; restart PostgreSQL");
+    }
   }
 
   /** Picks an idle slot, our own if it can, and drops this backend's slots that are of no use. */
@@ -194,32 +213,27 @@ final class Replication implements Follower.Session {
         .max(Comparator.comparing(slot -> slot.equals(progress.slot)));
   }
 
-  /**
-   * To go on with the log, the slot must replay the last commit that is in it. Another relay may
-   * have moved the slot up meanwhile, or the server's machine gone back to a snapshot.
-   */
+  /** Goes on with the log if the slot is our own, and otherwise from where the slot is. */
   private void resume(Slot slot, Slots slots)
       throws SQLException, IOException, Refusal, InterruptedException {
     Commit.Id last = slot.equals(progress.slot) ? progress.lastCommit : null;
     progress.slot = slot;
-    progress.loss = "the slot could not be shown to hold every change since it was last read";
-    SlotReader resumed;
+    progress.lastCommit = last;
     try {
-      resumed = read(slot, 0);
-    } catch (SQLException e) {
-      if (Slots.isTaken(
-          e)) { // Another feed of the same query was first, and may have left its own.
-        progress.slot = null;
-        progress.loss = null;
+      SlotReader resumed = read(slot, 0);
+      if (last == null) {
+        long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
+        log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");
+      } else {
+        resumed.expect(last);
+      }
+      readRound(resumed);
+    } catch (SQLException | RuntimeException e) {
+      // What is wrong with the slot itself would be met again at every try.
+      if (!(e instanceof SQLException error && Database.isPassing(error))) {
+        progress.loss = Progress.GAP;
       }
       throw e;
-    }
-    if (last == null) {
-      long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
-      log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");
-    }
-    if (!resumed.catchUp(commit -> last == null || commit.id().equals(last))) {
-      throw new Refusal(progress.loss);
     }
   }
 
@@ -245,6 +259,7 @@ final class Replication implements Follower.Session {
   }
 
   private SlotReader read(Slot slot, long afterLsn) throws SQLException, IOException {
+    progress.sender = requireNonNull(replication).unwrap(PGConnection.class).getBackendPID();
     reader =
         new SlotReader(
             requireNonNull(control),
@@ -263,7 +278,7 @@ final class Replication implements Follower.Session {
       requireSamePrimary(); // This also starts a look, if one is due.
       requireSameCatalog(requireNonNull(control));
       SlotReader current = requireNonNull(reader);
-      current.catchUp(commit -> false);
+      readRound(current);
       Optional<Confirmations.Move> move = requireNonNull(confirmations).due(current.readLsn());
       if (move.isPresent() && move.get().reportable()) {
         current.confirm(move.get().lsn());
@@ -274,6 +289,17 @@ final class Replication implements Follower.Session {
       requireSamePrimary();
     } catch (SQLException e) {
       throw Database.refusal(e);
+    }
+  }
+
+  /** A stream that was cut off, and so has lost its sender, may do better on a new connection. */
+  private void readRound(SlotReader current)
+      throws SQLException, IOException, Refusal, InterruptedException {
+    if (!current.catchUp()) {
+      Slots slots = new Slots(database, requireNonNull(control));
+      throw slots.find(requireNonNull(progress.slot)).filter(this::isOurs).isPresent()
+          ? progress.lose("the stream fell 30 s behind")
+          : new Refusal("the stream was cut off");
     }
   }
 
@@ -292,8 +318,7 @@ final class Replication implements Follower.Session {
     boolean sameView = Database.ask(connection, "SELECT " + watch.session().view()).equals(view);
     Optional<String> change = requireNonNull(progress.proof).fingerprint().change(connection);
     if (change.isPresent() || !sameView) {
-      progress.loss = change.orElse("DDL or a grant changed something that the query may name");
-      throw new Refusal(progress.loss);
+      throw progress.lose(change.orElse("DDL or a grant changed something that the query may use"));
     }
   }
 

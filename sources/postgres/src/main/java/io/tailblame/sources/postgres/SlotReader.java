@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Copies one slot's stream into a log. For one thread.
@@ -45,6 +46,7 @@ final class SlotReader implements AutoCloseable {
   private final String marker;
 
   private long readLsn;
+  private Commit.@Nullable Id expected;
 
   SlotReader(
       Connection control,
@@ -77,21 +79,27 @@ final class SlotReader implements AutoCloseable {
     awaitSnapshot(snapshot -> snapshot.hasEndedAllUpTo(newer));
   }
 
-  /** Does one round, and returns whether any commit on the way passed the test. */
-  boolean catchUp(Predicate<Commit> test)
-      throws SQLException, IOException, Refusal, InterruptedException {
+  /**
+   * Has the next round refuse to go past this commit unless the stream replays it. Another relay
+   * may have moved the slot up meanwhile, or the server's machine gone back to a snapshot.
+   */
+  void expect(Commit.Id published) {
+    expected = published;
+  }
+
+  /** Does one round, and returns false if it ran out of time. */
+  boolean catchUp() throws SQLException, IOException, Refusal, InterruptedException {
     Database.ask(control, "SELECT pg_logical_emit_message(true, ?, '')", marker);
     long giveUpNanos = Clock.SYSTEM.nanos() + PATIENCE_NANOS;
     List<Commit> held = new ArrayList<>();
     long heldBytes = 0;
-    boolean passed = false;
     while (Clock.SYSTEM.nanos() < giveUpNanos) {
       DataInputStream message = stream.next();
       Commit commit = message == null ? null : decoder.read(message);
       if (commit == null) {
         continue;
       }
-      passed |= test.test(commit);
+      requireExpected(commit);
       held.add(commit);
       heldBytes += COMMIT_OVERHEAD_BYTES + commit.keyBytes();
       boolean done = commit.marker().equals(marker);
@@ -102,11 +110,19 @@ final class SlotReader implements AutoCloseable {
       }
       if (done) {
         readLsn = commit.id().endLsn();
-        return passed;
+        return true;
       }
     }
-    progress.loss = "the stream fell 30 s behind";
-    throw new Refusal(progress.loss);
+    return false;
+  }
+
+  private void requireExpected(Commit commit) throws Refusal {
+    if (commit.id().equals(expected)) {
+      expected = null;
+    } else if (expected != null
+        && (commit.id().endLsn() >= expected.endLsn() || commit.marker().equals(marker))) {
+      throw progress.lose(Progress.GAP);
+    }
   }
 
   private void publish(List<Commit> commits)

@@ -12,7 +12,7 @@ import org.postgresql.replication.LogSequenceNumber;
 final class Slots {
   private static final String LIST =
       """
-      SELECT slot_name, active, wal_status = 'lost', coalesce(confirmed_flush_lsn, '0/0'),
+      SELECT slot_name, coalesce(active_pid, 0), wal_status = 'lost', coalesce(confirmed_flush_lsn, '0/0'),
         database = current_database()
       FROM pg_replication_slots ORDER BY slot_name
       """;
@@ -20,10 +20,11 @@ final class Slots {
   /**
    * A slot as the server has it.
    *
+   * @param reader the process that has it, or 0
    * @param lost whether the server has given up the log that it needs
    * @param here whether it is in this database
    */
-  record State(Slot slot, boolean active, boolean lost, long confirmedLsn, boolean here) {}
+  record State(Slot slot, int reader, boolean lost, long confirmedLsn, boolean here) {}
 
   private final Database database;
   private final Connection control;
@@ -41,7 +42,7 @@ final class Slots {
               slot ->
                   new State(
                       slot,
-                      row.get(1).equals("t"),
+                      Integer.parseInt(row.get(1)),
                       row.get(2).equals("t"),
                       LogSequenceNumber.valueOf(row.get(3)).asLong(),
                       row.get(4).equals("t")))
@@ -55,7 +56,7 @@ final class Slots {
   }
 
   List<State> idle() throws SQLException {
-    return list().stream().filter(state -> !state.active()).toList();
+    return list().stream().filter(state -> state.reader() == 0).toList();
   }
 
   /** Returns where the new slot starts. A temporary one goes with the replication connection. */
@@ -89,7 +90,7 @@ final class Slots {
         replication, "SELECT pg_replication_slot_advance(?, ?::pg_lsn)", slot.name(), position);
   }
 
-  static boolean isTaken(SQLException error) {
+  private static boolean isTaken(SQLException error) {
     return "55006".equals(error.getSQLState());
   }
 

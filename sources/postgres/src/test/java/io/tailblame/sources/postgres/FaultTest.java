@@ -5,10 +5,14 @@ import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -72,6 +76,20 @@ class FaultTest {
       assertThat(db.sql(SLOTS)).isEqualTo("1");
       db.sql("INSERT INTO p SELECT i, repeat('x', 1000) FROM generate_series(4, 20000) i");
       eventually().until(() -> db.sql(SLOTS).equals("0"));
+    }
+  }
+
+  @Test
+  void aLastingSlotOutlastsALongCutOfItsStream() throws Exception {
+    Shop.set(db, "max_slot_wal_keep_size", "1GB");
+    try (var tap = new TappedSockets.Tap();
+        var relay = new SteppedRelay(db.url() + "?" + tap.urlOptions())) {
+      Position before = relay.connect().log.head();
+      db.sql("DELETE FROM p WHERE id = 2");
+      tap.cutReplication();
+      assertThatThrownBy(relay::round).isInstanceOf(Refusal.class);
+
+      assertThat(relay.connect().log.read(before).keys()).containsExactly(Key.of("2"));
     }
   }
 

@@ -2,7 +2,9 @@ package io.tailblame.sources.postgres;
 
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.source.Position;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import org.junit.jupiter.api.AutoClose;
@@ -10,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One epoch is one history, even for a relay that slept through what was undone. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -41,6 +44,52 @@ class HistoryTest {
       assertThat(paused.connect().epoch()).isNotIn(first, undone);
       assertThat(awake.connect().epoch()).isEqualTo(paused.epoch());
     }
+  }
+
+  @Test
+  void aRelayThatSeesTheLogGoBackVouchesForNoReaderOfWhatWasUndone() throws Exception {
+    Position undone = readWhatASnapshotThenUndoes();
+
+    assertThatThrownBy(paused::connect).hasMessageContaining("restart PostgreSQL");
+    writeLog(2);
+
+    assertThat(paused.connect().log.read(undone).from()).isNull();
+  }
+
+  @Test
+  @ExpectedToFail("a server that goes back with its memory keeps its epoch, and reuses positions")
+  void norDoesARelayThatStartsAfterwards() throws Exception {
+    Position undone = readWhatASnapshotThenUndoes();
+    try (SteppedRelay fresh = new SteppedRelay(db.url()).connect()) {
+      writeLog(2);
+
+      assertThat(fresh.round().log.read(undone).from()).isNull();
+    }
+  }
+
+  /** A machine's snapshot with its memory is played by a copy whose start time never changes. */
+  private Position readWhatASnapshotThenUndoes() throws Exception {
+    db.sql(
+        """
+        ALTER FUNCTION pg_postmaster_start_time RENAME TO true_start_time;
+        CREATE FUNCTION pg_catalog.pg_postmaster_start_time() RETURNS timestamptz RETURN to_timestamp(0)
+        """);
+    paused.connect().close();
+    db.shutDown();
+    db.copy("data", "snapshot");
+    db.restart();
+    db.sql("UPDATE p SET v = 'to be undone'");
+    writeLog(1);
+    Position undone = paused.connect().log.head();
+    paused.close();
+    db.shutDown();
+    db.copy("snapshot", "data");
+    db.restart();
+    return undone;
+  }
+
+  private void writeLog(int megabytes) {
+    db.sql("SELECT pg_logical_emit_message(true, 'filler', repeat('x', " + megabytes + " << 20))");
   }
 
   @Test

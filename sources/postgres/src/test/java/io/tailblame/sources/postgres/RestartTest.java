@@ -5,7 +5,10 @@ import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tailblame.data.Key;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
@@ -67,6 +70,62 @@ class RestartTest extends EachVersion {
       db.sql("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots");
       db.sql("DELETE FROM p WHERE id = 2");
       assertThat(reader.catchUp()).containsExactly("2");
+    }
+  }
+
+  @Test
+  void aFaultAtAnyStepOfGoingOnLosesNothing() throws Exception {
+    try (var tap = new TappedSockets.Tap();
+        var relay = new SteppedRelay(db.url() + "?" + tap.urlOptions())) {
+      Position before = relay.connect().log.head();
+      db.sql("DELETE FROM p WHERE id = 2");
+      Thread own = Thread.currentThread();
+      int[] requestsLeft = {0};
+      for (int requests = 0; requestsLeft[0] <= 0; requests++) {
+        requestsLeft[0] = requests + 1;
+        tap.beforeWrite =
+            () -> {
+              if (Thread.currentThread().equals(own) && --requestsLeft[0] == 0) {
+                db.sql(
+                    "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'tailblame'");
+              }
+            };
+        var unused = catchThrowable(relay::connect);
+      }
+      tap.beforeWrite = () -> {};
+
+      assertThat(relay.connect().log.read(before).keys()).containsExactly(Key.of("2"));
+    }
+  }
+
+  @Test
+  void aSlotThatWasMovedPastTheLastCommitIsNotReadOn() throws Exception {
+    try (var relay = new SteppedRelay(db.url())) {
+      Position before = relay.connect().log.head();
+      relay.close();
+      awaitIdleSlots();
+      db.sql("DELETE FROM p WHERE id = 2");
+      db.sql(
+          "SELECT pg_replication_slot_advance(slot_name, pg_current_wal_lsn()) FROM pg_replication_slots");
+
+      assertThatThrownBy(relay::connect).hasMessageContaining("every change");
+      assertThat(relay.log.head()).isEqualTo(before);
+      assertThat(relay.connect().log.read(before).from()).isNull();
+    }
+  }
+
+  @Test
+  void aRelayWhoseSlotWasTakenDoesNotWaitForIt() throws Exception {
+    try (var first = new SteppedRelay(db.url());
+        var second = new SteppedRelay(db.url())) {
+      first.connect().close();
+      awaitIdleSlots();
+      second.connect();
+      long beganNanos = System.nanoTime();
+      first.connect();
+
+      assertThat(System.nanoTime() - beganNanos).isLessThan(8_000_000_000L);
+      assertThat(db.sql(SLOTS + " WHERE active")).isEqualTo("2");
     }
   }
 

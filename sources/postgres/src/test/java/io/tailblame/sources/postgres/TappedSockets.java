@@ -1,5 +1,7 @@
 package io.tailblame.sources.postgres;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.FilterInputStream;
 import java.io.FilterOutputStream;
 import java.io.IOException;
@@ -10,9 +12,11 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import javax.net.SocketFactory;
 
@@ -30,6 +34,9 @@ public final class TappedSockets extends SocketFactory {
     private volatile long stallAfterBytes = Long.MAX_VALUE;
     private final AtomicLong stallMillis = new AtomicLong();
 
+    private final Set<Socket> streaming = ConcurrentHashMap.newKeySet();
+    private final Set<Socket> cut = ConcurrentHashMap.newKeySet();
+
     private final String name = UUID.randomUUID().toString();
 
     Tap() {
@@ -40,6 +47,11 @@ public final class TappedSockets extends SocketFactory {
     void stallAfter(long bytes, long millis) {
       stallMillis.set(millis);
       stallAfterBytes = bytes;
+    }
+
+    /** Drops all that the replication streams which are open now send or would receive. */
+    void cutReplication() {
+      cut.addAll(streaming);
     }
 
     boolean hasStalled() {
@@ -80,6 +92,7 @@ public final class TappedSockets extends SocketFactory {
   @Override
   public Socket createSocket() {
     return new Socket() {
+      private final Socket self = this;
       private long bytesRead;
 
       @Override
@@ -87,6 +100,10 @@ public final class TappedSockets extends SocketFactory {
         return new FilterInputStream(super.getInputStream()) {
           @Override
           public int read(byte[] bytes, int offset, int length) throws IOException {
+            if (tap.cut.contains(self)) {
+              LockSupport.parkNanos(getSoTimeout() * 1_000_000L);
+              throw new SocketTimeoutException();
+            }
             tap.beforeRead.accept(bytesRead);
             tap.stallIfDue(bytesRead, getSoTimeout());
             int count = in.read(bytes, offset, length);
@@ -102,7 +119,12 @@ public final class TappedSockets extends SocketFactory {
           @Override
           public void write(byte[] bytes, int offset, int length) throws IOException {
             tap.beforeWrite.run();
-            out.write(bytes, offset, length);
+            if (new String(bytes, offset, length, ISO_8859_1).contains("START_REPLICATION")) {
+              tap.streaming.add(self);
+            }
+            if (!tap.cut.contains(self)) {
+              out.write(bytes, offset, length);
+            }
           }
         };
       }
