@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a controller tells a server, once a second. Any directive may be lost, late or out of order.
  *
- * @param leads how many servers the controller hears, if it leads; otherwise 0
+ * @param leads how many servers run the controller's policies, and at least 1, if it leads;
+ *     otherwise 0
  * @param tickNanos the controller's clock, for the server to echo
  * @param reportEveryNanos how often the controller wants a report
  * @param policy the one in force, if the server seems to lack it

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Controllers never talk to each other. Servers say whom they see leading, so a leader is one
  * that reaches the servers, which is all that matters. A standby leads when most servers see nobody
- * else do so and some hear it, and a leader yields when most see a rival that outranks it, or see a
+ * else do so and some hear it, and a leader yields when most see a rival that prevails, or see a
  * rival and do not hear it. One that returns does not unseat a working leader. Two may lead at
  * once, which is harmless: a server keeps to the one that it has.
  *
@@ -73,26 +73,29 @@ final class Election {
       listen(nowNanos);
     }
     tickedNanos = nowNanos;
-    int heard = roster.heard(nowNanos).size();
+    int followers = Math.max(1, roster.followers(self, nowNanos));
     rival = cutOff ? null : roster.rival(self);
     if (nowNanos < caughtUpNanos) {
       role = Role.LISTENING;
     } else if (observeOnly) {
       role = Role.OBSERVING;
     } else if (role == Role.LEADING) {
-      boolean stays = rival == null || (prevails(rival, heard) && roster.mostHear(self));
+      boolean stays = rival == null || (prevails(rival, followers) && roster.mostHear(self));
       role = stays ? Role.LEADING : Role.STANDBY;
     } else {
       role = rival == null && roster.anyHears(self) ? Role.LEADING : Role.STANDBY;
     }
-    leads = role == Role.LEADING && roster.silentNanos(nowNanos) <= DEAF_NANOS ? heard : 0;
+    leads = role == Role.LEADING && roster.silentNanos(nowNanos) <= DEAF_NANOS ? followers : 0;
   }
 
   /**
-   * A rival that hears over twice as many servers cannot see this one leading, so will not yield.
+   * The one with over twice the followers goes on, or else the one that outranks the other. Servers
+   * keep to their leader, so both count the same while a split heals.
    */
-  private boolean prevails(Echo claim, int heard) {
-    return self.outranks(claim.controller()) && claim.leads() <= 2 * heard;
+  private boolean prevails(Echo claim, int followers) {
+    return self.outranks(claim.controller())
+        ? claim.leads() <= 2L * followers
+        : followers > 2L * claim.leads();
   }
 
   /** Returns the value for {@link Directive#leads()}. */

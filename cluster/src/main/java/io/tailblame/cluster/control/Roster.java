@@ -171,6 +171,14 @@ final class Roster {
     return entries.values().stream().filter(entry -> entry.heard(nowNanos)).toList();
   }
 
+  /** Returns how many of the servers that are heard run one of a controller's policies. */
+  int followers(ControllerId controller, long nowNanos) {
+    return (int)
+        heard(nowNanos).stream()
+            .filter(it -> ControllerId.issuerOf(it.applied()).equals(controller))
+            .count();
+  }
+
   long silentNanos(long nowNanos) {
     return nowNanos - newestNanos;
   }

@@ -1,6 +1,7 @@
 package io.tailblame.cluster.control;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.cluster.control.SimulatedFleet.ControllerProcess;
@@ -87,6 +88,32 @@ class OldPolicyTest {
           .flatExtracting(server -> server.ran)
           .extracting(Policy::allocation)
           .containsOnly(before);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void theLeaderOfMostOfASplitGoesOnHoweverTheLinksReturn(int larger) {
+    for (long seed = 0; seed < 100; seed++) {
+      SimulatedFleet fleet = settled(seed, 5);
+      ControllerProcess winner = fleet.controllers.get(larger);
+      ControllerProcess loser = fleet.controllers.get(1 - larger);
+      List<ServerProcess> majority = fleet.servers.subList(0, 4);
+      majority.forEach(server -> fleet.cutBothWays(server, loser));
+      fleet.cutBothWays(fleet.servers.get(4), winner);
+      fleet.time.runMillis(10_000);
+      majority.forEach(server -> server.ran.clear());
+      for (String cut : List.copyOf(fleet.cuts)) {
+        fleet.time.schedule(
+            fleet.random.nextLong(SECONDS.toNanos(3)), () -> fleet.cuts.remove(cut));
+      }
+      fleet.time.runMillis(10_000);
+
+      fleet.assertSettled();
+      assertThat(fleet.leaders()).map(each -> each.name).containsExactly(winner.name);
+      assertThat(majority)
+          .flatExtracting(server -> server.ran)
+          .noneMatch(policy -> policy.version().controller().equals(loser.name));
     }
   }
 
