@@ -7,12 +7,22 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /** One backend's part of an {@link Observation}. Immutable once that is made. */
 public final class BackendObservation {
   /** How many servers report a condition, and the reason that one of them gives. */
   public record Reported(int servers, String reason) {}
 
+  /** Failures count from the part that would reach the p99. */
+  public static final double FAILING_RATIO = 0.01;
+
+  /** A feed whose evidence is this old keeps nothing cached. */
+  public static final long SILENT_FEED_NANOS = 2_000_000_000L;
+
+  final Set<String> failingOn = new TreeSet<>();
+  final Set<String> feedSilentOn = new TreeSet<>();
   final Map<Condition, Reported> conditions = new EnumMap<>(Condition.class);
   final double[] counters = new double[Counter.values().length];
   final double[][] series = new double[Series.values().length][];
@@ -107,6 +117,16 @@ public final class BackendObservation {
   /** Returns the oldest feed evidence of any heard server, or a negative number with no feed. */
   public long feedAgeNanos() {
     return feedAgeNanos;
+  }
+
+  /** Returns the servers on which its fetches or lookups fail, in order. */
+  public Set<String> failingOn() {
+    return Collections.unmodifiableSet(failingOn);
+  }
+
+  /** Returns the servers on which its feed is silent, in order. */
+  public Set<String> feedSilentOn() {
+    return Collections.unmodifiableSet(feedSilentOn);
   }
 
   public Map<Condition, Reported> conditions() {

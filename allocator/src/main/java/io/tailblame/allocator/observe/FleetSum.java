@@ -1,6 +1,9 @@
 package io.tailblame.allocator.observe;
 
+import static io.tailblame.allocator.observe.BackendObservation.FAILING_RATIO;
+
 import io.tailblame.internal.stats.BackendMeasurements;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Counts;
 import io.tailblame.internal.stats.LatencyScale;
 import io.tailblame.internal.stats.Measurements;
@@ -29,7 +32,7 @@ final class FleetSum {
   private double capacityBytes;
 
   /** Adds what one server did between two reports, and returns its pages a second. */
-  double add(Measurements from, Measurements to, long ageNanos) {
+  double add(String server, Measurements from, Measurements to, long ageNanos) {
     double perSecond = 1e9 / (to.nanos() - from.nanos());
     heard++;
     ageSeconds += ageNanos / 1e9;
@@ -37,11 +40,18 @@ final class FleetSum {
     failedPages += Math.max(0, to.failedPages() - from.failedPages()) * perSecond;
     addGrowth(blockedByPeers, from.blockedByPeers(), to.blockedByPeers(), perSecond);
     addGrowth(blockedOutside, from.blockedOutside(), to.blockedOutside(), perSecond);
+    double itsPages = addGrowth(pages, from.pages(), to.pages(), perSecond);
     to.backends()
         .forEach(
             (name, now) ->
-                add(name, from.backends().get(name), now, perSecond, to.capacityBytes()));
-    double itsPages = addGrowth(pages, from.pages(), to.pages(), perSecond);
+                add(
+                    server,
+                    name,
+                    from.backends().get(name),
+                    now,
+                    perSecond,
+                    itsPages / perSecond,
+                    to.capacityBytes()));
     heardPages += itsPages;
     return itsPages;
   }
@@ -83,10 +93,12 @@ final class FleetSum {
   }
 
   private void add(
+      String server,
       String name,
       @Nullable BackendMeasurements from,
       BackendMeasurements to,
       double perSecond,
+      double itsPages,
       long itsCapacityBytes) {
     BackendObservation sum = backends.computeIfAbsent(name, unused -> new BackendObservation());
     BackendMeasurements base = from != null && from.opening() == to.opening() ? from : null;
@@ -105,6 +117,19 @@ final class FleetSum {
     sum.fetchesInFlight += (double) to.fetchesInFlight();
     sum.feedAgeNanos = Math.max(sum.feedAgeNanos, to.feedAgeNanos());
     to.conditions().forEach(sum::report);
+    if (to.feedAgeNanos() >= BackendObservation.SILENT_FEED_NANOS) {
+      sum.feedSilentOn.add(server);
+    }
+    if (growth(base, to, Counter.FAILED_LOOKUPS) > FAILING_RATIO * itsPages
+        || growth(base, to, Counter.FETCH_FAILURES)
+            > FAILING_RATIO * growth(base, to, Counter.FETCHES_ENDED)) {
+      sum.failingOn.add(server);
+    }
+  }
+
+  private static long growth(
+      @Nullable BackendMeasurements from, BackendMeasurements to, Counter counter) {
+    return to.count(counter) - (from == null ? 0 : from.count(counter));
   }
 
   private static double addGrowth(double[] sums, Counts from, Counts to, double weight) {

@@ -62,6 +62,7 @@ public final class RecentObservations {
     mean.copyBytes = latest.copyBytes;
     mean.fetchesInFlight = latest.fetchesInFlight;
     mean.feedAgeNanos = latest.feedAgeNanos;
+    mean.feedSilentOn.addAll(latest.feedSilentOn);
     mean.conditions.putAll(latest.conditions);
     for (Round round : rounds) {
       BackendObservation then = round.seen().backends().get(name);
@@ -70,6 +71,7 @@ public final class RecentObservations {
         for (int i = 0; i < mean.counters.length; i++) {
           mean.counters[i] += weight * then.counters[i];
         }
+        mean.failingOn.addAll(then.failingOn);
         then.blocked().addTo(mean.get(Series.BLOCKED), weight);
         then.alsoBlocked().addTo(mean.get(Series.ALSO_BLOCKED), weight);
         then.fetchLatency().addTo(mean.get(Series.FETCH_LATENCY), weight);

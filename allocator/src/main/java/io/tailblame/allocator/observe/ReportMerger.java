@@ -114,14 +114,16 @@ public final class ReportMerger {
     servers.values().removeIf(server -> nowNanos - server.receivedNanos > FORGOTTEN_NANOS);
     var sum = new FleetSum();
     List<Server> silent = new ArrayList<>();
-    for (Server server : servers.values()) {
+    for (Map.Entry<String, Server> entry : servers.entrySet()) {
+      Server server = entry.getValue();
       boolean isNew = server.hasNewStretch();
       if (isNew) {
         server.from = server.to;
         server.to = server.newest;
       }
       if (server.from != null && (isNew || !server.isSilent(nowNanos))) {
-        server.pagesPerSecond = sum.add(server.from, server.to, nowNanos - server.measuredNanos);
+        server.pagesPerSecond =
+            sum.add(entry.getKey(), server.from, server.to, nowNanos - server.measuredNanos);
       } else if (server.isSilent(nowNanos)) {
         silent.add(server);
       } else {

@@ -9,6 +9,7 @@ import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.Share;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
  * @param fetchBudget the mean fetches that one server may have in flight, or 0 for no limit
  * @param cutAtTwiceTheSpace the fetches that twice its space would save, if the allocator can tell
+ * @param failingOn the servers on which it fails fetches or pages
+ * @param feedSilentOn the servers on which its feed is silent
  * @param perSecond each {@link Counter} that is rising, by its label
  * @param conditions each that some server reports, by its label
  */
@@ -46,10 +49,11 @@ public record BackendStatus(
     double feedAgeSeconds,
     double fetchBudget,
     @Nullable Double cutAtTwiceTheSpace,
+    List<String> failingOn,
+    List<String> feedSilentOn,
     Map<String, Double> perSecond,
     Map<String, Reported> conditions) {
-  /** Failures count from the part that would reach the p99. */
-  static final double FAILING_RATIO = 0.01;
+  static final double FAILING_RATIO = BackendObservation.FAILING_RATIO;
 
   /** A cut is told in steps of this many percent, so that it does not flicker. */
   private static final int CUT_STEP = 5;
@@ -58,7 +62,9 @@ public record BackendStatus(
   private static final double LEAST_GAIN = 0.001;
 
   public BackendStatus {
-    // A controller of an earlier release sends neither.
+    // A controller of an earlier release sends none of these.
+    failingOn = requireNonNullElse(failingOn, List.of());
+    feedSilentOn = requireNonNullElse(feedSilentOn, List.of());
     perSecond = requireNonNullElse(perSecond, Map.of());
     conditions = requireNonNullElse(conditions, Map.of());
   }
@@ -100,6 +106,8 @@ public record BackendStatus(
         backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
         view.policy().allocation().fetchBudgets().getOrDefault(name, 0f),
         ifItMatters(view.decision().cutAtTwiceTheSpace().get(name), hitRatio),
+        List.copyOf(backend.failingOn()),
+        List.copyOf(backend.feedSilentOn()),
         perSecond,
         conditions);
   }

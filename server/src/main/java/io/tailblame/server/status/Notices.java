@@ -1,6 +1,7 @@
 package io.tailblame.server.status;
 
 import static java.util.Comparator.comparing;
+import static java.util.stream.Collectors.joining;
 
 import io.tailblame.allocator.observe.BackendObservation.Reported;
 import io.tailblame.cluster.control.Status.Change;
@@ -8,10 +9,14 @@ import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.server.status.Notice.Level;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Works out the {@link Notice notices} of a fleet's status. */
@@ -28,7 +33,9 @@ final class Notices {
   static List<Notice> of(FleetStatus fleet) {
     var all = new Notices(fleet);
     all.addServers();
-    fleet.backends().forEach(all::addBackend);
+    all.addFailures();
+    all.addSilentFeeds();
+    fleet.backends().forEach(all::addIfOverloaded);
     List.of(Condition.values()).forEach(all::addCondition);
     List.of(Change.values()).forEach(all::addChange);
     List.of(Counter.values()).forEach(all::addIfUnusual);
@@ -55,19 +62,82 @@ final class Notices {
     }
   }
 
-  private void addBackend(String name, BackendStatus backend) {
-    if (backend.failing()) {
-      String pages = Text.percent(backend.failedPageRatio()) + " of pages";
-      String how =
-          backend.failureRatio() >= BackendStatus.FAILING_RATIO
-              ? Text.percent(backend.failureRatio()) + " of its fetches fail, and it fails " + pages
-              : "its lookups time out on " + pages;
-      double size = backend.failureRatio() + backend.failedPageRatio();
-      add("failing", Level.ALARM, name, size, name + " is failing: " + how);
-    }
-    if (Text.isSilent(backend.feedAgeSeconds())) {
-      add("silent", Level.WARNING, name, 0, Text.silentFeed(name));
-    }
+  private void addFailures() {
+    byServers(BackendStatus::failing, BackendStatus::failingOn)
+        .forEach(
+            (servers, backends) -> {
+              if (servers.isEmpty() || backends.size() == 1) {
+                backends.forEach((name, backend) -> addFailing(name, backend, servers));
+              } else {
+                String text =
+                    "lookups fail on %s only, for %s"
+                        .formatted(servers(servers), list(backends.keySet()));
+                double size = backends.values().stream().mapToDouble(Notices::failureSize).sum();
+                add("failing on " + servers, Level.ALARM, null, size, text);
+              }
+            });
+  }
+
+  private void addFailing(String name, BackendStatus backend, List<String> servers) {
+    String where = servers.isEmpty() ? "" : " on " + servers(servers);
+    String pages = Text.percent(backend.failedPageRatio()) + " of pages";
+    String how =
+        backend.failureRatio() >= BackendStatus.FAILING_RATIO
+            ? Text.percent(backend.failureRatio()) + " of its fetches fail, and it fails " + pages
+            : "its lookups time out on " + pages;
+    add(
+        "failing",
+        Level.ALARM,
+        name,
+        failureSize(backend),
+        name + " is failing" + where + ": " + how);
+  }
+
+  private static double failureSize(BackendStatus backend) {
+    return backend.failureRatio() + backend.failedPageRatio();
+  }
+
+  private void addSilentFeeds() {
+    byServers(backend -> Text.isSilent(backend.feedAgeSeconds()), BackendStatus::feedSilentOn)
+        .forEach(
+            (servers, backends) -> {
+              if (servers.isEmpty()) {
+                backends
+                    .keySet()
+                    .forEach(name -> add("silent", Level.WARNING, name, 0, Text.silentFeed(name)));
+              } else {
+                String text =
+                    "feeds are silent on %s only, for %s"
+                        .formatted(servers(servers), list(backends.keySet()));
+                add("silent on " + servers, Level.WARNING, null, 0, text);
+              }
+            });
+  }
+
+  /**
+   * Groups the backends that have a trouble by the servers that report it. Where those are over
+   * half of the fleet it is the backend's own, and is listed under no servers.
+   */
+  private Map<List<String>, Map<String, BackendStatus>> byServers(
+      Predicate<BackendStatus> troubled, Function<BackendStatus, List<String>> where) {
+    Map<List<String>, Map<String, BackendStatus>> groups = new LinkedHashMap<>();
+    fleet
+        .backends()
+        .forEach(
+            (name, backend) -> {
+              if (troubled.test(backend)) {
+                List<String> servers = where.apply(backend);
+                groups
+                    .computeIfAbsent(
+                        2 * servers.size() > fleet.serversHeard() ? List.of() : servers,
+                        unused -> new TreeMap<>())
+                    .put(name, backend);
+              }
+            });
+    return groups;
+  }
+
+  private void addIfOverloaded(String name, BackendStatus backend) {
     if (backend.fetchBudget() > 0) {
       add(
           "overloaded",
@@ -154,10 +224,9 @@ final class Notices {
     return (names.size() == 1 ? "server " : "servers ") + list(names);
   }
 
-  private static String list(List<String> names) {
+  private static String list(Collection<String> names) {
     int more = names.size() - MAX_NAMES_SHOWN;
-    return more <= 0
-        ? String.join(", ", names)
-        : String.join(", ", names.subList(0, MAX_NAMES_SHOWN)) + " and " + more + " more";
+    String shown = names.stream().limit(MAX_NAMES_SHOWN).collect(joining(", "));
+    return more <= 0 ? shown : shown + " and " + more + " more";
   }
 }

@@ -1,5 +1,6 @@
 package io.tailblame.server.status;
 
+import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.server.config.Units;
 import java.util.ArrayList;
 import java.util.List;
@@ -8,8 +9,6 @@ import java.util.Locale;
 /** Builds a status for people to read. */
 final class Text {
   static final String NO_DATA = "-";
-
-  private static final double EXPIRED_FEED_SECONDS = 2;
 
   private final StringBuilder out = new StringBuilder();
   private final List<String[]> rows = new ArrayList<>();
@@ -52,7 +51,7 @@ final class Text {
   }
 
   static boolean isSilent(double feedAgeSeconds) {
-    return feedAgeSeconds >= EXPIRED_FEED_SECONDS;
+    return feedAgeSeconds >= BackendObservation.SILENT_FEED_NANOS / 1e9;
   }
 
   static String silentFeed(String backend) {

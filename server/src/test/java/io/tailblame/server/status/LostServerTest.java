@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server's trouble is put down to that server. */
 class LostServerTest {
@@ -59,7 +58,6 @@ class LostServerTest {
   }
 
   @Test
-  @ExpectedToFail("what a resumed server reports is put down to its backends")
   void aResumedServerAccusesNoBackend() {
     // It wakes at each point of the controller's round in turn.
     for (int millis = 16_000; millis < 17_000; millis += 125) {
@@ -71,5 +69,17 @@ class LostServerTest {
             .noneMatch(notice -> notice.backend() != null && !notice.text().contains("s3"));
       }
     }
+  }
+
+  @Test
+  void aServerThatIsCutOffFromItsBackendsIsNamed() {
+    fleet.run(10);
+    fleet.backend("stock").cutOff = "s2";
+
+    assertThat(fleet.run(8).describe()).contains("ALARM: stock is failing on server s2: ");
+    fleet.backend("reviews").cutOff = "s2";
+    assertThat(fleet.run(8).describe())
+        .contains("ALARM: lookups fail on server s2 only, for reviews, stock")
+        .doesNotContain("is failing:");
   }
 }

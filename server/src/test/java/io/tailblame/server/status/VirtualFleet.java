@@ -44,6 +44,10 @@ public final class VirtualFleet implements Scheduler {
     public long millis = 5;
     public boolean failing;
     public int keys = 20_000;
+
+    /** A server whose fetches never arrive. */
+    public String cutOff = "";
+
     private final ChangeLog log = ChangeLog.origin(1, 1 << 16);
 
     /** Starts its feed afresh, as a restart of the backend does. */
@@ -125,8 +129,15 @@ public final class VirtualFleet implements Scheduler {
   public void start(String name) {
     var engine = new Engine(new ArenaStore(cacheBytes), new Machine(name), random.nextLong());
     origins.forEach(
-        (backend, origin) ->
-            engine.addBackend(BackendSettings.of(backend, origin).withFeed(origin.log)));
+        (backend, origin) -> {
+          Source source =
+              batch -> {
+                if (!name.equals(origin.cutOff)) {
+                  origin.fetch(batch);
+                }
+              };
+          engine.addBackend(BackendSettings.of(backend, source).withFeed(origin.log));
+        });
     servers.put(
         name, new Server(engine, new Reporter(new ServerId(name, random.nextLong(), "", null))));
   }
