@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isSynchronizationActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
 
@@ -36,9 +37,6 @@ final class OpenTransaction implements TransactionSynchronization {
   private final boolean hookedAtItsStart;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
-  /** Whether it is the one that Spring would give a new hook to. */
-  private boolean current = true;
-
   /** JTA may end it on another thread. */
   private volatile boolean ended;
 
@@ -57,7 +55,7 @@ final class OpenTransaction implements TransactionSynchronization {
 
   private static void hookCurrent(boolean atItsStart) {
     OpenTransaction known = innermost();
-    if (isSynchronizationActive() && (known == null || !known.current)) {
+    if (isSynchronizationActive() && (known == null || !getSynchronizations().contains(known))) {
       OpenTransaction hooked = new OpenTransaction(known, atItsStart);
       registerSynchronization(hooked);
       INNERMOST.set(hooked);
@@ -81,25 +79,10 @@ final class OpenTransaction implements TransactionSynchronization {
   }
 
   @Override
-  public void suspend() {
-    current = false;
-  }
-
-  @Override
-  public void resume() {
-    current = true;
-  }
-
-  @Override
-  public void beforeCompletion() {
-    current = false;
-  }
-
-  @Override
   public void afterCommit() {
     tasks.forEach(Runnable::run);
     if (hookedAtItsStart) {
-      tasks.clear(); // Spring began it, so that was the real commit.
+      passOn(); // Spring began it, so that was the real commit.
     }
   }
 
@@ -112,13 +95,18 @@ final class OpenTransaction implements TransactionSynchronization {
     ended = true;
     var unused = innermost();
     tasks.forEach(Runnable::run);
-    if (!hookedAtItsStart) {
-      UnseenTransactions.repeatIfInMoreThan(depth(), List.copyOf(tasks));
+    passOn();
+  }
+
+  /** Lets go of the tasks. An outer transaction that has no hook may still need them. */
+  private void passOn() {
+    if (!tasks.isEmpty() && (outer == null || !hookedAtItsStart)) {
+      UnseenTransactions.repeatIfInMoreThan(outerCount(), List.copyOf(tasks));
     }
     tasks.clear();
   }
 
-  private int depth() {
-    return outer == null ? 1 : 1 + outer.depth();
+  private int outerCount() {
+    return outer == null ? 0 : 1 + outer.outerCount();
   }
 }

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import org.springframework.transaction.interceptor.TransactionAspectSupport;
+import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /**
@@ -32,6 +33,12 @@ final class UnseenTransactions {
           TransactionTemplate.class.getName() + ".execute",
           TransactionAspectSupport.class.getName() + ".invokeWithinTransaction");
 
+  /** Each of these on the stack shows that one of those is past its commit. */
+  private static final Set<String> ENDS =
+      Set.of(
+          AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCommit",
+          AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCompletion");
+
   private record Repeat(List<Runnable> tasks, long sinceNanos) {}
 
   /** Also the lock. Each thread here has another that watches it. */
@@ -39,7 +46,9 @@ final class UnseenTransactions {
 
   private UnseenTransactions() {}
 
-  /** Repeats the tasks, if the calling thread is in more transactions than those it knows of. */
+  /**
+   * Repeats the tasks, if the calling thread is in more open transactions than those it knows of.
+   */
   static void repeatIfInMoreThan(int known, List<Runnable> tasks) {
     Thread writer = Thread.currentThread();
     if (transactionsOf(writer) <= known) {
@@ -59,7 +68,7 @@ final class UnseenTransactions {
     for (boolean more = true; more; ) {
       LockSupport.parkNanos(PAUSE_NANOS);
       long nowNanos = Clock.SYSTEM.nanos();
-      long endedBeforeNanos = transactionsOf(writer) == 0 ? nowNanos : nowNanos - LONGEST_NANOS;
+      long endedBeforeNanos = transactionsOf(writer) <= 0 ? nowNanos : nowNanos - LONGEST_NANOS;
       List<Repeat> due;
       synchronized (WATCHED) {
         List<Repeat> repeats = WATCHED.getOrDefault(writer, new ArrayList<>());
@@ -76,7 +85,8 @@ final class UnseenTransactions {
 
   private static long transactionsOf(Thread thread) {
     return Arrays.stream(thread.getStackTrace())
-        .filter(frame -> SCOPES.contains(frame.getClassName() + '.' + frame.getMethodName()))
-        .count();
+        .map(frame -> frame.getClassName() + '.' + frame.getMethodName())
+        .mapToLong(method -> SCOPES.contains(method) ? 1 : ENDS.contains(method) ? -1 : 0)
+        .sum();
   }
 }

@@ -11,6 +11,7 @@ import io.tailblame.source.Transactions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Semaphore;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +23,7 @@ import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.DefaultTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
+import org.springframework.transaction.support.TransactionSynchronizationManager;
 import org.springframework.transaction.support.TransactionTemplate;
 
 /** A change must be announced after the commit of whichever transaction holds its write. */
@@ -85,12 +87,69 @@ class NestedTransactionsTest {
   }
 
   @Test
+  void soIsItAroundOneWhoseManagerIs() throws InterruptedException {
+    orders.addListener(OpenTransaction.LISTENER);
+    new TransactionTemplate(catalog)
+        .executeWithoutResult(outer -> announceIn(orders, PROPAGATION_REQUIRES_NEW));
+
+    assertThat(announcedAfterCommit.await(20, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aTransactionThatHasCommittedIsNotWatched() throws InterruptedException {
+    catalog.addListener(OpenTransaction.LISTENER);
+    orders.addListener(OpenTransaction.LISTENER);
+    Semaphore runs = new Semaphore(0);
+    Runnable write =
+        () ->
+            new TransactionTemplate(orders)
+                .executeWithoutResult(status -> Transactions.afterAny(runs::release));
+    new TransactionTemplate(catalog).executeWithoutResult(status -> afterCommit(write));
+    runs.drainPermits();
+
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+  }
+
+  @Test
+  void aTaskFromAnotherHooksAfterCommitIsRun() {
+    catalog.addListener(OpenTransaction.LISTENER);
+    new TransactionTemplate(catalog).executeWithoutResult(status -> afterCommit(this::announce));
+
+    assertThat(announcedAfterCommit.getCount()).isZero();
+  }
+
+  @Test
+  void aJoinedTransactionThatHasYetToEndIsNotTakenForALaterOne() {
+    orders.open = 1;
+    catalog.addListener(OpenTransaction.LISTENER);
+    new TransactionTemplate(orders)
+        .executeWithoutResult(
+            joined -> {
+              announce();
+              afterCommit(() -> announceIn(orders, PROPAGATION_REQUIRES_NEW));
+            });
+    new TransactionTemplate(catalog).executeWithoutResult(status -> announce());
+    long unannounced = announcedAfterCommit.getCount();
+    orders.reallyCommit();
+
+    assertThat(unannounced).isZero();
+  }
+
+  private static void afterCommit(Runnable step) {
+    TransactionSynchronizationManager.registerSynchronization(
+        new TransactionSynchronization() {
+          @Override
+          public void afterCommit() {
+            step.run();
+          }
+        });
+  }
+
+  @Test
   void aTransactionThatSpringOnlyJoinedIsFollowedToItsRealCommit() {
     catalog.open = 1; // As when an app server has begun one through JTA.
     new TransactionTemplate(catalog).executeWithoutResult(status -> announce());
-    catalog.outermostCommitted = true;
-    catalog.atRealEnd.forEach(
-        hook -> hook.afterCompletion(TransactionSynchronization.STATUS_COMMITTED));
+    catalog.reallyCommit();
 
     assertThat(announcedAfterCommit.getCount()).isZero();
   }
@@ -112,6 +171,11 @@ class NestedTransactionsTest {
     final transient List<TransactionSynchronization> atRealEnd = new ArrayList<>();
     volatile boolean outermostCommitted;
     int open;
+
+    void reallyCommit() {
+      outermostCommitted = true;
+      atRealEnd.forEach(hook -> hook.afterCompletion(TransactionSynchronization.STATUS_COMMITTED));
+    }
 
     @Override
     protected Object doGetTransaction() {
