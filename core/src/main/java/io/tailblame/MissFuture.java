@@ -6,7 +6,6 @@ import io.tailblame.engine.Miss;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -98,7 +97,15 @@ final class MissFuture<T> extends CompletableFuture<T> {
 
   /** Has another thread complete it, unless its caller does so first. */
   void handOver() {
-    callbacks.execute(this::finishOnExecutor);
+    callbacks.execute(this::finishOnExecutor, this::refuse);
+  }
+
+  private void refuse() {
+    if (getNumberOfDependents() == 0) {
+      finish(); // Its caller may yet come for the value.
+    } else {
+      completeExceptionally(Callbacks.refusal());
+    }
   }
 
   /** The app's executor is its own code too: it may block, or run a task on the calling thread. */
@@ -240,11 +247,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
     finishIfFree();
     if (callbacks.isCrowded() && mustWait() && getNumberOfDependents() == 0) {
       // The stage then runs on its caller's thread, and is not left to queue.
-      completeExceptionally(
-          new RejectedExecutionException(
-              Callbacks.MAX_BLOCKED
-                  + " of this backend's callbacks are blocked; move slow work to an executor of"
-                  + " the app's, as with thenApplyAsync"));
+      completeExceptionally(Callbacks.refusal());
     }
     return new SendingFuture<>(page);
   }

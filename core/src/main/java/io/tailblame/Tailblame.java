@@ -152,7 +152,7 @@ public final class Tailblame implements AutoCloseable {
   }
 
   Callbacks newCallbacks() {
-    return new Callbacks(callbackThreads);
+    return new Callbacks(callbackThreads, scheduler);
   }
 
   /** Describes a cache. Only the capacity must be given. */

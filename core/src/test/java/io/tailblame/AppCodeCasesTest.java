@@ -173,6 +173,26 @@ class AppCodeCasesTest {
   }
 
   @Test
+  void callbacksThatWereAddedAtOnceAndWaitForLaterOnesAllEnd() {
+    CompletableFuture<Boolean> added = new CompletableFuture<>();
+    BackendCache<String> slow =
+        backend("slow")
+            .deadline(Duration.ofMillis(1500))
+            .buildAsync(keys -> added.thenApply(all -> echo(keys)));
+    List<CompletableFuture<?>> stages = new ArrayList<>();
+    for (String key : keys(3 * Callbacks.MAX_BLOCKED)) {
+      Runnable waitForAnother = () -> CompletableFuture.allOf(slow.getAsync("then " + key)).join();
+      stages.add(slow.getAsync(key).thenRun(waitForAnother));
+    }
+    added.complete(true);
+
+    assertThat(
+            CompletableFuture.allOf(stages.toArray(CompletableFuture[]::new))
+                .exceptionally(refused -> null))
+        .succeedsWithin(Duration.ofSeconds(20));
+  }
+
+  @Test
   void handlersOfFailureThatBlockTakeNoThreadsPastTheLimit() throws Exception {
     BackendCache<String> slow = healthy("slow");
     blockCallbacks(slow, Callbacks.MAX_BLOCKED);
@@ -204,8 +224,8 @@ class AppCodeCasesTest {
             });
     CountDownLatch ran = new CountDownLatch(1);
     try {
-      new Callbacks(threads).execute(() -> {});
-      new Callbacks(threads).execute(ran::countDown);
+      new Callbacks(threads, cache.engine().scheduler()).execute(() -> {}, () -> {});
+      new Callbacks(threads, cache.engine().scheduler()).execute(ran::countDown, () -> {});
 
       assertThat(ran.await(20, SECONDS)).isTrue();
     } finally {
