@@ -6,8 +6,10 @@
 
 **Cause.** Keys that were [announced together](spring-bulk-append-not-repeated.md) fell due together, and their repeats pushed the reader's position out of the log as it asked. A Spring transaction also added them twice as it ended.
 
-**Fix.** Repeats may take a quarter of the log each second, and the rest wait their turn. A transaction whose commit is Spring's own adds them once.
+**Fix.** Repeats may take a quarter of the log at once, and all of it in a second. The rest wait their turn. A transaction whose commit is Spring's own adds them once.
 
-**Cost.** Past about 2,500 announced keys a second in the default log, a key is repeated less often than each second, so an unseen commit may be noticed later.
+**Tried and failed.** A quarter of the log a second. Past about 2,500 announced keys a second, a key was then repeated too seldom to keep the bound.
 
-**Test.** `ChangeLogTest.theRepeatsOfALargeAppendComeALittleAtATime`.
+**Cost.** A reader that pauses for most of a second during the repeats of a full log is reset.
+
+**Test.** `RepeatsTest.theRepeatsOfAFullLogComeAQuarterAtATimeAndEachEverySecond`.

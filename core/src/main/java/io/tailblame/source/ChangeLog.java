@@ -1,7 +1,5 @@
 package io.tailblame.source;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.MemoryBudget;
@@ -31,8 +29,10 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeLog implements ChangeFeed, NonBlocking {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
-  private static final int REPEATS = 10;
   private static final int RECENT_SLOTS = 1 << 14;
+  private static final String TOO_MANY_TO_REPEAT =
+      "more keys were announced in 10 s than its log can repeat. Say so of those that have"
+          + " committed, with appendCommitted or committed, or give the log more room";
 
   /**
    * A change.
@@ -75,7 +75,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     this.window = window;
     this.mirrorClock = mirrorClock;
     this.capacityBytes = capacityBytes;
-    this.repeats = new Repeats(SECONDS.toNanos(1), REPEATS, capacityBytes);
+    this.repeats = new Repeats(capacityBytes);
   }
 
   /** Returns a log for an app that makes every write itself, in one process. It keeps 8 MB. */
@@ -148,7 +148,9 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
    * <p>If the write has yet to commit, caches fetch the old value again. So the change is added
    * again when one of the {@link Transactions} that the cache knows of ends, such as Spring's. For
    * the sake of any other, it is also added again every second for 10 s. A loader's value for a key
-   * that was named in the last 2 s is not renewed, so until then no old value stays.
+   * that was named in the last 2 s is not renewed, so until then no old value stays. It is added
+   * once more after a minute and after ten. While more keys are announced in 10 s than the log can
+   * hold, it renews nothing.
    */
   public Position append(Key key) {
     return announce(0, List.of(key));
@@ -276,6 +278,9 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   public Changes read(@Nullable Position since) {
     synchronized (lock) {
       addDueRepeats();
+      if (repeats.takeForgotten(Clock.SYSTEM.nanos())) {
+        restartAt(new Position(started().epoch(), started().offset() + 1), TOO_MANY_TO_REPEAT);
+      }
       Position latest = started();
       if (since == null || since.epoch() != latest.epoch() || since.offset() < oldestOffset) {
         return Changes.startAt(latest, lossReason);

@@ -1,79 +1,130 @@
 package io.tailblame.source;
 
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.data.Key;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Keys to announce again at intervals, for a time after their latest change. One thread at a time.
+ * Keys to announce again, in case their writes had yet to commit. For one thread at a time.
+ *
+ * <p>Each is repeated every second for 10 s after its latest change, which keeps the 2 s bound for
+ * a commit in that time. It is repeated once more after a minute and after ten, so that a later
+ * commit is not missed for good.
  *
  * <p>Repeats take room in the log, where they could push out what a reader has yet to read. So they
- * may take a quarter of it in each interval, and the rest wait their turn.
+ * are paced: a quarter of the log at once, and all of it in a second.
  */
 final class Repeats {
+  private static final long SECOND_NANOS = SECONDS.toNanos(1);
+  private static final int PROMPT_REPEATS = 10;
+  private static final long NEVER = Long.MIN_VALUE;
+
   /**
    * When a key's next repeat is due.
    *
    * @param lastNanos when a repeat becomes its last
    */
-  private record Due(long nanos, long lastNanos, boolean isFirst) {}
+  private record Due(long nanos, long lastNanos) {}
 
-  private final long intervalNanos;
-  private final int times;
   private final long capacityBytes;
+  private final Schedule prompt = new Schedule(SECOND_NANOS, PROMPT_REPEATS);
+  private final List<Schedule> late =
+      List.of(new Schedule(MINUTES.toNanos(1), 1), new Schedule(MINUTES.toNanos(10), 1));
 
-  /** Soonest first. */
-  private final Map<Key, Due> due = new LinkedHashMap<>();
+  private double rationBytes;
+  private long rationedNanos = NEVER / 2;
 
-  private long heldBytes;
-  private long rationBytes;
-  private long nextRationNanos = Long.MIN_VALUE;
+  /** When the last prompt repeat would be due, of a key that there was no room for. */
+  private long forgottenUntilNanos = NEVER;
 
-  Repeats(long intervalNanos, int times, long capacityBytes) {
-    this.intervalNanos = intervalNanos;
-    this.times = times;
+  /** Takes the log's size, which is also what each schedule may hold. */
+  Repeats(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
   void add(Key key, long nowNanos) {
-    remove(key);
-    put(key, new Due(nowNanos + intervalNanos, nowNanos + times * intervalNanos, true));
+    if (!prompt.tryAdd(key, nowNanos)) {
+      forgottenUntilNanos = nowNanos + PROMPT_REPEATS * SECOND_NANOS;
+    }
+    late.forEach(schedule -> schedule.tryAdd(key, nowNanos));
   }
 
-  /** Announces keys that are due. One that does not fit is dropped, but first repeated once. */
+  /** Announces keys that are due. */
   void release(long nowNanos, Consumer<Key> announce) {
-    if (nowNanos >= nextRationNanos) {
-      nextRationNanos = nowNanos + intervalNanos;
-      rationBytes = capacityBytes / 4;
+    double seconds = (double) (nowNanos - rationedNanos) / SECOND_NANOS;
+    rationBytes = Math.min(capacityBytes / 4.0, rationBytes + seconds * capacityBytes);
+    rationedNanos = nowNanos;
+    prompt.release(nowNanos, announce);
+    late.forEach(schedule -> schedule.release(nowNanos, announce));
+  }
+
+  /**
+   * Returns whether every key must be announced, in place of some that there was no room for. That
+   * is so at each call until their last repeat is due, and at the first call after.
+   */
+  boolean takeForgotten(long nowNanos) {
+    boolean forgotten = forgottenUntilNanos != NEVER;
+    if (nowNanos >= forgottenUntilNanos) {
+      forgottenUntilNanos = NEVER;
     }
-    while (!due.isEmpty()) {
-      Map.Entry<Key, Due> soonest = due.entrySet().iterator().next();
-      Key key = soonest.getKey();
-      Due next = soonest.getValue();
-      boolean fits = heldBytes <= capacityBytes;
-      if (fits && (next.nanos() > nowNanos || rationBytes <= 0)) {
-        return;
-      }
+    return forgotten;
+  }
+
+  /** Keys that are repeated at one interval. */
+  private final class Schedule {
+    private final long intervalNanos;
+    private final int times;
+
+    /** Soonest first. */
+    private final Map<Key, Due> due = new LinkedHashMap<>();
+
+    private long heldBytes;
+
+    Schedule(long intervalNanos, int times) {
+      this.intervalNanos = intervalNanos;
+      this.times = times;
+    }
+
+    boolean tryAdd(Key key, long nowNanos) {
       remove(key);
-      if (fits && nowNanos < next.lastNanos()) {
-        put(key, new Due(nowNanos + intervalNanos, next.lastNanos(), false));
+      boolean fits = heldBytes + ChangeLog.weight(key) <= capacityBytes;
+      if (fits) {
+        put(key, new Due(nowNanos + intervalNanos, nowNanos + times * intervalNanos));
       }
-      if (fits || next.isFirst()) {
-        rationBytes -= fits ? ChangeLog.weight(key) : 0;
+      return fits;
+    }
+
+    void release(long nowNanos, Consumer<Key> announce) {
+      while (rationBytes > 0 && !due.isEmpty()) {
+        Map.Entry<Key, Due> soonest = due.entrySet().iterator().next();
+        Key key = soonest.getKey();
+        Due next = soonest.getValue();
+        if (next.nanos() > nowNanos) {
+          return;
+        }
+        remove(key);
+        if (nowNanos < next.lastNanos()) {
+          put(key, new Due(nowNanos + intervalNanos, next.lastNanos()));
+        }
+        rationBytes -= ChangeLog.weight(key);
         announce.accept(key);
       }
     }
-  }
 
-  private void put(Key key, Due next) {
-    due.put(key, next);
-    heldBytes += ChangeLog.weight(key);
-  }
+    private void put(Key key, Due next) {
+      due.put(key, next);
+      heldBytes += ChangeLog.weight(key);
+    }
 
-  private void remove(Key key) {
-    if (due.remove(key) != null) {
-      heldBytes -= ChangeLog.weight(key);
+    private void remove(Key key) {
+      if (due.remove(key) != null) {
+        heldBytes -= ChangeLog.weight(key);
+      }
     }
   }
 }

@@ -16,8 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -45,46 +43,15 @@ class ChangeLogTest {
   }
 
   @Test
-  void aKeyIsRepeatedOnceAfterItsLatestChangeAndEarlyOnlyIfItDoesNotFit() {
-    Repeats repeats = new Repeats(10, 1, 2 * CHANGE_BYTES);
-    List<Key> announced = new ArrayList<>();
-    repeats.add(A, 0);
-    repeats.add(B, 1);
-    repeats.add(A, 2);
-    repeats.release(10, announced::add);
-    assertThat(announced).isEmpty();
+  void aLogWithMoreKeysToRepeatThanItCanHoldRenewsNothing() {
+    ChangeLog log = ChangeLog.origin(7, 10 * CHANGE_BYTES);
+    for (byte key = 0; key < 11; key++) {
+      log.append(Key.wrap(new byte[] {key}));
+    }
+    Position caughtUp = log.read(null).to();
 
-    repeats.add(Key.of("c"), 10);
-    repeats.release(10, announced::add);
-    assertThat(announced).containsExactly(B);
-    repeats.release(12, announced::add);
-    assertThat(announced).containsExactly(B, A);
-  }
-
-  @Test
-  void aKeyIsRepeatedAtEachIntervalUntilItsLastTime() {
-    Repeats repeats = new Repeats(10, 3, CHANGE_BYTES);
-    List<Long> announcedNanos = new ArrayList<>();
-    repeats.add(A, 0);
-    LongStream.range(0, 100).forEach(now -> repeats.release(now, key -> announcedNanos.add(now)));
-
-    assertThat(announcedNanos).containsExactly(10L, 20L, 30L);
-  }
-
-  @Test
-  void theRepeatsOfALargeAppendComeALittleAtATime() {
-    Repeats repeats = new Repeats(10, 1, 100 * CHANGE_BYTES);
-    List<Key> keys =
-        IntStream.range(0, 100).mapToObj(i -> Key.wrap(new byte[] {(byte) i})).toList();
-    keys.forEach(key -> repeats.add(key, 0));
-    List<Key> announced = new ArrayList<>();
-
-    repeats.release(10, announced::add);
-    repeats.release(19, announced::add);
-    assertThat(announced).hasSize(25);
-
-    LongStream.range(20, 100).forEach(now -> repeats.release(now, announced::add));
-    assertThat(announced).isEqualTo(keys);
+    assertThat(log.read(caughtUp).from()).isNull();
+    assertThat(log.read(caughtUp).reason()).contains("appendCommitted");
   }
 
   @Test
