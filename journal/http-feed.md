@@ -34,7 +34,7 @@ of the last eight epochs, so a copy in another epoch cannot reset it.
 
 What remains cannot be closed from the server's side. Take a primary at position P that gets no more writes, and a replica
 stuck at P whose primary gets many. With the feed silent, both send the same bytes at the same times. A server that fetches from
-the first serves the second too. So one assumption stays: while the feed is silent, fetches reach a copy that has every
+the first serves the second too. So one assumption stays, now [only while the service's own feed endpoint is down](bugs/known-R2-lagging-replica.md): fetches reach a copy that has every
 acknowledged write. Behind a balancer that also reaches the primary, the window is now the time to the next answer from it.
 
 ## A cache on the way

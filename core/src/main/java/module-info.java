@@ -29,6 +29,8 @@ module tailblame.core {
   exports io.tailblame.internal.peer to
       tailblame.allocator,
       tailblame.cluster;
+  exports io.tailblame.internal.source to
+      tailblame.source.http;
   exports io.tailblame.internal.stats to
       tailblame.allocator,
       tailblame.cluster,

@@ -15,6 +15,12 @@ import org.jspecify.annotations.Nullable;
  * on the thread that starts or cancels a call, so the engine may do both. Any thread may call it.
  */
 final class AppCalls {
+  /** Cancels a call when it is run. */
+  interface Cancel extends Runnable {
+    /** Completes once the app's code has heeded that, or has ended by itself. */
+    CompletableFuture<?> stopped();
+  }
+
   private final Lane lane;
   private final Set<Call<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
@@ -28,7 +34,7 @@ final class AppCalls {
    *
    * @param onAnswer takes the future's value. If it throws, the call has failed.
    */
-  <T> Runnable start(
+  <T> Cancel start(
       Callable<? extends CompletableFuture<? extends T>> body,
       Consumer<T> onAnswer,
       Consumer<Throwable> onFailure) {
@@ -39,7 +45,17 @@ final class AppCalls {
     } else {
       lane.execute(call);
     }
-    return call::cancel;
+    return new Cancel() {
+      @Override
+      public void run() {
+        call.cancel();
+      }
+
+      @Override
+      public CompletableFuture<?> stopped() {
+        return call.stopped;
+      }
+    };
   }
 
   /** Runs a task that has no answer, and is not cancelled. */
@@ -58,6 +74,7 @@ final class AppCalls {
     private final Callable<? extends CompletableFuture<? extends T>> body;
     private final Consumer<T> onAnswer;
     private final Consumer<Throwable> onFailure;
+    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     // Guarded by this.
     private @Nullable Thread runner;
@@ -92,8 +109,9 @@ final class AppCalls {
       }
       if (incomplete == null) {
         open.remove(this);
+        stopped.complete(true);
       } else if (abandoned) {
-        incomplete.cancel(true);
+        abandon(incomplete);
       } else {
         var unused = incomplete.whenComplete((value, failure) -> lane.execute(this));
       }
@@ -132,16 +150,28 @@ final class AppCalls {
         return;
       }
       CompletableFuture<? extends T> future;
+      boolean running;
       synchronized (this) {
         cancelled = true;
         future = pending;
+        running = runner != null;
         if (runner != null) {
           runner.interrupt();
         }
       }
       lane.remove(this);
       if (future != null) {
-        lane.execute(() -> future.cancel(true)); // That runs the app's callbacks.
+        lane.execute(() -> abandon(future)); // That runs the app's callbacks.
+      } else if (!running) {
+        stopped.complete(true);
+      }
+    }
+
+    private void abandon(CompletableFuture<?> future) {
+      try {
+        future.cancel(true);
+      } finally {
+        stopped.complete(true);
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.source.SettlingKeys;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;

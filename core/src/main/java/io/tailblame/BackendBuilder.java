@@ -3,6 +3,7 @@ package io.tailblame;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.source.SettlingKeys;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.NonBlocking;

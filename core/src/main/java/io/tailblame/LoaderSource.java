@@ -1,20 +1,26 @@
 package io.tailblame;
 
 import io.tailblame.LoaderThread.NestedLookupException;
+import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.source.SettlingKeys;
+import io.tailblame.internal.source.Stragglers;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
+import io.tailblame.time.Clock;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -30,6 +36,9 @@ final class LoaderSource<V> implements Source {
     CompletableFuture<? extends Map<String, ? extends V>> start(Set<String> keys) throws Exception;
   }
 
+  /** One key of a batch. */
+  private record Item(int index, Key key, String text, long validForNanos) {}
+
   /** A chain of causes may be a loop. */
   private static final int MAX_CAUSES = 16;
 
@@ -38,6 +47,7 @@ final class LoaderSource<V> implements Source {
   private final Load<V> load;
   private final Codec<V> codec;
   private final Concurrency concurrency;
+  private final Stragglers stragglers = new Stragglers(Clock.SYSTEM);
 
   LoaderSource(
       AppCalls calls,
@@ -64,41 +74,56 @@ final class LoaderSource<V> implements Source {
 
   @Override
   public void fetch(Batch batch) {
-    Map<String, Integer> indexes = new LinkedHashMap<>();
+    BitSet unsettled = settling.among(batch.keys());
+    List<Item> items = new ArrayList<>();
     for (int index = 0; index < batch.keys().size(); index++) {
-      String key = TextKeys.toText(batch.keys().get(index));
-      if (key == null) {
+      Key key = batch.keys().get(index);
+      String text = TextKeys.toText(key);
+      if (text == null) {
         batch.fail(index, "the key is not UTF-8");
       } else {
-        indexes.put(key, index);
+        items.add(new Item(index, key, text, unsettled.get(index) ? 0 : Lease.FOREVER));
       }
     }
-    if (!indexes.isEmpty()) {
-      batch.onExpiry(start(batch, indexes));
+    if (!items.isEmpty()) {
+      CompletableFuture<Boolean> expired = new CompletableFuture<>();
+      batch.onExpiry(() -> expired.complete(true));
+      stragglers.whenFree(items, Item::key, free -> start(batch, free, expired));
     }
   }
 
-  private Runnable start(Batch batch, Map<String, Integer> indexes) {
-    BitSet unsettled = settling.among(batch.keys());
-    return calls.<Map<String, ? extends V>>start(
-        () -> load.start(Collections.unmodifiableSet(indexes.keySet())),
-        values -> indexes.forEach((key, index) -> answer(batch, index, key, values, unsettled)),
-        cause -> indexes.values().forEach(index -> fail(batch, index, "the loader failed", cause)));
+  private void start(Batch batch, List<Item> items, CompletableFuture<Boolean> expired) {
+    if (expired.isDone()) {
+      return;
+    }
+    Set<String> texts = new LinkedHashSet<>();
+    items.forEach(item -> texts.add(item.text()));
+    AppCalls.Cancel cancel =
+        calls.<Map<String, ? extends V>>start(
+            () -> load.start(Collections.unmodifiableSet(texts)),
+            values -> items.forEach(item -> answer(batch, item, values)),
+            cause -> items.forEach(item -> fail(batch, item.index(), "the loader failed", cause)));
+    var unused =
+        expired.thenRun(
+            () -> {
+              cancel.run();
+              List<Key> keys = items.stream().map(Item::key).toList();
+              stragglers.add(keys, batch.lifetimeNanos(), cancel.stopped());
+            });
   }
 
-  private void answer(
-      Batch batch, int index, String key, Map<String, ? extends V> values, BitSet unsettled) {
+  private void answer(Batch batch, Item item, Map<String, ? extends V> values) {
     Value encoded;
     try {
-      V value = values.get(key);
+      V value = values.get(item.text());
       encoded = value == null ? Value.NOT_FOUND : Value.wrap(codec.encode(value));
       AppCalls.failIfLookedUp();
     } catch (Throwable cause) {
       var unused = LoaderThread.takeRefusal();
-      fail(batch, index, "the loader's answer could not be encoded", cause);
+      fail(batch, item.index(), "the loader's answer could not be encoded", cause);
       return;
     }
-    batch.answerExpiring(index, encoded, unsettled.get(index) ? 0 : Lease.FOREVER);
+    batch.answerExpiring(item.index(), encoded, item.validForNanos());
   }
 
   /** The app's own messages may hold values, so only ours goes in the reason. */

@@ -5,6 +5,7 @@ import io.tailblame.data.Value;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -30,7 +31,7 @@ final class BatchReader {
   private final Map<String, Item> unanswered;
   private final Body body;
   private final StringBuilder line = new StringBuilder();
-  private boolean renewable = true;
+  private BitSet unrenewable = new BitSet(0);
   private boolean formatSeen;
   private @Nullable Head head;
   private long valueBytesLeft;
@@ -95,9 +96,9 @@ final class BatchReader {
     }
   }
 
-  /** Says whether the feed may keep this reply's values alive. */
-  void setRenewable(boolean renewable) {
-    this.renewable = renewable;
+  /** Takes the indexes, in their batch, of the keys whose values no feed may keep alive. */
+  void setUnrenewable(BitSet indexes) {
+    unrenewable = indexes;
   }
 
   private void answer(Head head) {
@@ -105,6 +106,7 @@ final class BatchReader {
     if (item == null) {
       return;
     }
+    boolean renewable = !unrenewable.get(item.index());
     if (head.kept()) {
       item.answer(Value.wrap(body.bytes()), renewable);
       body.clear();

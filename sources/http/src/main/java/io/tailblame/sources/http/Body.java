@@ -2,6 +2,7 @@ package io.tailblame.sources.http;
 
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
@@ -10,18 +11,19 @@ import java.util.Arrays;
 /**
  * Gathers one value at a time, in one copy if its length is known. For one thread at a time.
  *
- * <p>Its memory comes out of the backend's allowance, so that a service that starts many large
- * replies and finishes none cannot exhaust the heap.
+ * <p>Its memory comes out of the backend's allowance, so that a service that starts many replies
+ * and finishes none cannot exhaust the heap. Small ones count too, since there may be thousands.
  */
 final class Body {
   private static final byte[] EMPTY = {};
 
-  private final Allowance allowance;
+  private final Tally room;
   private byte[] bytes = EMPTY;
   private int length;
 
-  Body(Allowance allowance) {
-    this.allowance = allowance;
+  /** Takes what counts all its backend's bodies. */
+  Body(Tally room) {
+    this.room = room;
   }
 
   /** Makes room for this many bytes in all. A negative number, for "unknown", does nothing. */
@@ -31,10 +33,12 @@ final class Body {
     }
     if (sizeBytes > bytes.length) {
       int capacity = (int) Math.min(Value.MAX_BYTES, Math.max(sizeBytes, 2L * length));
-      if (!allowance.tryTake(capacity)) {
-        throw new Refusal(Allowance.NO_ROOM);
+      synchronized (room) {
+        if (!room.tryAdd(capacity)) {
+          throw new Refusal(Allowance.NO_ROOM);
+        }
+        room.remove(bytes.length);
       }
-      allowance.giveBack(bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
     }
   }
@@ -52,7 +56,9 @@ final class Body {
   }
 
   void clear() {
-    allowance.giveBack(bytes.length);
+    synchronized (room) {
+      room.remove(bytes.length);
+    }
     bytes = EMPTY;
     length = 0;
   }

@@ -6,6 +6,7 @@ import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -34,15 +35,19 @@ public final class ChangeEndpoint {
 
   private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong() >>> 5, LOG_BYTES);
 
+  /** Whether any write may have been announced before its commit. */
+  private volatile boolean provisional;
+
   /**
    * Records a write or delete. Call it once reads see the write, or if its outcome is unknown. In
    * case it has yet to commit, it is repeated as {@link ChangeLog#append(Key)} describes.
    */
   public void changed(String key) {
+    provisional = true;
     cacheable(key).ifPresent(log::append);
   }
 
-  /** Records a write or delete that reads already see, once. That saves up to two fetches. */
+  /** Records a write or delete that reads already see, once. That saves fetches of its key. */
   public void committed(String key) {
     cacheable(key).ifPresent(log::appendCommitted);
   }
@@ -53,12 +58,17 @@ public final class ChangeEndpoint {
 
   /** Returns the headers for a reply about one key, spelt as {@link #changed} would be told it. */
   public Map<String, String> headersFor(String key) {
-    return Map.of(Protocol.POSITION_HEADER, position(), Protocol.KEY_HEADER, Protocol.escape(key));
+    Map<String, String> headers = new HashMap<>(batchHeaders());
+    headers.put(Protocol.KEY_HEADER, Protocol.escape(key));
+    return Map.copyOf(headers);
   }
 
   /** Returns the headers for a batch endpoint's reply. Call it before reading any value. */
   public Map<String, String> batchHeaders() {
-    return Map.of(Protocol.POSITION_HEADER, position());
+    String position = position();
+    return provisional
+        ? Map.of(Protocol.POSITION_HEADER, position, Protocol.PROVISIONAL_HEADER, "1")
+        : Map.of(Protocol.POSITION_HEADER, position);
   }
 
   /** Returns the {@code text/plain} body that answers a request with this {@code since}. */

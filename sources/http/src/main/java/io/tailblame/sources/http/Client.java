@@ -1,9 +1,12 @@
 package io.tailblame.sources.http;
 
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.Tally;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The connections and the memory of one source or feed. Any thread may call it. */
 final class Client implements AutoCloseable {
@@ -12,7 +15,9 @@ final class Client implements AutoCloseable {
   private final int connections;
   private final Pool.Lifetime lifetime;
   private final Allowance allowance;
+  private final Tally bodies;
   private final Map<Origin, Pool> pools = new ConcurrentHashMap<>();
+  private final List<Client> siblings = new CopyOnWriteArrayList<>();
 
   Client(
       Dialer dialer,
@@ -22,6 +27,7 @@ final class Client implements AutoCloseable {
       Allowance allowance) {
     this.lifetime = lifetime;
     this.allowance = allowance;
+    this.bodies = new Tally(allowance);
     this.dialer = dialer;
     this.headers = Map.copyOf(headers);
     this.connections = connections;
@@ -42,9 +48,22 @@ final class Client implements AutoCloseable {
     return allowance;
   }
 
+  /** Returns what counts the values that are arriving. Lock it to use it. */
+  Tally bodies() {
+    return bodies;
+  }
+
+  /** Returns a client with connections of its own, which is closed with this one. */
+  Client sibling(Map<String, String> itsHeaders, int itsConnections) {
+    Client sibling = new Client(dialer, itsHeaders, itsConnections, lifetime, allowance);
+    siblings.add(sibling);
+    return sibling;
+  }
+
   @Override
   public void close() {
     pools.values().forEach(Pool::close);
+    siblings.forEach(Client::close);
     dialer.close();
   }
 }

@@ -21,6 +21,7 @@ import io.tailblame.time.Clock;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,8 @@ abstract class Exchange {
   /** The backend's headers were checked when they were set, and ours hold only numbers. */
   private static final HttpHeadersFactory UNCHECKED =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
+
+  static final String TOO_LATE = "the service did not answer in time";
 
   /** When it is abandoned, however far it has got. */
   final long deadlineNanos;
@@ -63,6 +66,14 @@ abstract class Exchange {
   abstract void onEnd() throws Refusal;
 
   abstract void onFailure(Refusal refusal, boolean lost);
+
+  /**
+   * Runs if its deadline comes before any response. Returns how long to watch for the service to
+   * stop work on it, which completes {@code stopped}.
+   */
+  long onCancel(CompletableFuture<?> stopped) {
+    return 0;
+  }
 
   /** Gives back the memory that the response took. It may be called more than once. */
   abstract void release();
@@ -154,7 +165,7 @@ abstract class Exchange {
       return Refusal.reasonFor(failure);
     }
     if (failure instanceof TimeoutException) {
-      return "the service did not answer in time";
+      return TOO_LATE;
     }
     if (failure instanceof ConnectException) {
       return "cannot connect to the service";

@@ -119,10 +119,12 @@ public final class HttpBackend {
     Client client = new Client(dialer, sent, connections, Pool.Lifetime.FULL, allowance);
     return new HttpSource(
         client,
+        feedUrl == null
+            ? null
+            : new HttpFeed(client.sibling(headersWithout(ACCEPT_ENCODING), 1), feedUrl),
         new HttpSource.Settings(
             template,
             batchUrl,
-            feedUrl != null,
             buster,
             Codings.listedIn(sent.getOrDefault(ACCEPT_ENCODING, Codings.IDENTITY)),
             dataset(),

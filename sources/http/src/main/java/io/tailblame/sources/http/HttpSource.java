@@ -2,14 +2,17 @@ package io.tailblame.sources.http;
 
 import static java.util.Objects.requireNonNull;
 
+import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
+import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.internal.source.Stragglers;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
-import io.tailblame.source.Changes;
 import io.tailblame.source.Concurrency;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
@@ -18,6 +21,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * service can restart while its feed is out of reach. One from the epoch before is behind the feed.
  *
  * <p>The first answer that shows a proxy is thrown away, and asked for again with a nonce. Once the
- * service has given a value despite the nonce, every request to that endpoint has one.
+ * service has given a value despite the nonce, every request to that endpoint has one. An answer
+ * that only could have been cached is asked for again too, but a service may then reject the nonce.
  */
 final class HttpSource implements OpenSource {
   /**
@@ -50,7 +55,6 @@ final class HttpSource implements OpenSource {
   record Settings(
       UrlTemplate template,
       @Nullable URI batchUrl,
-      boolean hasFeed,
       CacheBuster buster,
       Codings codings,
       String dataset,
@@ -63,7 +67,9 @@ final class HttpSource implements OpenSource {
     PLAIN,
     WITH_NONCE,
     /** With a nonce, just after a plain request through a proxy had succeeded. */
-    CONFIRMING
+    CONFIRMING,
+    /** With a nonce, just after a plain request had a value that may have been cached. */
+    TRYING
   }
 
   private final Client client;
@@ -71,13 +77,19 @@ final class HttpSource implements OpenSource {
   private final UrlTemplate template;
   private final Pool pool;
   private final @Nullable Endpoint batches;
-  private final Positions positions = new Positions();
-  private final RivalLogs rivals = new RivalLogs();
+  private final boolean hasFeed;
+  private final ServiceLog log;
+  private final Stragglers stragglers = new Stragglers(Clock.SYSTEM);
+  private final RepeatedDates dates = new RepeatedDates();
+  private volatile boolean rejectsNonce;
   private volatile Attempt firstAttempt;
   private volatile Attempt firstBatchAttempt;
 
-  HttpSource(Client client, Settings settings) {
+  /** Takes the service's feed, if it has one. */
+  HttpSource(Client client, @Nullable ChangeFeed feed, Settings settings) {
     this.client = client;
+    this.hasFeed = feed != null;
+    this.log = new ServiceLog(feed, Clock.SYSTEM);
     this.settings = settings;
     this.template = settings.template();
     this.pool = client.poolFor(template.example());
@@ -92,11 +104,20 @@ final class HttpSource implements OpenSource {
   @Override
   public void fetch(Batch batch) {
     Fetch fetch = new Fetch(batch);
+    stragglers.whenFree(fetch.job.items(), Item::key, items -> send(fetch, items));
+  }
+
+  private void send(Fetch fetch, List<Item> items) {
+    if (Clock.SYSTEM.nanos() >= fetch.deadlineNanos) {
+      items.forEach(item -> item.fail(new Refusal(Fault.OVERLOAD, Exchange.TOO_LATE)));
+      return;
+    }
+    fetch.open.incrementAndGet();
     Map<String, Item> together = new LinkedHashMap<>();
-    for (Item item : fetch.job.items()) {
+    for (Item item : items) {
       try {
         String key = template.check(item.key());
-        if (batches == null || batch.keys().size() == 1) {
+        if (batches == null || items.size() == 1) {
           fetch.send(pool, new Get(fetch, item, key, firstAttempt));
         } else {
           together.put(key, item);
@@ -115,6 +136,10 @@ final class HttpSource implements OpenSource {
     StringBuilder lines = new StringBuilder(Protocol.BATCH_FORMAT).append('\n');
     keys.forEach(key -> lines.append(Protocol.escape(key)).append('\n'));
     return lines.toString();
+  }
+
+  private static boolean isRejection(int status) {
+    return status >= 400 && status < 500 && status != 408 && status != 429;
   }
 
   /** Returns a header that may be repeated, but must then say the same. */
@@ -137,31 +162,9 @@ final class HttpSource implements OpenSource {
     return settings.dataset();
   }
 
-  /** While the service has rival logs, every answer of the feed becomes a reset. */
   @Override
   public ChangeFeed follow(ChangeFeed configured) {
-    ChangeFeed feed = configured.of(settings.feedDataset());
-    return since -> {
-      long sentNanos = Clock.SYSTEM.nanos();
-      CompletableFuture<Changes> asked = feed.changesSince(since);
-      CompletableFuture<Changes> judged =
-          asked.thenApply(changes -> judge(changes, since, sentNanos));
-      var unused = judged.whenComplete((changes, failure) -> asked.cancel(false));
-      return judged;
-    };
-  }
-
-  private Changes judge(Changes changes, @Nullable Position since, long sentNanos) {
-    long nowNanos = Clock.SYSTEM.nanos();
-    boolean dated = changes.ageNanos() != Changes.NO_EVIDENCE;
-    rivals.note(
-        changes.to().epoch(), dated ? sentNanos - changes.ageNanos() : Long.MIN_VALUE, nowNanos);
-    if (!rivals.found(nowNanos)) {
-      return changes;
-    }
-    positions.revive(changes.to().epoch());
-    return Changes.startAt(
-        changes.from() == null && since != null ? since : changes.to(), RivalLogs.REASON);
+    return log.follow(configured.of(settings.feedDataset()));
   }
 
   @Override
@@ -176,7 +179,7 @@ final class HttpSource implements OpenSource {
     private final long deadlineNanos;
     private final @Nullable Position feed;
     private final Positions.Floor floor;
-    private final AtomicInteger open = new AtomicInteger(1);
+    private final AtomicInteger open = new AtomicInteger();
     private volatile @Nullable String loss;
 
     Fetch(Batch batch) {
@@ -184,7 +187,7 @@ final class HttpSource implements OpenSource {
       this.job = Job.of(batch);
       this.deadlineNanos = Clock.SYSTEM.nanos() + batch.lifetimeNanos();
       this.feed = batch.notBefore();
-      this.floor = positions.floorAt(feed);
+      this.floor = log.floorAt(feed);
     }
 
     void send(Pool to, Exchange exchange) {
@@ -202,23 +205,27 @@ final class HttpSource implements OpenSource {
   private abstract class Part extends Exchange {
     final Fetch fetch;
     final Attempt attempt;
-    final Body body = new Body(client.allowance());
-    boolean renewable = true;
+    final Body body = new Body(client.bodies());
+    final List<Item> items;
+
+    /** The indexes, in the batch, of the keys whose values no feed may renew. */
+    final BitSet unrenewable = new BitSet(0);
 
     /** How to ask again, if this answer is to be thrown away. */
     @Nullable Attempt next;
 
-    Part(Fetch fetch, String target, @Nullable String posted, Attempt attempt) {
+    Part(Fetch fetch, List<Item> items, String target, @Nullable String posted, Attempt attempt) {
       super(
           attempt == Attempt.PLAIN ? target : Proxies.withNonce(target, Protocol.NONCE_PARAMETER),
           posted,
           fetch.deadlineNanos);
       this.fetch = fetch;
+      this.items = items;
       this.attempt = attempt;
     }
 
     void requireNonceTaken(int status) throws Refusal {
-      if (attempt == Attempt.CONFIRMING && status >= 400 && status < 500) {
+      if (attempt == Attempt.CONFIRMING && isRejection(status)) {
         throw new Refusal(
             ("a proxy has this key, but the service answers %d once %s is added to get past any"
                     + " cache; have it ignore that parameter or, if nothing caches, set"
@@ -233,7 +240,19 @@ final class HttpSource implements OpenSource {
           && Proxies.mayCache(response.headers());
     }
 
-    abstract void failUnanswered(Refusal refusal);
+    void failUnanswered(Refusal refusal) {
+      items.forEach(item -> item.fail(refusal));
+    }
+
+    private List<Key> keys() {
+      return items.stream().map(Item::key).toList();
+    }
+
+    @Override
+    long onCancel(CompletableFuture<?> stopped) {
+      stragglers.add(keys(), fetch.batch.lifetimeNanos(), stopped);
+      return Stragglers.patienceNanos(fetch.batch.lifetimeNanos());
+    }
 
     @Override
     void onTurn(HttpHeaders headers) throws Refusal {
@@ -260,17 +279,19 @@ final class HttpSource implements OpenSource {
 
     /** Refuses an answer that is behind. Returns whether there is a feed. */
     boolean checkPosition(HttpResponse response) throws Refusal {
-      if (!settings.hasFeed() && fetch.feed == null) {
+      if (!hasFeed && fetch.feed == null) {
         return false;
       }
       Position position = Protocol.position(only(response, Protocol.POSITION_HEADER));
       if (position == null) {
         throw new Refusal("a service with a feed must send " + Protocol.POSITION_HEADER);
       }
-      rivals.note(position.epoch(), sentNanos(), Clock.SYSTEM.nanos());
-      fetch.floor.check(position, fetch.feed);
-      positions.note(position);
-      renewable = fetch.feed == null || position.covers(fetch.feed);
+      log.check(position, sentNanos(), fetch.floor, fetch.feed);
+      if (fetch.feed != null && !position.covers(fetch.feed)) {
+        items.forEach(item -> unrenewable.set(item.index()));
+      } else if (response.headers().contains(Protocol.PROVISIONAL_HEADER)) {
+        log.unsettled(keys()).stream().forEach(at -> unrenewable.set(items.get(at).index()));
+      }
       return true;
     }
   }
@@ -281,7 +302,7 @@ final class HttpSource implements OpenSource {
     private boolean found;
 
     Get(Fetch fetch, Item item, String key, Attempt attempt) {
-      super(fetch, template.target(key), null, attempt);
+      super(fetch, List.of(item), template.target(key), null, attempt);
       this.key = key;
       this.item = item;
     }
@@ -290,6 +311,11 @@ final class HttpSource implements OpenSource {
     void onHeaders(HttpResponse response) throws Refusal {
       int status = response.status().code();
       boolean hasValue = status == 200 || status == 204;
+      if (attempt == Attempt.TRYING && isRejection(status)) {
+        rejectsNonce = true;
+        next = Attempt.PLAIN;
+        return;
+      }
       requireNonceTaken(status);
       if (!hasValue && status != 404) {
         throw unexpected(response.status().code());
@@ -297,6 +323,17 @@ final class HttpSource implements OpenSource {
       if (needsNonce(response)) {
         next = hasValue ? Attempt.CONFIRMING : Attempt.WITH_NONCE;
         return;
+      }
+      boolean repeated = repeatsItsDate(response);
+      if (attempt == Attempt.PLAIN
+          && settings.buster() == CacheBuster.AUTO
+          && !rejectsNonce
+          && (repeated || (hasValue && Proxies.invitesCaching(response.headers())))) {
+        next = hasValue ? Attempt.TRYING : Attempt.WITH_NONCE;
+        return;
+      }
+      if (repeated) {
+        throw Proxies.oldAnswer();
       }
       requireUncached(response);
       if (hasValue) {
@@ -311,6 +348,14 @@ final class HttpSource implements OpenSource {
           throw new Refusal("the service spells this key another way; use its spelling");
         }
       }
+    }
+
+    /** Where there is a feed, an answer's position says more. */
+    private boolean repeatsItsDate(HttpResponse response) {
+      String date = response.headers().get(HttpHeaderNames.DATE);
+      return !hasFeed
+          && settings.buster() != CacheBuster.NEVER
+          && dates.isRepeat(item.key(), date, sentNanos(), Clock.SYSTEM.nanos());
     }
 
     private void expectValue(HttpResponse response) throws Refusal {
@@ -338,29 +383,29 @@ final class HttpSource implements OpenSource {
     @Override
     void onEnd() {
       if (next == null) {
-        item.answer(found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, renewable);
+        item.answer(found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, unrenewable.isEmpty());
       } else {
         fetch.send(pool, new Get(fetch, item, key, next));
       }
       fetch.requestEnded();
     }
-
-    @Override
-    void failUnanswered(Refusal refusal) {
-      item.fail(refusal);
-    }
   }
 
   private final class Post extends Part {
     private final Endpoint endpoint;
-    private final Map<String, Item> items;
+    private final Map<String, Item> byKey;
     private final BatchReader reader;
 
-    Post(Fetch fetch, Endpoint endpoint, Map<String, Item> items, Attempt attempt) {
-      super(fetch, endpoint.target(), batchRequest(items.keySet()), attempt);
+    Post(Fetch fetch, Endpoint endpoint, Map<String, Item> byKey, Attempt attempt) {
+      super(
+          fetch,
+          List.copyOf(byKey.values()),
+          endpoint.target(),
+          batchRequest(byKey.keySet()),
+          attempt);
       this.endpoint = endpoint;
-      this.items = items;
-      reader = new BatchReader(items, body);
+      this.byKey = byKey;
+      reader = new BatchReader(byKey, body);
     }
 
     @Override
@@ -379,7 +424,7 @@ final class HttpSource implements OpenSource {
       requireUncached(response);
       Codings.NONE.require(response);
       checkPosition(response);
-      reader.setRenewable(renewable);
+      reader.setUnrenewable(unrenewable);
     }
 
     @Override
@@ -395,14 +440,9 @@ final class HttpSource implements OpenSource {
         failUnanswered(
             new Refusal("the batch endpoint left this key out, or spells it another way"));
       } else {
-        fetch.send(endpoint.pool(), new Post(fetch, endpoint, items, next));
+        fetch.send(endpoint.pool(), new Post(fetch, endpoint, byKey, next));
       }
       fetch.requestEnded();
-    }
-
-    @Override
-    void failUnanswered(Refusal refusal) {
-      fetch.job.failAll(refusal);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.tailblame.sources.http;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.HOURS;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
@@ -21,11 +22,14 @@ final class Positions {
       "read from the primary or, if the service's data was restored, give it a new epoch";
 
   private static final int MAX_EPOCHS = 8;
+  private static final long REMEMBER_LAG_NANOS = HOURS.toNanos(1);
 
   /** The highest offset in each epoch, with the epoch that was longest out of use first. */
   private final Map<Long, Long> highest = new LinkedHashMap<>(16, 0.75f, true);
 
   private @Nullable Long feedEpoch;
+  private @Nullable Long laggedEpoch;
+  private long laggedNanos;
   private Floor floor = new Floor(Map.of(), null);
 
   /**
@@ -78,6 +82,17 @@ final class Positions {
     if (Long.valueOf(epoch).equals(floor.endedEpoch())) {
       floor = new Floor(floor.highest(), null);
     }
+  }
+
+  /** Notes an answer that was behind others of its epoch. */
+  synchronized void noteLag(long epoch, long nowNanos) {
+    laggedEpoch = epoch;
+    laggedNanos = nowNanos;
+  }
+
+  /** Returns whether a copy that lags has lately answered in this epoch. */
+  synchronized boolean hasLagged(long epoch, long nowNanos) {
+    return Long.valueOf(epoch).equals(laggedEpoch) && nowNanos - laggedNanos < REMEMBER_LAG_NANOS;
   }
 
   synchronized void note(Position seen) {

@@ -16,6 +16,7 @@ final class Protocol {
   static final String NOT_BEFORE_HEADER = "Tailblame-Not-Before";
   static final String POSITION_HEADER = "Tailblame-Position";
   static final String KEY_HEADER = "Tailblame-Key";
+  static final String PROVISIONAL_HEADER = "Tailblame-Provisional";
   static final String DATASET_HEADER = "Tailblame-Dataset";
   static final String NONCE_PARAMETER = "tailblame-nonce";
 

@@ -21,6 +21,7 @@ import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -111,6 +112,51 @@ class HttpFeedTest {
       lagging = null;
       assertThat(cache.get("7")).isEqualTo("new");
     }
+  }
+
+  @Test
+  void whileTheRelaysAreSilentTheServiceIsAskedHowFarItsLogHasGot() {
+    try (TestCache cache = new TestCache(source, since -> new CompletableFuture<>())) {
+      lagging = new Replica(changes.headersFor("7"), "old");
+      write("7", "new");
+      TestCache.eventually().until(() -> cache.tryGet("7").contains("does not cover"));
+      lagging = null;
+      assertThat(cache.get("7")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aCopyThatHasLaggedIsNotBelievedWhileNothingGivesTheHead() {
+    String down = service.on("/down", exchange -> reply(exchange, 503, ""));
+    try (OpenSource blind = backend.feedUrl(down).openSource();
+        TestCache cache = new TestCache(blind, since -> new CompletableFuture<>())) {
+      Replica behind = new Replica(changes.headersFor("7"), "old");
+      write("7", "second");
+      letTheBoundPass();
+      assertThat(cache.get("8")).as("no copy has lagged yet").isEqualTo(NOT_FOUND);
+      lagging = behind;
+      assertThat(cache.tryGet("7")).startsWith("failed: ");
+
+      lagging = new Replica(changes.headersFor("7"), "second");
+      write("7", "third");
+      TestCache.eventually().until(() -> cache.tryGet("7").contains("a copy that lags"));
+    }
+  }
+
+  @Test
+  void aKeyThatWasAnnouncedBeforeItsCommitIsNotRenewedUntilItSettles() {
+    FeedReader reader = FeedReader.caughtUp(source.follow(feed));
+    changes.changed("7");
+    assertThat(Outcomes.of("7").from(source)).containsExactly("expiring: old");
+
+    TestCache.eventually()
+        .until(
+            () -> {
+              changes.changed("7");
+              reader.catchUp();
+              return Outcomes.of("7", "8").from(source);
+            },
+            List.of("expiring: old", NOT_FOUND)::equals);
   }
 
   @Test

@@ -11,6 +11,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.internal.memory.Tally;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
@@ -238,7 +239,7 @@ class HttpSourceTest {
       Outcomes batch = Outcomes.of("a", "b", "c");
       Map<String, Job.Item> items = new HashMap<>();
       Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-      BatchReader reader = new BatchReader(items, new Body(new Allowance()));
+      BatchReader reader = new BatchReader(items, new Body(new Tally(new Allowance())));
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import java.util.List;
@@ -17,6 +18,26 @@ import org.junit.jupiter.api.parallel.Isolated;
 @Isolated("It uses up the process's budget.")
 class ManyBackendsTest {
   @AutoClose private final Service service = new Service();
+
+  @Test
+  void smallValuesThatStallAreChargedToo() {
+    String url =
+        service.on(
+            "/stall/",
+            x -> {
+              x.sendResponseHeaders(200, Allowance.SMALL_BYTES);
+              x.getResponseBody().flush();
+            });
+    Allowance allowance = new Allowance(new MemoryBudget(1 << 20, 0));
+    try (OpenSource source =
+        HttpBackend.at(url + "{key}").openSource(Dialer.onItsOwnLoop(), allowance)) {
+      List<Outcomes> fetches = Stream.generate(() -> Outcomes.of("a")).limit(32).toList();
+      fetches.forEach(source::fetch);
+      eventually().until(() -> fetches.stream().filter(fetch -> !fetch.ended()).count() < 16);
+      assertThat(fetches.stream().filter(Outcomes::ended).flatMap(fetch -> fetch.await().stream()))
+          .containsOnly("failed: " + Allowance.NO_ROOM);
+    }
+  }
 
   @Test
   void thoseThatStallInLargeValuesShareOneBudgetAndLeaveRoomForTheHealthy() {

@@ -98,8 +98,8 @@ class ResponseFuzzTest {
     HttpSource source =
         new HttpSource(
             client,
-            new HttpSource.Settings(
-                template, null, false, CacheBuster.ALWAYS, Codings.NONE, "", ""));
+            null,
+            new HttpSource.Settings(template, null, CacheBuster.ALWAYS, Codings.NONE, "", ""));
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setAllocator(new UnpooledByteBufAllocator(false));
     new Connection(client.poolFor(template.example()), channel).serve();

@@ -1,4 +1,4 @@
-package io.tailblame;
+package io.tailblame.internal.source;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.tailblame;
+package io.tailblame.internal.source;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Lease;
@@ -22,7 +22,7 @@ import java.util.Set;
  * does not renew it. Once the key has settled it is named again, which lines it up for a fetch that
  * will be kept.
  */
-final class SettlingKeys {
+public final class SettlingKeys {
   /** The keys of one answer, as sorted hashes. */
   @SuppressWarnings("ArrayRecordComponent") // Answers are never compared or changed.
   private record Named(long[] hashes, long nanos) {}
@@ -33,12 +33,12 @@ final class SettlingKeys {
   /** The keys whose latest fetch began before they had settled. */
   private final Set<Key> fetchedEarly = new HashSet<>();
 
-  SettlingKeys(Clock clock) {
+  public SettlingKeys(Clock clock) {
     this.clock = clock;
   }
 
   /** Returns a feed whose answers are noted here before the caller sees them. */
-  ChangeFeed watch(ChangeFeed feed) {
+  public ChangeFeed watch(ChangeFeed feed) {
     return since -> ChangeFeed.askThen(feed, since, this::note);
   }
 
@@ -65,7 +65,7 @@ final class SettlingKeys {
   }
 
   /** Returns the indexes of the keys that are settling. Call it as their fetch begins. */
-  synchronized BitSet among(List<Key> keys) {
+  public synchronized BitSet among(List<Key> keys) {
     forgetSettled();
     BitSet settling = new BitSet(0);
     for (int index = 0; index < keys.size(); index++) {

@@ -1,0 +1,134 @@
+package io.tailblame.sources.http;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.source.SettlingKeys;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a source knows of its service's log, from the feed and from the answers to its fetches. Any
+ * thread may call it.
+ *
+ * <p>Only the log's head shows that a copy of the data has fallen behind. So while the feed is
+ * silent, as when the relays are down, the source asks the service for the head itself. If that
+ * fails too, a service that has been seen to answer from such a copy is not believed.
+ */
+final class ServiceLog {
+  /** A healthy relay's evidence is younger than this whenever it is polled. */
+  private static final long SILENT_NANOS = MILLISECONDS.toNanos(750);
+
+  private static final long UNKNOWN_HEAD_NANOS = MILLISECONDS.toNanos(1250);
+  private static final long BOUND_NANOS = MILLISECONDS.toNanos(2000);
+  private static final long NOT_YET = Long.MAX_VALUE;
+
+  private final @Nullable ChangeFeed direct;
+  private final Clock clock;
+  private final Positions positions = new Positions();
+  private final RivalLogs rivals = new RivalLogs();
+  private final SettlingKeys settling;
+  private final AtomicBoolean askingForHead = new AtomicBoolean();
+
+  /** When the feed last vouched, and when that or the service last gave the head. */
+  private final AtomicLong vouchedNanos = new AtomicLong(NOT_YET);
+
+  private final AtomicLong headNanos = new AtomicLong(NOT_YET);
+
+  /** When the service first said that it may announce a write before it commits. */
+  private final AtomicLong provisionalNanos = new AtomicLong(NOT_YET);
+
+  /** Takes the service's own feed, if it has one. */
+  ServiceLog(@Nullable ChangeFeed direct, Clock clock) {
+    this.direct = direct;
+    this.clock = clock;
+    settling = new SettlingKeys(clock);
+  }
+
+  /** Returns the feed, with every answer made a reset while the service has rival logs. */
+  ChangeFeed follow(ChangeFeed feed) {
+    vouchedNanos.set(clock.nanos());
+    headNanos.set(clock.nanos());
+    ChangeFeed watched = settling.watch(feed);
+    return since -> {
+      long sentNanos = clock.nanos();
+      if (direct != null && sentNanos - vouchedNanos.get() > SILENT_NANOS) {
+        askForHead(direct, sentNanos);
+      }
+      return ChangeFeed.askThen(
+          provisionalNanos.get() == NOT_YET ? feed : watched,
+          since,
+          changes -> judge(changes, since, sentNanos));
+    };
+  }
+
+  private void askForHead(ChangeFeed service, long sentNanos) {
+    if (askingForHead.compareAndSet(false, true)) {
+      var unused =
+          ChangeFeed.ask(service, null)
+              .thenAccept(
+                  start -> {
+                    positions.note(start.to());
+                    headNanos.accumulateAndGet(sentNanos, Math::max);
+                  })
+              .whenComplete((done, failure) -> askingForHead.set(false));
+    }
+  }
+
+  private Changes judge(Changes changes, @Nullable Position since, long sentNanos) {
+    long nowNanos = clock.nanos();
+    long asOfNanos =
+        changes.ageNanos() == Changes.NO_EVIDENCE ? Long.MIN_VALUE : sentNanos - changes.ageNanos();
+    vouchedNanos.accumulateAndGet(asOfNanos, Math::max);
+    headNanos.accumulateAndGet(asOfNanos, Math::max);
+    rivals.note(changes.to().epoch(), asOfNanos, nowNanos);
+    if (!rivals.found(nowNanos)) {
+      return changes;
+    }
+    positions.revive(changes.to().epoch());
+    return Changes.startAt(
+        changes.from() == null && since != null ? since : changes.to(), RivalLogs.REASON);
+  }
+
+  /** See {@link Positions#floorAt}. */
+  Positions.Floor floorAt(@Nullable Position feed) {
+    return positions.floorAt(feed);
+  }
+
+  /** Takes the position of the answer to a fetch, and refuses one that is or may be behind. */
+  void check(Position answer, long sentNanos, Positions.Floor floor, @Nullable Position feed)
+      throws Refusal {
+    long nowNanos = clock.nanos();
+    rivals.note(answer.epoch(), sentNanos, nowNanos);
+    if (!answer.covers(floor.in(answer.epoch()))) {
+      positions.noteLag(answer.epoch(), nowNanos);
+    }
+    floor.check(answer, feed);
+    positions.note(answer);
+    if (headNanos.get() < sentNanos - UNKNOWN_HEAD_NANOS
+        && positions.hasLagged(answer.epoch(), nowNanos)) {
+      throw new Refusal(
+          "the service has answered from a copy that lags, and its feed is silent, so nothing shows"
+              + " that this answer is current; read from the primary");
+    }
+  }
+
+  /** Returns which of these keys, whose values the service calls provisional, may yet change. */
+  BitSet unsettled(List<Key> keys) {
+    long nowNanos = clock.nanos();
+    provisionalNanos.compareAndSet(NOT_YET, nowNanos);
+    BitSet unsettled = settling.among(keys);
+    if (nowNanos - provisionalNanos.get() < BOUND_NANOS) {
+      unsettled.set(0, keys.size()); // What the feed named before is not known.
+    }
+    return unsettled;
+  }
+}
