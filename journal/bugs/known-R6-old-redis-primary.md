@@ -6,10 +6,10 @@
 
 **Cause.** The name was looked up every 2 s through a cache of 5 s, only after a fetch had used its connection, and a connection was kept for 5 s regardless. A proxy that moved was never noticed.
 
-**Fix.** The name is looked at four times a second through a cache of 1 s, in quiet spells too. A connection that is left behind goes at once, an HTTP one too. A new connection asks once a second which process it reaches.
+**Fix.** The name is looked at four times a second through a cache of 1 s, in quiet spells too. A connection that is left behind goes at once, an HTTP one too. A new connection keeps asking which process it reaches. As [for PostgreSQL](known-R6-old-primary.md), the feed vouches only up to the last of those looks, and what was fetched around a move is no hit. A user without `+info` cannot ask, so its connections are replaced twice a second and its values last a second.
 
-**Open.** Until a move shows here, the old primary is read. One that was replaced sends the same bytes as one that was not and gets no writes, so only its operator can end that, by stopping or demoting it. With no feed, a value fetched in the second before the move shows lasts its 2 s as well.
+**Open.** Until a move shows here, the old primary is read. One that was replaced sends the same bytes as one that was not and gets no writes, so only its operator can end that, by stopping or demoting it.
 
-**Cost.** A connection a second for each Redis feed and each Redis source, and a DNS query a second for each name.
+**Cost.** For each URL and login, seven connections a second from a process that follows the feed, and one from any other. Without `+info`, a miss may wait for a connection. There is also and a DNS query a second for each name.
 
 **Test.** `NameWatchTest`, and Redis's `FailoverTest`, where `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` is expected to fail.

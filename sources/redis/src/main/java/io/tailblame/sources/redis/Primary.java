@@ -1,10 +1,11 @@
 package io.tailblame.sources.redis;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.List;
 import redis.clients.jedis.Connection;
@@ -17,16 +18,25 @@ import redis.clients.jedis.exceptions.JedisException;
  * The Redis that an address leads to now. Any thread may call it.
  *
  * <p>A proxy or a floating address can move to a new primary and leave open connections on the old
- * one, which cannot tell. So while any is open, a new connection asks once a second which process
- * it has reached.
+ * one, which cannot tell. So while any is open, a new connection keeps asking which process it has
+ * reached. The backends of one address and login share those connections.
+ *
+ * <p>A user that may not ask can follow a move only by reconnecting. Its connections are replaced
+ * twice a second, for as long as Redis takes new ones.
  */
 final class Primary {
-  private static final long LOOK_EVERY_NANOS = SECONDS.toNanos(1);
+  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(150);
+  private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
+  private static final long BLIND_LINK_NANOS = MILLISECONDS.toNanos(500);
 
   final HostAndPort address;
   final JedisClientConfig config;
   final NameWatch name;
-  private final Lookout<RunId> reached = new Lookout<>(LOOK_EVERY_NANOS, this::look);
+  private final Lookout<RunId> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
+  private final Lookout<RunId> forFetches = new Lookout<>(FETCHES_LOOK_EVERY_NANOS, this::look);
+
+  /** Whether the last look got through, and was not told the process. */
+  private volatile boolean blind;
 
   Primary(HostAndPort address, JedisClientConfig config) {
     this(address, config, new NameWatch(address.getHost()));
@@ -40,15 +50,46 @@ final class Primary {
 
   /** Returns the process behind a connection that began to open at that instant, if a primary. */
   RunId identify(Connection connection, long beganNanos) throws Refusal {
-    RunId id = ask(connection);
-    reached.saw(id, beganNanos);
+    connection.sendCommand(Command.HELLO);
+    connection.sendCommand(Command.INFO, "server"); // A user that only fetches may be refused.
+    List<Object> replies = connection.getMany(2);
+    Role.requirePrimary(replies.get(0));
+    RunId id = RunId.in(replies.get(1));
+    blind = !id.isKnown();
+    forFeeds.saw(id, beganNanos);
+    forFetches.saw(id, beganNanos);
     return id;
   }
 
-  /** Returns whether a new connection reaches another primary than this one. */
-  boolean hasMovedFrom(RunId id) {
-    RunId latest = id.known() ? reached.latest() : null;
-    return latest != null && latest.known() && !latest.equals(id);
+  /** Waits for the look that goes with a feed's round. See {@link Lookout#checkSince}. */
+  long checkRound(long beganNanos) throws InterruptedException {
+    return forFeeds.checkSince(beganNanos - FEEDS_LOOK_EVERY_NANOS);
+  }
+
+  /** Returns, at once, whether a feed's connection has been left behind. */
+  boolean hasLeftFeedAt(RunId own) {
+    return !own.equals(forFeeds.latest());
+  }
+
+  /** Returns, at once, whether a connection that fetches is to be replaced. */
+  boolean hasLeft(RunId own, long openedNanos) {
+    return hasMovedFrom(own) || (blind && Clock.SYSTEM.nanos() - openedNanos > BLIND_LINK_NANOS);
+  }
+
+  /** Returns whether a look that is recent enough for a fetch has reached another process. */
+  boolean checkMovedFrom(RunId own) throws InterruptedException {
+    forFetches.checkSince(Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
+    return hasMovedFrom(own);
+  }
+
+  private boolean hasMovedFrom(RunId own) {
+    return !own.equals(forFetches.latest());
+  }
+
+  /** See {@link Lookout#doubts}. A blind fetch is only as good as its connection's opening. */
+  boolean doubts(long fetchedNanos) {
+    return forFetches.doubts(fetchedNanos)
+        || (blind && Clock.SYSTEM.nanos() - fetchedNanos > Lookout.LASTS_NANOS - BLIND_LINK_NANOS);
   }
 
   /** Returns whether a new connection gets an answer, and waits a bounded time. */
@@ -62,20 +103,19 @@ final class Primary {
   }
 
   private RunId look() throws Refusal {
-    Connection connection = new Connection(address, config);
+    long beganNanos = Clock.SYSTEM.nanos();
+    Connection connection = null;
     try {
-      return ask(connection);
+      connection = new Connection(address, config);
+      return identify(connection, beganNanos);
+    } catch (Refusal | JedisException e) {
+      blind = false; // An open connection is then better than none.
+      throw e;
     } finally {
-      closeQuietly(connection);
+      if (connection != null) {
+        closeQuietly(connection);
+      }
     }
-  }
-
-  private static RunId ask(Connection connection) throws Refusal {
-    connection.sendCommand(Command.HELLO);
-    connection.sendCommand(Command.INFO, "server"); // A user that only fetches may be refused.
-    List<Object> replies = connection.getMany(2);
-    Role.requirePrimary(replies.get(0));
-    return RunId.in(replies.get(1));
   }
 
   /** Closes the socket without the flush that could block or throw. */

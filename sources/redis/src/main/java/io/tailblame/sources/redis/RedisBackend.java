@@ -8,8 +8,10 @@ import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Shared;
 import io.tailblame.time.Clock;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,8 @@ public final class RedisBackend {
 
   private static final Pattern URL =
       Pattern.compile("rediss?://([\\w.-]+|\\[[0-9a-fA-F:.]+])(:\\d{1,5})?(/\\d{0,9})?");
+
+  private static final Shared<Primary> PRIMARIES = new Shared<>();
 
   private final URI url;
   private final Authority authority;
@@ -87,7 +91,8 @@ public final class RedisBackend {
   OpenSource openSource(Allowance allowance) {
     Primary primary = primary();
     var links = primary.name.links(RedisLink.opener(primary, prefix.getBytes(UTF_8), allowance));
-    var threads = new FetchThreads("tailblame-redis", dataset(), connections, links);
+    var threads =
+        new FetchThreads("tailblame-redis", dataset(), connections, links, primary::doubts);
     threads.warmUp();
     return new RedisSource(threads, feedDataset());
   }
@@ -116,7 +121,9 @@ public final class RedisBackend {
   }
 
   private Primary primary() {
-    return new Primary(new HostAndPort(authority.host(), authority.port()), config());
+    return PRIMARIES.get(
+        Arrays.asList(url, user, password),
+        () -> new Primary(new HostAndPort(authority.host(), authority.port()), config()));
   }
 
   @SuppressWarnings("deprecation") // Jedis's SslOptions would ignore the JVM's key store.

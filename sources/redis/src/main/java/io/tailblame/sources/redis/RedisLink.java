@@ -51,6 +51,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   private final byte[] prefix;
   private final Allowance allowance;
   private final Suspects suspects;
+  private final long openedNanos;
   private final RunId id;
   private final ServerRun run;
   private boolean expectingValues;
@@ -63,6 +64,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     this.prefix = prefix;
     this.allowance = allowance;
     this.suspects = suspects;
+    this.openedNanos = beganNanos;
     try {
       id = primary.identify(this, beganNanos);
     } catch (Refusal | JedisException e) {
@@ -79,7 +81,10 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   }
 
   @Override
-  public void fetch(Job job) throws Refusal, IOException, Job.Unfinished {
+  public void fetch(Job job) throws Refusal, IOException, InterruptedException, Job.Unfinished {
+    if (primary.checkMovedFrom(id)) {
+      throw new Job.Unfinished(job, job.items());
+    }
     List<Item> wanted = withoutOversized(job);
     if (!wanted.isEmpty() && !tryFetch(job, wanted, wanted.size())) {
       for (int done = 0; done < wanted.size(); done++) {
@@ -230,7 +235,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public boolean isLeftBehind() {
-    return primary.hasMovedFrom(id);
+    return primary.hasLeft(id, openedNanos);
   }
 
   @Override

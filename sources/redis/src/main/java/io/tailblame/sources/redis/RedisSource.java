@@ -33,6 +33,11 @@ final class RedisSource implements OpenSource {
   }
 
   @Override
+  public boolean doubts(long evidenceNanos) {
+    return threads.doubts(evidenceNanos);
+  }
+
+  @Override
   public ChangeFeed follow(ChangeFeed feed) {
     return feed.of(feedDataset);
   }

@@ -41,6 +41,7 @@ final class Tracking implements Follower.Session {
   private @Nullable RunId runId;
   private @Nullable Statistics last;
   private long history;
+  private long checkedNanos;
 
   /** The invalidations that have come since the count was last read. */
   private Heard heard;
@@ -59,7 +60,7 @@ final class Tracking implements Follower.Session {
     long beganNanos = Clock.SYSTEM.nanos();
     connection = new Subscriber(primary, prefix);
     runId = primary.identify(connection, beganNanos);
-    if (!runId.known()) {
+    if (!runId.isKnown()) {
       throw new Refusal("Redis does not answer INFO for this user; allow it +info");
     }
     history = Key.of(runId.text()).hash();
@@ -73,7 +74,8 @@ final class Tracking implements Follower.Session {
     if (primary.name.hasLost(redis.remote)) {
       throw new Refusal("its name has moved to another address");
     }
-    if (primary.hasMovedFrom(requireNonNull(runId))) {
+    checkedNanos = primary.checkRound(Clock.SYSTEM.nanos());
+    if (primary.hasLeftFeedAt(requireNonNull(runId))) {
       throw new Refusal("its address now leads to another primary");
     }
     long sentNanos = clock.nanos();
@@ -91,6 +93,11 @@ final class Tracking implements Follower.Session {
     } finally {
       earlier.release();
     }
+  }
+
+  @Override
+  public long checkedNanos() {
+    return checkedNanos;
   }
 
   private void publish(Statistics now, Heard earlier) {

@@ -5,6 +5,7 @@ import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
@@ -13,10 +14,12 @@ import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.sources.testkit.TestCache;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -77,6 +80,58 @@ class FailoverTest {
   }
 
   @Test
+  void soDoThoseOfAUserThatMayNotAskWhichRedisItHasReached() {
+    try (OpenSource blind = withoutInfo().openSource()) {
+      assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
+      name.moveTo(promoted);
+      eventually().until(() -> Outcomes.of("a").from(blind), List.of("new")::equals);
+    }
+  }
+
+  @Test
+  void whatWasReadJustAfterTheMoveIsNotServedPastTheBound() throws InterruptedException {
+    try (TestCache cache = new TestCache(source, since -> new CompletableFuture<>())) {
+      cache.get("expiring");
+      name.moveTo(promoted);
+      Thread bound = new Thread(TestCache::letTheBoundPass);
+      bound.start();
+      Thread.sleep(700); // The next look comes at 900 ms.
+      cache.get("a");
+      bound.join();
+
+      assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void theFeedVouchesForNothingSinceTheMove() {
+    try (OpenFeed feed = backend.openFeed()) {
+      Position before = FeedReader.caughtUp(feed).position();
+      name.moveTo(promoted);
+      long movedNanos = Clock.SYSTEM.nanos();
+      eventually()
+          .until(
+              () -> {
+                long sinceTheMoveNanos = Clock.SYSTEM.nanos() - movedNanos;
+                Changes changes = feed.changesSince(before).exceptionally(moving -> null).join();
+                if (changes != null) {
+                  assertThat(changes.ageNanos()).isGreaterThan(sinceTheMoveNanos);
+                }
+                return changes != null && changes.from() == null;
+              });
+    }
+  }
+
+  private RedisBackend withoutInfo() {
+    for (ScratchRedis server : List.of(old, promoted)) {
+      try (Jedis redis = new Jedis("127.0.0.1", server.port())) {
+        redis.aclSetUser("cache", "on", ">secret", "~*", "+mget", "+pttl", "+ping");
+      }
+    }
+    return backend.user("cache").password("secret");
+  }
+
+  @Test
   void soDoesTheFeed() {
     try (OpenFeed feed = backend.openFeed();
         TestCache cache = new TestCache(source, feed)) {
@@ -94,10 +149,7 @@ class FailoverTest {
 
   @Test
   void anAppsOwnFeedRenewsWhateverItsEpochAndNeedsNoInfo() {
-    try (Jedis redis = new Jedis("127.0.0.1", old.port())) {
-      redis.aclSetUser("cache", "on", ">secret", "~*", "+mget", "+pttl", "+ping");
-    }
-    try (OpenSource limited = backend.user("cache").password("secret").openSource()) {
+    try (OpenSource limited = withoutInfo().openSource()) {
       for (long epoch : new SplittableRandom(1).longs(100).toArray()) {
         assertThat(Outcomes.of("a").after(new Position(epoch, 7)).from(limited))
             .containsExactly("old");
