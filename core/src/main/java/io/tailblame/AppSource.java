@@ -58,6 +58,16 @@ record AppSource(Source inner, AppCalls calls, SettlingKeys settling) implements
   }
 
   @Override
+  public boolean doubts(long evidenceNanos) {
+    return inner.doubts(evidenceNanos);
+  }
+
+  @Override
+  public boolean distrustsFeed() {
+    return inner.distrustsFeed();
+  }
+
+  @Override
   public ChangeFeed follow(ChangeFeed feed) {
     return settling.watch(inner.follow(feed));
   }

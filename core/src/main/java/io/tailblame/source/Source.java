@@ -31,7 +31,8 @@ public interface Source {
   /**
    * Returns whether feeds in these two different epochs read one history side by side, so that one
    * may renew a value that the other vouched for. Each feed's evidence must then cover every write
-   * that reads could see, acknowledged or not.
+   * that reads could see, acknowledged or not. It is asked when a peer sends a value that its feed
+   * has vouched for since this server's began.
    */
   default boolean sameHistory(long epoch, long otherEpoch) {
     return false;
@@ -44,6 +45,14 @@ public interface Source {
    * must be quick. A source that wraps another must pass the call on.
    */
   default boolean doubts(long evidenceNanos) {
+    return false;
+  }
+
+  /**
+   * Returns whether it has lately found that its feed cannot be naming every change. The whole cell
+   * then stops believing the feed. A source that wraps another must pass the call on.
+   */
+  default boolean distrustsFeed() {
     return false;
   }
 
@@ -82,6 +91,11 @@ public interface Source {
       @Override
       public boolean doubts(long evidenceNanos) {
         return inner.doubts(evidenceNanos);
+      }
+
+      @Override
+      public boolean distrustsFeed() {
+        return inner.distrustsFeed();
       }
 
       @Override

@@ -1,5 +1,7 @@
 package io.tailblame.internal.freshness;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -39,6 +41,9 @@ public final class Freshness {
 
   /** A full store is offered one new copy in this many. */
   private static final int COPIES_AN_OFFER = 8;
+
+  /** Long enough to reach the peers. A source that keeps to its verdict prolongs it. */
+  private static final long SOURCES_VERDICT_NANOS = SECONDS.toNanos(5);
 
   private final Source source;
   private final Partition partition;
@@ -327,6 +332,9 @@ public final class Freshness {
 
   /** Moves the spot checks on, and acts on their verdict. */
   void tick() {
+    if (source.distrustsFeed()) {
+      checks.distrustFor(SOURCES_VERDICT_NANOS, clock.nanos());
+    }
     Trust trust;
     synchronized (this) {
       long nowNanos = clock.nanos();

@@ -167,6 +167,18 @@ final class HttpSource implements OpenSource {
     return log.follow(configured.of(settings.feedDataset()));
   }
 
+  /** Two epochs are never one history. But a balancer may show each server only one of them. */
+  @Override
+  public boolean sameHistory(long peersEpoch, long ownEpoch) {
+    log.peerIsIn(peersEpoch);
+    return false;
+  }
+
+  @Override
+  public boolean distrustsFeed() {
+    return log.hasRivals();
+  }
+
   @Override
   public void close() {
     client.close();

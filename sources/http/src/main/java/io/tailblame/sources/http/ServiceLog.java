@@ -98,6 +98,16 @@ final class ServiceLog {
         changes.from() == null && since != null ? since : changes.to(), RivalLogs.REASON);
   }
 
+  /** Takes the epoch of a value that a peer has just sent as fresh. */
+  void peerIsIn(long epoch) {
+    long nowNanos = clock.nanos();
+    rivals.note(epoch, nowNanos - BOUND_NANOS, nowNanos);
+  }
+
+  boolean hasRivals() {
+    return rivals.found(clock.nanos());
+  }
+
   /** See {@link Positions#floorAt}. */
   Positions.Floor floorAt(@Nullable Position feed) {
     return positions.floorAt(feed);

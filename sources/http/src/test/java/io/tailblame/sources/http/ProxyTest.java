@@ -312,6 +312,25 @@ class ProxyTest {
     }
   }
 
+  @Test
+  void andByPeersValuesWhenEachServerIsPinnedToOne() {
+    HttpBackend pinned = HttpBackend.at(one.url + "{key}").feedUrl(one.feedUrl);
+    try (OpenSource source = pinned.openSource();
+        OpenFeed feed = pinned.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(source.follow(feed));
+      long ownEpoch = reader.position().epoch();
+      assertThat(source.distrustsFeed()).isFalse();
+
+      eventually()
+          .until(
+              () -> {
+                assertThat(source.sameHistory(ownEpoch + 1, ownEpoch)).isFalse();
+                Outcomes.of("a").from(source);
+                return source.distrustsFeed();
+              });
+    }
+  }
+
   private void assertThatWritesToEitherAreSeen(HttpBackend backend) {
     List<String> keys = IntStream.range(0, 20).mapToObj(i -> "k" + i).toList();
     try (OpenSource source = backend.openSource();
