@@ -6,7 +6,7 @@
 
 **Cause.** A backend had 256 threads for callbacks, and a queue with no bound. The stages that would have freed the threads were in the queue.
 
-**Fix.** A backend has 1,024 threads for callbacks. While 512 are blocked, adding a stage to one of its misses fails that future with a `RejectedExecutionException`, on the caller's thread. So no more callbacks can start to wait for a stage, and the other threads serve those that do. A caller that waits for its own future is still served. Stages that were added earlier, or through `allOf`, are dealt with [elsewhere](callbacks-added-at-once-deadlock.md).
+**Fix.** A backend has 1,024 threads for callbacks. While 512 are blocked, adding a stage to one of its misses fails that future with a `RejectedExecutionException`, on the caller's thread. So no more callbacks can start to wait for a stage, and the other threads serve those that do. A caller that waits for its own future is still served. Stages that were added earlier, or through `allOf`, are dealt with [elsewhere](allof-in-callbacks-hangs-for-good.md).
 
 **Tried and failed.** A thread for every callback, with futures failed past a limit: see [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) and [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md).
 

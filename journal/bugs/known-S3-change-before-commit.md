@@ -12,4 +12,4 @@
 
 **Cost.** `write`, `append` and `ChangeEndpoint.changed` log a key 13 times where they logged it 3, and a hot key is fetched about as often. A key that is read about once a minute misses up to twice more after each write. `appendCommitted` and `committed` log it once.
 
-**Test.** `UnsettledValuesTest.aCommitThatComesSecondsAfterItsAnnouncementIsSeenInTime`, `RepeatsTest` and `HttpFeedTest.aKeyThatWasAnnouncedBeforeItsCommitIsNotRenewedUntilItSettles`. `soIsOneThatComesAfterTheLastRepeat` is expected to fail.
+**Test.** `UnsettledValuesTest.aCommitThatComesSecondsAfterItsAnnouncementIsSeenInTime`, `RepeatsTest` and `HttpFeedTest.aKeyThatWasAnnouncedBeforeItsCommitIsNotRenewedUntilItSettles`. `RepeatsTest.aKeyIsRepeatedWithinTheBoundOfACommitThatComesLater` is expected to fail.

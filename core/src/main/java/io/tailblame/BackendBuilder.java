@@ -79,7 +79,8 @@ public final class BackendBuilder<V> {
 
   /**
    * Sets whether the backend's keys and values may go to other servers. By default they may, but a
-   * loader's only if it has a {@link #version}.
+   * loader's only if it has a {@link #version}. Either way, a relay that serves its feed sees the
+   * keys that change.
    */
   public BackendBuilder<V> pooled(boolean pooled) {
     settings = settings.withPooled(pooled);

@@ -58,14 +58,6 @@ class UnsettledValuesTest {
   }
 
   @Test
-  @ExpectedToFail("a commit that the cache cannot see is missed if it comes after the last repeat")
-  void soIsOneThatComesAfterTheLastRepeat() throws InterruptedException {
-    commitAfter(Duration.ofSeconds(18));
-
-    assertThat(prices.get("k")).contains("new");
-  }
-
-  @Test
   void aValueBuiltFromACachedOneOnAnotherThreadIsNotRenewed() throws InterruptedException {
     BackendCache<String> cards =
         backend("cards")

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RepeatsTest {
   private static final List<Key> KEYS =
@@ -42,6 +43,17 @@ class RepeatsTest {
         .containsExactly(
             1500L, 2500L, 3500L, 4500L, 5500L, 6500L, 7500L, 8500L, 9500L, 10_500L, 60_500L,
             600_500L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a commit that the cache cannot see is late if it comes over 10 s after its change")
+  void aKeyIsRepeatedWithinTheBoundOfACommitThatComesLater() {
+    long commitMillis = 18_000;
+    repeats.add(A, 0);
+    runUntil(commitMillis + 2000);
+
+    assertThat(repeatedMillis.get(A)).anyMatch(millis -> millis >= commitMillis);
   }
 
   @Test

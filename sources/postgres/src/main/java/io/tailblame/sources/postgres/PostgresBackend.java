@@ -34,6 +34,12 @@ import org.postgresql.PGProperty;
  * <p>Each open feed takes a replication slot, so a fleet should read it through relays.
  */
 public final class PostgresBackend {
+  /**
+   * Changes whenever a slot's epochs do. A relay whose epochs this source cannot read then refuses
+   * it, and the server turns to another.
+   */
+  private static final String DATASET_FORM = "postgres/2";
+
   /** In place of a key column: a change to any row of the table may change every value. */
   public static final String EVERY_KEY = "*";
 
@@ -148,7 +154,7 @@ public final class PostgresBackend {
     String login =
         urlOption(PGProperty.USER, requireNonNullElse(user, System.getProperty("user.name")));
     return Arrays.asList(
-            "postgres",
+            DATASET_FORM,
             url,
             requireNonNullElse(role, login),
             timeZone,

@@ -1,6 +1,6 @@
 # Over 1,024 callbacks that waited for later ones never ended
 
-**Found by** a model-run review of the fixes.
+**Found by** a model-run review of the fixes, and shown by an independent, model-run test of the Java API.
 
 **Showed as** futures with neither value nor error after 20 s, when 1,536 stages were added at once and each waited, through `allOf`, for a second lookup.
 
