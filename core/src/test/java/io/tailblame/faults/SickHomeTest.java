@@ -75,6 +75,34 @@ class SickHomeTest {
     assertThat(fetches() - before).isLessThan(reads.size() * 102 / 100);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {10, 80})
+  void someOfItsAnswersAreLostOnTheWay(int backendMs) {
+    Server home = start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(backendMs * MS, 0));
+    home.fetchReplies.lose(0.2);
+    readFor(SECOND, step -> "first" + step);
+    int before = fetches();
+
+    List<Read> reads = readFor(30 * SECOND, step -> "k" + step);
+
+    assertThat(reads.stream().filter(read -> !served(read)).count()).isZero();
+    assertThat(fetches() - before).as("one in 15 is lost").isLessThan(reads.size() * 110 / 100);
+  }
+
+  @Test
+  void aBackendWithALongTailIsSeldomAskedTwice() {
+    start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(100 * MS, 330 * MS));
+    int before = fetches();
+
+    List<Read> reads = readFor(30 * SECOND, step -> "k" + step);
+
+    assertThat(fetches() - before).isLessThan(reads.size() * 103 / 100);
+  }
+
   @Test
   void aBackendThatIsTooSlowForEveryServerIsNotAskedTwice() {
     start("b");

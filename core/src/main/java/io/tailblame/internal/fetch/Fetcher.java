@@ -166,11 +166,9 @@ public final class Fetcher {
     return flights.containsKey(key);
   }
 
-  /** Returns whether a new fetch would go at once and, by the last one, be answered in time. */
-  public synchronized boolean isKeepingUp() {
-    return !limiter.isOn()
-        && queued.size() == 0
-        && reachability.expectedNanos(0) < limits.deadlineNanos() * 7 / 10;
+  /** Returns whether a new fetch would go at once and, by the last one, take less than this. */
+  public synchronized boolean answersWithin(long nanos) {
+    return !limiter.isOn() && queued.size() == 0 && reachability.expectedNanos(0) < nanos;
   }
 
   /**

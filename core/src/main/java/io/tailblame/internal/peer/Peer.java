@@ -31,8 +31,8 @@ final class Peer {
   /** When the ping that it has yet to answer was sent. */
   long pingedNanos = NO_PING;
 
-  /** By backend id, how many asks in a row it has been too slow to fetch for. */
-  final Map<Long, Integer> lateAsks = new HashMap<>();
+  /** By backend id, once it has been too slow to fetch for an ask. */
+  final Map<Long, LateFetches> lateFetches = new HashMap<>();
 
   /** By backend id, how far it has heard of this server's drops. */
   final Map<Long, DropNews.Cursor> drops = new HashMap<>();

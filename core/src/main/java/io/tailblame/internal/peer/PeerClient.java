@@ -25,7 +25,8 @@ import java.util.function.LongConsumer;
  *
  * <p>A key that its home declines goes to its next home, so that a cell still fetches it about
  * once. A home whose fetches keep ending too late, while this server's do not, has a slow route to
- * the backend: what it lacks is fetched here as well.
+ * the backend: what it lacks is fetched here as well. If only some of them do, so is a key that it
+ * takes far longer over than this server would.
  */
 final class PeerClient {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
@@ -35,8 +36,6 @@ final class PeerClient {
 
   /** The most peers that are tried for a second fetch of one key. */
   private static final int MAX_SECOND_ASKS = 4;
-
-  private static final int LATE_ASKS_OF_A_SLOW_HOME = 3;
 
   private final Members members;
   private final PeerNetwork network;
@@ -145,7 +144,10 @@ final class PeerClient {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());
       if (search != null && fetched && wasFetchedInTime(search, outcome, backendNanos)) {
-        ask.peer.lateAsks.remove(search.pooled.id);
+        LateFetches late = ask.peer.lateFetches.get(search.pooled.id);
+        if (late != null) {
+          late.inTime();
+        }
       }
       if (search != null && !takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
         goWithout(ask, search, outcome, nowNanos, dispatch);
@@ -153,7 +155,7 @@ final class PeerClient {
         search.pooled.recorder.count(Counter.PEER_HITS);
       }
     }
-    if (first && ask.awaited && !ask.peer.lateAsks.isEmpty()) {
+    if (first && ask.awaited && !ask.peer.lateFetches.isEmpty()) {
       fetchBesideSlowHome(ask, nowNanos, dispatch);
     }
     if (ask.answered()) {
@@ -164,8 +166,9 @@ final class PeerClient {
 
   private static void fetchBesideSlowHome(Ask ask, long nowNanos, Dispatch dispatch) {
     for (Search search : ask.waiting(nowNanos)) {
-      if (ask.peer.lateAsks.getOrDefault(search.pooled.id, 0) >= LATE_ASKS_OF_A_SLOW_HOME
-          && search.pooled.fetcher().isKeepingUp()) {
+      LateFetches late = ask.peer.lateFetches.get(search.pooled.id);
+      long inTimeNanos = search.pooled.deadlineNanos() * 7 / 10;
+      if (late != null && late.always() && search.pooled.fetcher().answersWithin(inTimeNanos)) {
         bypass(ask, search, nowNanos, dispatch);
       }
     }
@@ -304,18 +307,31 @@ final class PeerClient {
   private void giveUp(Ask ask, boolean repeat, long nowNanos, Dispatch dispatch) {
     ask.awaited = false;
     for (Search search : ask.waiting(nowNanos)) {
-      if (ask.acknowledged() && nowNanos - search.firstAskedNanos >= lateNanos(search)) {
-        ask.peer.lateAsks.merge(
-            search.pooled.id, 1, (was, one) -> Math.min(was + one, LATE_ASKS_OF_A_SLOW_HOME));
-      }
+      boolean overdue = ask.acknowledged() && judgeOverdue(ask.peer, search, nowNanos);
       boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
-      if (repeat || (early && !ask.peer.prompt)) {
+      if (!overdue && (repeat || (early && !ask.peer.prompt))) {
         search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
         askHome(search, nowNanos, dispatch);
       } else {
         bypass(ask, search, nowNanos, dispatch);
       }
     }
+  }
+
+  /**
+   * Notes a home's fetch that is late, and returns whether one here would do better. A home that
+   * has been late is not waited for as long again.
+   */
+  private static boolean judgeOverdue(Peer home, Search search, long nowNanos) {
+    long waitedNanos = nowNanos - search.firstAskedNanos;
+    long quickNanos = Math.min(waitedNanos / 2, search.pooled.deadlineNanos() / 5);
+    boolean quickHere = search.pooled.fetcher().answersWithin(quickNanos);
+    LateFetches late = home.lateFetches.get(search.pooled.id);
+    if (waitedNanos >= lateNanos(search) || (quickHere && late != null && late.lately(nowNanos))) {
+      home.lateFetches.computeIfAbsent(search.pooled.id, id -> new LateFetches()).late(nowNanos);
+      return quickHere;
+    }
+    return false;
   }
 
   /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */
