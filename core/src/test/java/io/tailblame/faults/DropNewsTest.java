@@ -116,12 +116,31 @@ class DropNewsTest {
   void butOneThatIsOnlyHeldUpThroughABurstKeepsThem() {
     Server held = cell.servers.get("b");
     cell.peerWire("a", "b").hold();
+    dropper.drop(origin, "first");
+    time.pass(SECOND);
     dropManyOthers();
     time.pass(SECOND);
     cell.peerWire("a", "b").heal();
     time.pass(3 * SECOND);
 
     assertThat(held.send(origin, KEYS)).allMatch(read -> read.hit);
+  }
+
+  @Test
+  void aBulkOfDropsLeavesOtherKeysToThePool() {
+    String[] others = IntStream.range(0, 200).mapToObj(rank -> "o" + rank).toArray(String[]::new);
+    cell.servers.get("b").send(origin, others);
+    time.pass(SECOND);
+    int before = fetches();
+    writeAndDrop();
+    IntStream.range(0, 80_000).forEach(key -> dropper.drop(origin, "bulk" + key));
+    time.pass(100 * MS);
+
+    List.of("a", "c").forEach(name -> cell.servers.get(name).send(origin, others));
+    time.pass(100 * MS);
+
+    assertThat(fetches() - before).isLessThan(KEYS.length + 10);
+    assertThat(read(dropper)).containsOnly("v1");
   }
 
   @Test

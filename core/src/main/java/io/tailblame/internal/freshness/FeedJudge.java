@@ -39,8 +39,8 @@ final class FeedJudge {
   private static final int MAX_LOGGED_KEY_CHARS = 200;
 
   private static final String REASON =
-      "spot checks found changes that it omitted, so entries last under 2 s. The servers that found"
-          + " them have logged the keys. Make the feed name every change; it is believed again"
+      "it was found to omit changes, so entries last under 2 s. The servers that found"
+          + " that have logged why. Make the feed name every change; it is believed again"
           + " 30 s after an omission, or 10 minutes after the last of three or more";
 
   private final String backend;
@@ -126,7 +126,8 @@ final class FeedJudge {
       return;
     }
     recorder.begin(Condition.FEED_NOT_BELIEVED, REASON);
-    String onWhoseWord = omissions > 0 ? "" : ", on the word of a peer or of an earlier run";
+    String onWhoseWord =
+        omissions > 0 ? "" : ", on the word of its source, a peer or an earlier run";
     logLines.add(
         () ->
             LOG.error("The feed of {} is no longer believed{}: {}", backend, onWhoseWord, REASON));

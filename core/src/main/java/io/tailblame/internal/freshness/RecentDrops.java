@@ -1,8 +1,10 @@
 package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * When keys were last dropped. An answer may be later than the truth, but is never earlier. Any
@@ -10,6 +12,7 @@ import java.util.Map;
  */
 final class RecentDrops {
   private static final int MAX_KEYS = 1 << 16;
+  private static final int CROWDED_SLOTS = 1 << 19;
 
   /** The rest of the cell has been told of a drop by this much later. */
   static final long HEARD_NANOS = Lease.NANOS / 2;
@@ -18,6 +21,12 @@ final class RecentDrops {
 
   /** By the key's hash, oldest first. */
   private Map<Long, Long> droppedNanos = new LinkedHashMap<>();
+
+  /**
+   * The times of drops that a bulk has pushed out of the map early. Each key has two slots, which
+   * it shares with others, so only a few keys that were not dropped seem to have been.
+   */
+  private long @Nullable [] crowdedOut;
 
   private long forgottenNanos = Long.MIN_VALUE;
   private volatile long latestNanos = Long.MIN_VALUE;
@@ -33,16 +42,37 @@ final class RecentDrops {
     if (droppedNanos.isEmpty()) {
       return;
     }
-    for (var oldestFirst = droppedNanos.values().iterator();
+    for (var oldestFirst = droppedNanos.entrySet().iterator();
         oldestFirst.hasNext();
         oldestFirst.remove()) {
-      long nanos = oldestFirst.next();
-      if (droppedNanos.size() <= MAX_KEYS && nowNanos - nanos <= KEEP_NANOS) {
+      Map.Entry<Long, Long> drop = oldestFirst.next();
+      if (nowNanos - drop.getValue() > KEEP_NANOS) {
+        forgottenNanos = drop.getValue();
+        crowdedOut = null; // All those came earlier still.
+      } else if (droppedNanos.size() > MAX_KEYS) {
+        crowdOut(drop.getKey(), drop.getValue());
+      } else {
         return;
       }
-      forgottenNanos = nanos;
     }
     droppedNanos = new LinkedHashMap<>(); // An emptied map would keep its table.
+  }
+
+  private void crowdOut(long hash, long nanos) {
+    if (crowdedOut == null) {
+      crowdedOut = new long[CROWDED_SLOTS];
+      Arrays.fill(crowdedOut, forgottenNanos);
+    }
+    crowdedOut[firstSlot(hash)] = nanos;
+    crowdedOut[secondSlot(hash)] = nanos;
+  }
+
+  private static int firstSlot(long hash) {
+    return (int) hash & (CROWDED_SLOTS - 1);
+  }
+
+  private static int secondSlot(long hash) {
+    return firstSlot(hash >>> Integer.SIZE);
   }
 
   /** Returns whether the value may have been fetched before its key was last dropped. */
@@ -58,7 +88,12 @@ final class RecentDrops {
       return nanos;
     }
     synchronized (this) {
-      return Math.max(nanos, droppedNanos.getOrDefault(key.hash(), forgottenNanos));
+      long hash = key.hash();
+      long otherwiseNanos =
+          crowdedOut == null
+              ? forgottenNanos
+              : Math.min(crowdedOut[firstSlot(hash)], crowdedOut[secondSlot(hash)]);
+      return Math.max(nanos, droppedNanos.getOrDefault(hash, otherwiseNanos));
     }
   }
 }

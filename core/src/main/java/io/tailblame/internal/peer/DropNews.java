@@ -16,10 +16,10 @@ import java.util.function.LongConsumer;
  * server that holds it would otherwise go on serving the old value, or hand it back. Guarded by the
  * pool's lock.
  *
- * <p>Peers acknowledge what they have applied. One that falls silent is probed with empty frames,
- * and when it answers one it is sent all that it has not acknowledged. If the log no longer reaches
- * back that far, it gives up all its entries of that backend. A home that hears late may have
- * handed the old value out meanwhile, so it passes the drop on as its own.
+ * <p>Peers acknowledge what they have applied. One that falls silent is probed with empty frames.
+ * If it answers one while earlier frames are unacknowledged, those were lost and are sent again. If
+ * the log no longer reaches back that far, it gives up all its entries of that backend. A home that
+ * hears late may have handed the old value out meanwhile, so it passes the drop on as its own.
  */
 final class DropNews {
   /** Drops that come closer together than this share frames. */
@@ -70,7 +70,7 @@ final class DropNews {
     }
   }
 
-  /** Sends each peer that is not silent the drops that it has not been sent. */
+  /** Sends each peer the drops that it has not been sent. */
   void flush(long nowNanos) {
     flushDue = false;
     nextFlushNanos = nowNanos + FLUSH_EVERY_NANOS;
@@ -85,7 +85,7 @@ final class DropNews {
               cursor.heard < cursor.sent
                   && nowNanos - cursor.waitingSinceNanos > SILENT_AFTER_NANOS;
           if (cursor.silent) {
-            begin(MessageKind.DROP, section.backendId, cursor.heard, cursor.heard);
+            begin(MessageKind.DROP, section.backendId, cursor.sent, cursor.sent);
             network.send(peer.name, frame);
           }
           sendRest(section, peer, cursor, nowNanos);
@@ -113,7 +113,7 @@ final class DropNews {
     if (cursor.heard == cursor.sent) {
       cursor.waitingSinceNanos = nowNanos;
     }
-    while (!cursor.silent && cursor.sent < section.newest) {
+    while (cursor.sent < section.newest) {
       List<Drop> drops = section.after(cursor.sent, Frame.MAX_KEYS);
       long through = Math.max(cursor.sent, section.lost) + drops.size();
       long newestNanos = drops.isEmpty() ? section.lostNanos : drops.get(drops.size() - 1).nanos();
@@ -182,8 +182,11 @@ final class DropNews {
     }
     if (after == through && cursor.silent) {
       cursor.silent = false;
-      cursor.sent = cursor.heard;
-      sendRest(section, peer, cursor, nowNanos);
+      cursor.waitingSinceNanos = nowNanos;
+      if (cursor.heard < after) {
+        cursor.sent = cursor.heard;
+        sendRest(section, peer, cursor, nowNanos);
+      }
     }
   }
 }
