@@ -242,9 +242,10 @@ public final class Page implements AutoCloseable {
       waiters = new PageWaiters(this, cache);
     }
     long halfwayNanos = current.beganNanos() + from.backend().settings().deadlineNanos() / 2;
-    waiters.lookupMissed(from.callbacks, halfwayNanos);
+    Callbacks callbacks = from.callbacks.forCaller();
+    waiters.lookupMissed(callbacks, halfwayNanos);
     MissFuture<T> future =
-        new MissFuture<>(this, waiters, from.callbacks, halfwayNanos, misses.size(), checked);
+        new MissFuture<>(this, waiters, callbacks, halfwayNanos, misses.size(), checked);
     misses.forEach(future::follow);
     sendLater();
     return future;

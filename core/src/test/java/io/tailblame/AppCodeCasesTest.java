@@ -173,23 +173,51 @@ class AppCodeCasesTest {
   }
 
   @Test
-  void callbacksThatWereAddedAtOnceAndWaitForLaterOnesAllEnd() {
+  void handlersThatWereAddedAtOnceAndWaitForLookupsOfTheirOwnAllEnd() {
     CompletableFuture<Boolean> added = new CompletableFuture<>();
-    BackendCache<String> slow =
-        backend("slow")
-            .deadline(Duration.ofMillis(1500))
-            .buildAsync(keys -> added.thenApply(all -> echo(keys)));
+    BackendCache<String> slow = answeringAfter(added);
     List<CompletableFuture<?>> stages = new ArrayList<>();
-    for (String key : keys(3 * Callbacks.MAX_BLOCKED)) {
-      Runnable waitForAnother = () -> CompletableFuture.allOf(slow.getAsync("then " + key)).join();
-      stages.add(slow.getAsync(key).thenRun(waitForAnother));
+    for (String key : keys(4 * Callbacks.MAX_BLOCKED)) {
+      stages.add(
+          slow.getAsync(key)
+              .handle(
+                  (value, failure) ->
+                      CompletableFuture.allOf(slow.getAsync("then " + key)).join()));
     }
     added.complete(true);
 
-    assertThat(
-            CompletableFuture.allOf(stages.toArray(CompletableFuture[]::new))
-                .exceptionally(refused -> null))
-        .succeedsWithin(Duration.ofSeconds(20));
+    assertAllEnd(stages);
+  }
+
+  @Test
+  void soDoCallbacksThatWaitForAStageThatIsQueuedBehindThem() {
+    CompletableFuture<Boolean> added = new CompletableFuture<>();
+    BackendCache<String> slow = answeringAfter(added);
+    CompletableFuture<Boolean> queued = new CompletableFuture<>();
+    List<CompletableFuture<?>> stages = new ArrayList<>();
+    for (String key : keys(3 * Callbacks.MAX_BLOCKED)) {
+      stages.add(slow.getAsync(key).thenRun(queued::join));
+    }
+    slow.getAsync("never answered").whenComplete((value, failure) -> queued.complete(true));
+    added.complete(true);
+
+    assertAllEnd(stages);
+  }
+
+  private BackendCache<String> answeringAfter(CompletableFuture<?> start) {
+    return backend("slow")
+        .deadline(Duration.ofMillis(1500))
+        .maxFetches(4096)
+        .buildAsync(
+            keys ->
+                keys.contains("never answered")
+                    ? new CompletableFuture<>()
+                    : start.thenApply(started -> echo(keys)));
+  }
+
+  private static void assertAllEnd(List<CompletableFuture<?>> stages) {
+    var all = CompletableFuture.allOf(stages.toArray(CompletableFuture[]::new));
+    assertThat(all.exceptionally(refused -> null)).succeedsWithin(Duration.ofSeconds(20));
   }
 
   @Test
