@@ -182,7 +182,7 @@ class AppCodeCasesTest {
           slow.getAsync(key)
               .handle(
                   (value, failure) ->
-                      CompletableFuture.allOf(slow.getAsync("then " + key)).join()));
+                      CompletableFuture.allOf(slow.getAsync("never " + key)).join()));
     }
     added.complete(true);
 
@@ -198,7 +198,7 @@ class AppCodeCasesTest {
     for (String key : keys(3 * Callbacks.MAX_BLOCKED)) {
       stages.add(slow.getAsync(key).thenRun(queued::join));
     }
-    slow.getAsync("never answered").whenComplete((value, failure) -> queued.complete(true));
+    slow.getAsync("never a").whenComplete((value, failure) -> queued.complete(true));
     added.complete(true);
 
     assertAllEnd(stages);
@@ -210,7 +210,7 @@ class AppCodeCasesTest {
         .maxFetches(4096)
         .buildAsync(
             keys ->
-                keys.contains("never answered")
+                keys.stream().anyMatch(key -> key.startsWith("never "))
                     ? new CompletableFuture<>()
                     : start.thenApply(started -> echo(keys)));
   }

@@ -52,7 +52,7 @@ class UnsettledValuesTest {
 
   @Test
   void aCommitThatComesSecondsAfterItsAnnouncementIsSeenInTime() throws InterruptedException {
-    commitAfter(Duration.ofMillis(2500));
+    commitAfter(Duration.ofMillis(4500));
 
     assertThat(prices.get("k")).contains("new");
   }

@@ -20,6 +20,7 @@ final class Body {
   private final Tally room;
   private byte[] bytes = EMPTY;
   private int length;
+  private long headBytes;
 
   /** Takes what counts all its backend's bodies. */
   Body(Tally room) {
@@ -33,13 +34,23 @@ final class Body {
     }
     if (sizeBytes > bytes.length) {
       int capacity = (int) Math.min(Value.MAX_BYTES, Math.max(sizeBytes, 2L * length));
-      synchronized (room) {
-        if (!room.tryAdd(capacity)) {
-          throw new Refusal(Allowance.NO_ROOM);
-        }
-        room.remove(bytes.length);
-      }
+      charge(capacity, bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
+    }
+  }
+
+  /** Counts part of a response's head, which its connection has to keep until the rest comes. */
+  void addHead(int moreBytes) throws Refusal {
+    charge(moreBytes, 0);
+    headBytes += moreBytes;
+  }
+
+  private void charge(long moreBytes, long fewerBytes) throws Refusal {
+    synchronized (room) {
+      if (!room.tryAdd(moreBytes)) {
+        throw new Refusal(Allowance.NO_ROOM);
+      }
+      room.remove(fewerBytes);
     }
   }
 
@@ -57,8 +68,9 @@ final class Body {
 
   void clear() {
     synchronized (room) {
-      room.remove(bytes.length);
+      room.remove(bytes.length + headBytes);
     }
+    headBytes = 0;
     bytes = EMPTY;
     length = 0;
   }

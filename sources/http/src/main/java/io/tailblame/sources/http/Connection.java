@@ -276,6 +276,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
 
     @Override
+    public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
+      int bytes = ((ByteBuf) message).readableBytes();
+      super.channelRead(context, message);
+      if (exchange != null && stage == Stage.AWAITED) {
+        exchange.onPartOfHead(bytes);
+      }
+    }
+
+    @Override
     protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out)
         throws Exception {
       if (stage == Stage.READ) {

@@ -3,6 +3,7 @@ package io.tailblame.sources.http;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -201,12 +202,13 @@ final class Dialer implements AutoCloseable {
 
   private void secure(Channel channel, @Nullable SSLEngine tls, Promise<Channel> opened) {
     if (tls == null) {
+      channel.pipeline().addFirst(new Trimmer());
       opened.setSuccess(channel);
       return;
     }
     SslHandler handler = new SslHandler(tls, helper);
     handler.setHandshakeTimeoutMillis(CONNECT_MILLIS);
-    channel.pipeline().addFirst(handler);
+    channel.pipeline().addFirst(handler).addFirst(new Trimmer());
     handler
         .handshakeFuture()
         .addListener(
@@ -223,6 +225,15 @@ final class Dialer implements AutoCloseable {
   @Override
   public void close() {
     helper.shutdown();
+  }
+
+  /** A decoder keeps the whole of a buffer that ends in part of a line, or of a TLS record. */
+  static final class Trimmer extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+      ByteBuf read = (ByteBuf) message;
+      context.fireChannelRead(read.capacity(read.writerIndex()));
+    }
   }
 
   /** Keeps a failed handshake, which its caller reports, out of Netty's log. */

@@ -59,6 +59,9 @@ abstract class Exchange {
   /** Runs when the request has a connection and is about to be written. */
   abstract void onTurn(HttpHeaders headers) throws Refusal;
 
+  /** Runs after each read that leaves the response's head unfinished. */
+  void onPartOfHead(int bytes) throws Refusal {}
+
   abstract void onHeaders(HttpResponse response) throws Refusal;
 
   abstract void onContent(ByteBuffer content) throws Refusal;

@@ -261,6 +261,11 @@ final class HttpSource implements OpenSource {
     }
 
     @Override
+    void onPartOfHead(int bytes) throws Refusal {
+      body.addHead(bytes);
+    }
+
+    @Override
     long onCancel(CompletableFuture<?> stopped) {
       stragglers.add(keys(), fetch.batch.lifetimeNanos(), stopped);
       return Stragglers.patienceNanos(fetch.batch.lifetimeNanos());

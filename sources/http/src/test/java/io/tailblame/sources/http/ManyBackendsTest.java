@@ -2,13 +2,21 @@ package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.reply;
 import static io.tailblame.sources.testkit.TestCache.eventually;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -37,6 +45,35 @@ class ManyBackendsTest {
       assertThat(fetches.stream().filter(Outcomes::ended).flatMap(fetch -> fetch.await().stream()))
           .containsOnly("failed: " + Allowance.NO_ROOM);
     }
+  }
+
+  @Test
+  void soAreHeadsThatStall() throws IOException {
+    Allowance allowance = new Allowance(new MemoryBudget(0, 0));
+    byte[] half = ("HTTP/1.1 200 OK\r\nSet-Cookie: " + "x".repeat(40_000)).getBytes(US_ASCII);
+    try (ServerSocket stalling = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
+        OpenSource source =
+            HttpBackend.at("http://127.0.0.1:" + stalling.getLocalPort() + "/{key}")
+                .openSource(Dialer.onItsOwnLoop(), allowance)) {
+      List<Outcomes> fetches = List.of(Outcomes.of("a"), Outcomes.of("b"));
+      fetches.forEach(source::fetch);
+      try (Socket one = stalling.accept();
+          Socket other = stalling.accept()) {
+        one.getOutputStream().write(half);
+        other.getOutputStream().write(half);
+        eventually().until(() -> fetches.stream().anyMatch(Outcomes::ended));
+        assertThat(fetches.stream().filter(Outcomes::ended).findAny().orElseThrow().await())
+            .containsExactly("failed: " + Allowance.NO_ROOM);
+      }
+    }
+  }
+
+  @Test
+  void aShortReadKeepsNoLargeBuffer() {
+    EmbeddedChannel channel = new EmbeddedChannel(new Dialer.Trimmer());
+    channel.writeInbound(Unpooled.buffer(128 << 10).writeZero(20));
+
+    assertThat(channel.<ByteBuf>readInbound().capacity()).isEqualTo(20);
   }
 
   @Test
