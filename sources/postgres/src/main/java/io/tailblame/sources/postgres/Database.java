@@ -18,11 +18,11 @@ import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
+import org.postgresql.util.HostSpec;
 import org.postgresql.util.PSQLException;
 import org.postgresql.util.PSQLWarning;
 import org.postgresql.util.ServerErrorMessage;
@@ -38,12 +38,12 @@ final class Database {
 
   /**
    * These follow the URL's own options, and so outrank them. A batch of statements must reach the
-   * server in one piece, with none prepared, and a column must read as it prints. The driver must
-   * also not remember a primary as down.
+   * server in one piece, with none prepared, and a column must read as it prints. {@link Hosts}
+   * finds the primary.
    */
   private static final String FIXED_OPTIONS =
       "stringtype=varchar&prepareThreshold=0&autosave=never&binaryTransfer=false"
-          + "&binaryTransferEnable=&hostRecheckSeconds=0&preferQueryMode=";
+          + "&binaryTransferEnable=&targetServerType=any&preferQueryMode=";
 
   /** The wait for each reply until a connection is ready, during which it holds a thread. */
   private static final int LOGIN_SECONDS = 2;
@@ -58,11 +58,13 @@ final class Database {
   private final String url;
   private final @Nullable String user;
   private final @Nullable String password;
+  private final Hosts hosts;
 
   Database(String url, @Nullable String user, @Nullable String password) {
     this.url = url;
     this.user = user;
     this.password = password;
+    hosts = new Hosts(requireNonNull(Driver.parseURL(url, null)), this::connectTo);
   }
 
   /** The driver would put a URL that it cannot parse, password and all, in its message. */
@@ -75,12 +77,12 @@ final class Database {
 
   /** Returns the same database at each of the URL's hosts alone, whether primary or standby. */
   List<Database> hosts() {
+    return hosts.all().stream().map(host -> new Database(urlOf(host), user, password)).toList();
+  }
+
+  private String urlOf(HostSpec host) {
     int start = url.indexOf("//") + 2;
-    int end = url.indexOf('/', start);
-    String rest = url.substring(end) + (url.contains("?") ? "&" : "?") + "targetServerType=any";
-    return Stream.of(url.substring(start, end).split(",", -1))
-        .map(host -> new Database(url.substring(0, start) + host + rest, user, password))
-        .toList();
+    return url.substring(0, start) + host + url.substring(url.indexOf('/', start));
   }
 
   /** Returns a number that is the same for every object with this URL, user and password. */
@@ -90,8 +92,7 @@ final class Database {
 
   /** Returns a new watch on the names of its hosts. */
   NameWatch names() {
-    String hosts = PGProperty.PG_HOST.getOrNull(requireNonNull(Driver.parseURL(url, null)));
-    return new NameWatch(requireNonNull(hosts).split(",", -1));
+    return new NameWatch(hosts.all().stream().map(HostSpec::getHost).toArray(String[]::new));
   }
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */
@@ -101,7 +102,11 @@ final class Database {
 
   /** Returns one that goes on waiting for replies as it did in logging in, until told otherwise. */
   Connection connectForFetches() throws SQLException {
-    return connect(new Properties(), "extended");
+    return hosts.connect(this::connectTo);
+  }
+
+  private Connection connectTo(HostSpec host) throws SQLException {
+    return connect(host, new Properties(), "extended");
   }
 
   private static Connection patient(Connection connection) throws SQLException {
@@ -118,20 +123,20 @@ final class Database {
   Connection connectForReplication() throws SQLException {
     Properties options = new Properties();
     PGProperty.REPLICATION.set(options, "database");
-    return patient(connect(options, "simple"));
+    return patient(hosts.connect(host -> connect(host, options, "simple")));
   }
 
-  private Connection connect(Properties options, String queryMode) throws SQLException {
+  private Connection connect(HostSpec host, Properties options, String queryMode)
+      throws SQLException {
     PGProperty.USER.set(options, user);
     PGProperty.PASSWORD.set(options, password);
     PGProperty.APPLICATION_NAME.set(options, "tailblame");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(options, "14");
-    PGProperty.TARGET_SERVER_TYPE.set(options, "preferPrimary");
     PGProperty.CONNECT_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
     String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
-    return requireNonNull(new Driver().connect(url + fixed, options));
+    return requireNonNull(new Driver().connect(urlOf(host) + fixed, options));
   }
 
   static void execute(Connection connection, String sql) throws SQLException {

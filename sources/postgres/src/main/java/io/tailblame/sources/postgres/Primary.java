@@ -58,6 +58,11 @@ final class Primary {
     return primary;
   }
 
+  /** Returns the database through which all who share this learn of its silent hosts. */
+  Database database() {
+    return database;
+  }
+
   /** Names this run of a server. A restore or a failover always leads to another. */
   static String run(Connection connection) throws SQLException {
     return Database.ask(connection, "SELECT " + RUN);

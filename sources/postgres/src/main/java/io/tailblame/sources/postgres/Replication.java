@@ -82,8 +82,8 @@ final class Replication implements Follower.Session {
   private int movesPutOff;
 
   Replication(Database database, Watch watch, ChangeLog log, Progress progress) {
-    this.database = database;
     this.primary = Primary.of(database);
+    this.database = primary.database();
     this.watch = watch;
     this.log = log;
     this.progress = progress;
@@ -127,7 +127,7 @@ final class Replication implements Follower.Session {
         begin(wanted, slots);
       }
       progress.loss = null;
-      sweeper = SlotSweeper.start(database);
+      sweeper = SlotSweeper.start(database, !temporary);
     } catch (SQLException e) {
       throw Database.refusal(e);
     }

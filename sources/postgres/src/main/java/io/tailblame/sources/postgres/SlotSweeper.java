@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,24 +31,41 @@ final class SlotSweeper implements AutoCloseable {
 
   private final Thread thread;
 
-  private SlotSweeper(Database database) {
-    List<Host> hosts = database.hosts().stream().map(Host::new).toList();
-    thread = Tasks.daemons("tailblame-slots").newThread(() -> sweepUntilClosed(hosts));
+  /**
+   * Starts to sweep. After it is closed it goes on while there are idle slots to see out, if {@code
+   * lingers}: the backend may have been removed, and nothing else may ever look at this database.
+   */
+  SlotSweeper(Database database, long maxIdleNanos, boolean lingers) {
+    List<Host> hosts = database.hosts().stream().map(host -> new Host(host, maxIdleNanos)).toList();
+    Runnable work =
+        () -> {
+          sweepWhile(hosts, () -> true);
+          long endNanos = Clock.SYSTEM.nanos() + maxIdleNanos + 3 * LONGEST_PAUSE_NANOS;
+          if (lingers) {
+            sweepWhile(
+                hosts,
+                () ->
+                    Clock.SYSTEM.nanos() < endNanos
+                        && hosts.stream().anyMatch(host -> !host.clean));
+          }
+        };
+    thread = Tasks.daemons("tailblame-slots").newThread(work);
+    thread.start();
   }
 
-  static SlotSweeper start(Database database) {
-    SlotSweeper sweeper = new SlotSweeper(database);
-    sweeper.thread.start();
-    return sweeper;
+  static SlotSweeper start(Database database, boolean lingers) {
+    return new SlotSweeper(database, MAX_IDLE_NANOS, lingers);
   }
 
   /** Looks often at first, since a feed's start may be part of a switchover. */
-  private static void sweepUntilClosed(List<Host> hosts) {
+  private static void sweepWhile(List<Host> hosts, BooleanSupplier needed) {
+    long pauseNanos = FIRST_PAUSE_NANOS;
     try {
-      for (long pause = FIRST_PAUSE_NANOS; ; pause = Math.min(2 * pause, LONGEST_PAUSE_NANOS)) {
-        NANOSECONDS.sleep(pause);
+      do {
+        NANOSECONDS.sleep(pauseNanos);
+        pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
         hosts.forEach(host -> Tasks.runLogged(() -> host.sweep(Clock.SYSTEM.nanos())));
-      }
+      } while (needed.getAsBoolean());
     } catch (InterruptedException e) {
       // It has been closed.
     }
@@ -61,15 +79,21 @@ final class SlotSweeper implements AutoCloseable {
   /** One server's slots. For one thread. */
   static final class Host {
     private final Database database;
+    private final long maxIdleNanos;
 
     /** A state holds its slot's position, so a slot that was read meanwhile counts as new. */
     private final Map<Slots.State, Long> idleSinceNanos = new HashMap<>();
 
-    Host(Database database) {
+    /** Whether the last sweep got through, and found no idle slot. */
+    private boolean clean;
+
+    Host(Database database, long maxIdleNanos) {
+      this.maxIdleNanos = maxIdleNanos;
       this.database = database;
     }
 
     void sweep(long nowNanos) {
+      clean = false;
       try (Connection connection = database.connect()) {
         Slots slots = new Slots(database, connection);
         String run = Primary.run(connection);
@@ -77,6 +101,7 @@ final class SlotSweeper implements AutoCloseable {
         idleSinceNanos.keySet().retainAll(idle);
         idle.forEach(state -> idleSinceNanos.putIfAbsent(state, nowNanos));
         slots.drop(idle.stream().filter(state -> isAbandoned(state, run, nowNanos)).toList());
+        clean = idle.isEmpty();
       } catch (SQLException e) {
         LOG.debug("Cannot look for abandoned slots at {}: {}", database, Refusal.reasonFor(e));
       }
@@ -84,7 +109,7 @@ final class SlotSweeper implements AutoCloseable {
 
     private boolean isAbandoned(Slots.State idle, String run, long nowNanos) {
       return !Slot.isOfRun(idle.slot().epoch(), run)
-          || nowNanos - idleSinceNanos.getOrDefault(idle, nowNanos) >= MAX_IDLE_NANOS;
+          || nowNanos - idleSinceNanos.getOrDefault(idle, nowNanos) >= maxIdleNanos;
     }
   }
 }

@@ -134,12 +134,19 @@ class HistoryTest {
   void aSlotOfThisRunIsDroppedOnceItHasBeenIdleForTenMinutesInAnyDatabase() {
     long minuteNanos = 60_000_000_000L;
     eventually().until(() -> db.sql(Shop.SLOTS + " WHERE active").equals("0"));
-    SlotSweeper.Host host = new SlotSweeper.Host(template());
+    SlotSweeper.Host host = new SlotSweeper.Host(template(), 10 * minuteNanos);
     host.sweep(0);
     host.sweep(9 * minuteNanos);
     assertThat(db.sql(Shop.SLOTS)).isEqualTo("1");
     host.sweep(10 * minuteNanos);
     assertThat(db.sql(Shop.SLOTS)).isEqualTo("0");
+  }
+
+  @Test
+  void theSlotOfARemovedBackendIsDroppedThoughNoOtherUsesItsDatabase() {
+    new SlotSweeper(template(), 1_000_000_000, true).close();
+
+    eventually().until(() -> db.sql(Shop.SLOTS).equals("0"));
   }
 
   private Database template() {

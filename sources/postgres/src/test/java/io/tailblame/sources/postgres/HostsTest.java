@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.sources.testkit.ScratchPostgres;
@@ -25,6 +26,41 @@ class HostsTest {
     assertThat(reachesTheStandby(database)).isTrue();
     primary.restart();
     assertThat(reachesTheStandby(database)).isFalse();
+  }
+
+  @Test
+  void aSilentFirstHostIsWaitedForOnceAndIsFirstAgainWhenItAnswers() throws Exception {
+    ScratchPostgres second = standby; // It is left a primary.
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres?connectTimeout=5&socketTimeout=5"
+            .formatted(primary.port(), second.port());
+    Database database = new Database(url + "&sslmode=disable", ScratchPostgres.USER, null);
+    primary.pause();
+    assertThat(portReached(database)).isEqualTo(second.port());
+
+    long beganNanos = System.nanoTime();
+    assertThat(portReached(database)).isEqualTo(second.port());
+    assertThat(System.nanoTime() - beganNanos).isLessThan(5_000_000_000L);
+
+    primary.resume();
+    eventually().until(() -> portReached(database) == primary.port());
+  }
+
+  @Test
+  void thePrimaryIsFoundForAUserWhoseTransactionsAreReadOnly() throws SQLException {
+    primary.sql("ALTER ROLE postgres SET default_transaction_read_only = on");
+    standby.restartAsStandby();
+    String url =
+        "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres"
+            .formatted(standby.port(), primary.port());
+
+    assertThat(reachesTheStandby(new Database(url, ScratchPostgres.USER, null))).isFalse();
+  }
+
+  private static int portReached(Database database) throws SQLException {
+    try (Connection connection = database.connect()) {
+      return Integer.parseInt(Database.ask(connection, "SHOW port"));
+    }
   }
 
   private static boolean reachesTheStandby(Database database) throws SQLException {
