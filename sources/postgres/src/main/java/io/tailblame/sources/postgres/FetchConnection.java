@@ -23,27 +23,41 @@ import org.jspecify.annotations.Nullable;
  * each sets all that it needs and is rolled back: other clients neither affect it nor notice it.
  */
 final class FetchConnection {
-  /** Lets the server's own timeout arrive first, which keeps the connection. */
-  private static final int GRACE_MILLIS = 1000;
+  /**
+   * The server's own timeout usually comes first, which keeps the connection. If the request was
+   * held up on its way, the connection is closed this long after its time is up, and the server
+   * sees that within as long again. Its keys are sent again no sooner than 250 ms after.
+   */
+  private static final int GRACE_MILLIS = 100;
+
+  private static final int LEAST_TCP_TIMEOUT_MILLIS = 1000;
 
   private static final String BEGIN = "BEGIN ISOLATION LEVEL READ COMMITTED READ ONLY;";
-  private static final String RESET = BEGIN + "RESET ALL;";
+  private static final String RESET = BEGIN + "RESET ALL; SET LOCAL ROLE NONE;";
+  private static final String WHOLE_STATE =
+      Session.STATE + " || current_setting('" + Session.TEXT_SEARCH + "')";
 
+  /** These two take the expression for a session's {@link AppSettings}. */
   private static final String DEFAULTS =
-      "SELECT %s, %s;".formatted(Session.ROLE_DEFAULTS, Settings.HAS_REMOVED_DEFAULT);
+      """
+      SELECT %s, %s, %%s, extract(epoch FROM backend_start), extract(epoch FROM clock_timestamp())
+      FROM pg_stat_get_activity(pg_backend_pid());
+      """
+          .formatted(Session.ROLE_DEFAULTS, Settings.HAS_REMOVED_DEFAULT);
 
   private static final String SERVER =
       """
       SELECT %s, %s, pg_is_in_recovery(),
         (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active),
-        pg_conf_load_time()
+        pg_conf_load_time(), %%s
       """
-          .formatted(Session.ROLE_DEFAULTS, Session.STATE);
+          .formatted(Session.ROLE_DEFAULTS, WHOLE_STATE);
 
   /**
-   * These take the settings, the catalog's sum or nothing, the caller's statements, and the sum.
+   * These take the settings, the check of the server, the sum or nothing, the caller's statements,
+   * and the sum.
    */
-  private static final String DIRECT = BEGIN + "%s; EXECUTE tailblame_server; %s %s\n; %s COMMIT";
+  private static final String DIRECT = BEGIN + "%s; %s; %s %s\n; %s COMMIT";
 
   /**
    * Another client's temporary table would hide a real one, unless its schema comes last. The sum
@@ -51,9 +65,7 @@ final class FetchConnection {
    */
   private static final String POOLED =
       RESET
-          + "%s;"
-          + SERVER
-          + "; %s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
+          + "%s; %s; %s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
           + " %s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
           + " %s ROLLBACK";
 
@@ -63,9 +75,9 @@ final class FetchConnection {
   /** A pooler then opens another session in its place. */
   private static final String END_OUTDATED_SESSION =
       RESET
-          + "SET LOCAL ROLE NONE; SELECT pg_terminate_backend(pg_backend_pid()) WHERE "
+          + "SELECT pg_terminate_backend(pg_backend_pid()) WHERE "
           + Settings.HAS_REMOVED_DEFAULT
-          + ";ROLLBACK";
+          + " OR %s <> ''; ROLLBACK";
 
   /** A new connection would be in another state, so nothing that this one has read counts. */
   static final class Outdated extends Exception {
@@ -78,7 +90,11 @@ final class FetchConnection {
   private final boolean pooled;
   private final String defaults;
   private final Settings settings;
+  private final AppSettings appSettings;
+  private final String unexplained;
   private final String state;
+  private final String wholeState;
+  private final String serverStatement;
   private final String sumStatement;
 
   /** The {@link CatalogSum} that the last transaction ended with, if it also began with it. */
@@ -88,28 +104,50 @@ final class FetchConnection {
   private String loadTime;
   private boolean sawReload;
 
-  FetchConnection(Connection connection, Session session) throws SQLException, Outdated {
+  FetchConnection(Connection connection, Session session, AppSettings appSettings)
+      throws SQLException, Outdated {
+    this.appSettings = appSettings;
     this.connection = connection;
     pooled = !Database.isDirect(connection);
     String sum = "SELECT " + session.catalogSum() + ";";
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
     List<String> first =
-        Database.rows(connection, "SELECT pg_conf_load_time(), " + Session.ROLE_DEFAULTS).get(0);
+        Database.rows(connection, "SELECT pg_conf_load_time(), version(), " + Session.ROLE_DEFAULTS)
+            .get(0);
     loadTime = first.get(0);
-    defaults = first.get(1);
-    settings = Settings.read(session, connection, pooled);
-    String trial =
-        RESET + DEFAULTS + settings.statement(true) + ";SELECT " + Session.STATE + ";ROLLBACK";
-    try (Results results = Results.of(connection, trial, settings.parameters())) {
-      requireSameDefaults(results.nextRow());
-      results.next();
-      state = results.nextRow().getString(1);
-    }
+    defaults = first.get(2);
+    unexplained = pooled ? appSettings.unexplained(connection, defaults) : "''";
+    String server = SERVER.formatted(unexplained);
+    serverStatement = pooled ? server : "EXECUTE tailblame_server";
+    // Some platforms refuse any value but 0.
+    int checkMillis = first.get(1).contains("linux") ? GRACE_MILLIS : 0;
+    settings =
+        Settings.read(session, connection, pooled)
+            .with("client_connection_check_interval", Integer.toString(checkMillis));
+    List<String> states = tryOut("");
+    state = states.get(0);
+    wholeState = states.get(1);
     if (!pooled) {
       settings.pin(connection);
       Database.execute(
           connection,
-          "PREPARE tailblame_server AS " + SERVER + "; PREPARE tailblame_sum AS " + sum);
+          "PREPARE tailblame_server AS " + server + "; PREPARE tailblame_sum AS " + sum);
+    }
+  }
+
+  /** Checks the defaults, assigns the settings for a moment, and returns both kinds of state. */
+  private List<String> tryOut(String first) throws SQLException, Outdated {
+    String sql =
+        first
+            + RESET
+            + DEFAULTS.formatted(unexplained)
+            + settings.statement(true)
+            + ";SELECT %s, %s;ROLLBACK".formatted(Session.STATE, WHOLE_STATE);
+    try (Results results = Results.of(connection, sql, settings.parameters())) {
+      requireSameDefaults(results.nextRow());
+      results.next();
+      ResultSet states = results.nextRow();
+      return List.of(states.getString(1), states.getString(2));
     }
   }
 
@@ -122,7 +160,9 @@ final class FetchConnection {
     Settings local =
         (pooled ? settings : Settings.NONE)
             .with("statement_timeout", Integer.toString(serverMillis))
-            .with("tcp_user_timeout", Integer.toString(Math.max(GRACE_MILLIS, serverMillis)));
+            .with(
+                "tcp_user_timeout",
+                Integer.toString(Math.max(LEAST_TCP_TIMEOUT_MILLIS, serverMillis)));
     List<Object> all = new ArrayList<>(local.parameters());
     all.addAll(parameters);
     long nowNanos = Clock.SYSTEM.nanos();
@@ -135,6 +175,7 @@ final class FetchConnection {
               (pooled ? POOLED : DIRECT)
                   .formatted(
                       local.statement(true),
+                      serverStatement,
                       before == null ? sumStatement : "",
                       statements,
                       sumStatement),
@@ -164,7 +205,9 @@ final class FetchConnection {
       close(); // The next may find the primary.
       throw new Refusal(Database.STANDBY);
     }
-    if (!hasSameDefaults(row) || !state.equals(row.getString(2))) {
+    if (!hasSameDefaults(row)
+        || !wholeState.equals(row.getString(2))
+        || !appSettings.areServersOwn(row.getString(6))) {
       throw new Outdated();
     }
     sawReload = !pooled && !loadTime.equals(row.getString(5));
@@ -175,18 +218,26 @@ final class FetchConnection {
 
   /** The error may have come of old defaults, as when a schema is dropped after a switch. */
   private void rollBack() throws SQLException, Outdated {
-    String sql = "ROLLBACK;" + RESET + DEFAULTS + "ROLLBACK";
-    try (Results results = Results.of(connection, sql, List.of())) {
-      requireSameDefaults(results.nextRow());
+    try {
+      tryOut("ROLLBACK;");
+    } catch (SQLException e) {
+      if (Database.isPassing(e)) {
+        close(); // It may be in a failed transaction.
+        throw e;
+      }
+      throw new Outdated(); // A default names something that is gone.
     }
   }
 
   private void requireSameDefaults(ResultSet row) throws SQLException, Outdated {
-    boolean hasRemovedDefault = row.getBoolean(2);
-    if (hasRemovedDefault && pooled) {
-      endSession();
+    if (!hasSameDefaults(row)) {
+      throw new Outdated();
     }
-    if (hasRemovedDefault || !hasSameDefaults(row)) {
+    appSettings.meet(row.getString(3), row.getDouble(4), row.getDouble(5));
+    if (row.getBoolean(2) || !appSettings.areServersOwn(row.getString(3))) {
+      if (pooled) {
+        endSession();
+      }
       throw new Outdated();
     }
   }
@@ -197,7 +248,7 @@ final class FetchConnection {
 
   private void endSession() throws SQLException {
     try {
-      Database.execute(connection, END_OUTDATED_SESSION);
+      Database.execute(connection, END_OUTDATED_SESSION.formatted(unexplained));
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         throw e;

@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class FetchStatement {
   private static final long CHECK_EVERY_NANOS = MILLISECONDS.toNanos(250);
 
+  private static final String SEVERAL_ROWS = "the query returned several rows for this key";
+
   /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
   private static final String QUERY =
       """
@@ -48,6 +50,12 @@ final class FetchStatement {
   /** A plan for one key. The planner sees the key, so it leaves other partitions unlocked. */
   private static final String APART = "SELECT ?::%s, * FROM (%s\n) q";
 
+  /** The same, for the first key of an array. */
+  private static final String FIRST = "SELECT NULL, * FROM (%s\n) q";
+
+  /** Works out the values, and keeps none. */
+  private static final String EVALUATE = "SELECT sum(octet_length(v%s)) FROM (%s) q(asked, k, v)";
+
   /** Too dear to ask in every fetch. A subscription may list a relative of the table it fills. */
   private static final String SUBSCRIBED =
       """
@@ -67,8 +75,16 @@ final class FetchStatement {
   static final class Unanswered extends Exception {
     final String reason;
 
+    /** The reasons of the keys that are known to be at fault. */
+    final Map<String, String> badKeys;
+
     Unanswered(String reason) {
+      this(reason, Map.of());
+    }
+
+    Unanswered(String reason, Map<String, String> badKeys) {
       super(reason, null, false, false);
+      this.badKeys = badKeys;
       this.reason = reason;
     }
   }
@@ -77,6 +93,7 @@ final class FetchStatement {
   private final QueryShape shape;
   private final String together;
   private final String apart;
+  private final String first;
   private final long madeNanos = Clock.SYSTEM.nanos();
   private long nextCheckNanos = madeNanos;
 
@@ -88,6 +105,7 @@ final class FetchStatement {
     String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
     together = TOGETHER.formatted(type, QueryShape.replaceParameter(query, lateralKey));
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
+    first = FIRST.formatted(QueryShape.forOneKey(query, "(?::text[])[1]::" + type));
   }
 
   QueryShape shape() {
@@ -126,16 +144,30 @@ final class FetchStatement {
       }
       return result;
     } catch (SQLException e) {
-      if (transactions.survives(e) && !Database.isOverload(e)) {
-        throw new Unanswered(Database.reasonFor(e));
+      if (transactions.blamesStatement(e)) {
+        throw new Unanswered(Database.reasonFor(e), badKeys(keys, limit));
       }
       throw e;
     }
   }
 
+  /** If every key fails, the query may be at fault. */
+  private Map<String, String> badKeys(Set<String> keys, TimeLimit limit)
+      throws SQLException, Refusal {
+    if (keys.size() == 1) {
+      return Map.of();
+    }
+    boolean asOne = keys.size() > shape.mostKeysApart();
+    String sql = EVALUATE.formatted(shape.binaryValues() ? "" : "::text", asOne ? together : first);
+    Map<String, String> bad =
+        BadRows.find(transactions, sql, asOne ? keys.size() : 1, List.copyOf(keys), limit);
+    return bad.size() < keys.size() ? bad : Map.of();
+  }
+
   private Map<String, Row> read(ResultSet result, Set<String> keys)
       throws SQLException, Unanswered {
     Map<String, Row> rows = new HashMap<>();
+    Map<String, String> repeated = new HashMap<>();
     while (result.next()) {
       String key = result.getString(1);
       if (result.getBoolean(5) != shape.binaryValues()) {
@@ -146,8 +178,11 @@ final class FetchStatement {
         throw new Unanswered("the query returned another key, or another spelling of this one");
       }
       if (rows.put(key, row(result)) != null) {
-        throw new Unanswered("the query returned several rows for this key");
+        repeated.put(key, SEVERAL_ROWS);
       }
+    }
+    if (!repeated.isEmpty()) {
+      throw new Unanswered(SEVERAL_ROWS, repeated);
     }
     return rows;
   }

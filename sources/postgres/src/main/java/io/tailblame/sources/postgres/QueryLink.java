@@ -65,6 +65,7 @@ final class QueryLink implements FetchThreads.Link {
     private final Database database;
     private final Session session;
     private final String query;
+    private final AppSettings appSettings;
     private final Allowance allowance;
     private volatile boolean warned;
 
@@ -72,13 +73,14 @@ final class QueryLink implements FetchThreads.Link {
       this.database = database;
       this.session = session;
       this.query = query;
+      this.appSettings = new AppSettings(query);
       this.allowance = allowance;
     }
 
     @Override
     public QueryLink call() throws SQLException, Refusal {
       try {
-        return new QueryLink(this, new Transactions(database, session));
+        return new QueryLink(this, new Transactions(database, session, appSettings));
       } catch (SQLException e) {
         throw Database.refusal(e);
       }
@@ -198,9 +200,31 @@ final class QueryLink implements FetchThreads.Link {
     Set<String> distinct = new HashSet<>(keys.values());
     long valueBytes =
         Math.min(Value.MAX_BYTES, roomBytes / distinct.size() / current.wireBytesPerByte());
-    FetchStatement.Result result = current.run(distinct, (int) valueBytes, job::remainingMillis);
-    List<Wanted> withheld = answer(keys, result);
-    return withheld.isEmpty() ? List.of() : List.of(withheld);
+    List<Wanted> left;
+    try {
+      left = answer(keys, current.run(distinct, (int) valueBytes, job::remainingMillis));
+    } catch (Unanswered e) {
+      if (e.badKeys.isEmpty()) {
+        throw e;
+      }
+      left = failBad(keys, e.badKeys);
+    }
+    return left.isEmpty() ? List.of() : List.of(left);
+  }
+
+  /** Returns the other keys. */
+  private static List<Wanted> failBad(Map<Wanted, String> keys, Map<String, String> reasons) {
+    List<Wanted> good = new ArrayList<>();
+    keys.forEach(
+        (wanted, key) -> {
+          String reason = reasons.get(key);
+          if (reason == null) {
+            good.add(wanted);
+          } else {
+            wanted.item().fail(reason);
+          }
+        });
+    return good;
   }
 
   /** Returns the keys as text, and fails those that the type cannot spell. */

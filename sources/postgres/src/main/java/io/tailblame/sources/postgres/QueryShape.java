@@ -102,7 +102,7 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
       // The work of planning a join grows at least with the square of its tables.
       return 2 * tables > members ? 0 : (int) Math.max(1, members / (tables * tables));
     } catch (SQLException e) {
-      if (transactions.survives(e) && !Database.isOverload(e)) {
+      if (transactions.blamesStatement(e)) {
         return Integer.MAX_VALUE;
       }
       throw e;

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,19 +19,25 @@ import org.jspecify.annotations.Nullable;
  */
 record Session(
     String timeZone, @Nullable String role, @Nullable String searchPath, String catalogSum) {
-  /** The unpinned settings that can change what a query returns. */
-  static final List<String> UNPINNED =
+  /** The unpinned settings that can change what a proved query returns. */
+  private static final List<String> PROVED =
       List.of(
           """
           search_path datestyle intervalstyle timezone_abbreviations lc_monetary lc_numeric lc_time
           xmlbinary xmloption array_nulls transform_null_equals row_security
-          standard_conforming_strings quote_all_identifiers default_text_search_config
+          standard_conforming_strings quote_all_identifiers
           """
               .split("\\s"));
 
+  /** One that only a query with no feed can read. */
+  static final String TEXT_SEARCH = "default_text_search_config";
+
+  static final List<String> UNPINNED =
+      Stream.concat(PROVED.stream(), Stream.of(TEXT_SEARCH)).toList();
+
   /** An expression for all the state that can change what a proved query returns. */
   static final String STATE =
-      UNPINNED.stream()
+      PROVED.stream()
           .map(name -> "current_setting('" + name + "')")
           .collect(
               joining(

@@ -33,7 +33,7 @@ final class Settings {
       """;
 
   /** The user's own default outranks the database's, and one for both outranks either. */
-  private static final String DEFAULTS =
+  static final String DEFAULTS =
       """
       (SELECT DISTINCT ON (1) lower(split_part(setting, '=', 1)),
         substr(setting, strpos(setting, '=') + 1)
@@ -79,9 +79,14 @@ final class Settings {
       boolean fromUrl = name.equals("datestyle") ? urlOrdersDates : row.get(3).equals("client");
       // An unlisted setting is the app's own, or the role. A direct session has it right already.
       boolean assignable = context.isEmpty() ? pooled : context.equals("user") && !fromUrl;
-      if (assignable && name.equals("role")) {
+      if (!assignable
+          || !mayChangeResults(name)
+          || !NONE.with(name, row.get(1)).isValid(connection)) {
+        continue;
+      }
+      if (name.equals("role")) {
         defaultRole = row.get(1);
-      } else if (assignable && mayChangeResults(name)) {
+      } else {
         settings = settings.with(name, row.get(1));
       }
     }
@@ -102,7 +107,20 @@ final class Settings {
   }
 
   private static boolean mayChangeResults(String name) {
-    return Session.UNPINNED.contains(name) || name.contains(".");
+    return Session.UNPINNED.contains(name) || name.contains(".") || name.equals("role");
+  }
+
+  /** A login only warns of a default that names something which is gone, and passes it over. */
+  private boolean isValid(Connection connection) throws SQLException {
+    try {
+      Database.rows(connection, statement(true), parameters().toArray());
+      return true;
+    } catch (SQLException e) {
+      if (Database.isPassing(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   Settings with(String name, @Nullable String value) {

@@ -46,7 +46,7 @@ final class Transactions implements AutoCloseable {
     }
   }
 
-  private final Database database;
+  private final AppSettings appSettings;
   private final Session session;
   private final Primary primary;
   private FetchConnection connection;
@@ -55,8 +55,9 @@ final class Transactions implements AutoCloseable {
   /** The last epoch for whose sake it connected again. */
   private long soughtEpoch;
 
-  Transactions(Database database, Session session) throws SQLException, Refusal {
-    this.database = database;
+  Transactions(Database database, Session session, AppSettings appSettings)
+      throws SQLException, Refusal {
+    this.appSettings = appSettings;
     this.session = session;
     primary = Primary.of(database);
     connection = connect();
@@ -65,10 +66,10 @@ final class Transactions implements AutoCloseable {
   private FetchConnection connect() throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       long beganNanos = Clock.SYSTEM.nanos();
-      Connection opened = database.connectForFetches();
+      Connection opened = primary.database().connectForFetches();
       try {
         reached = primary.identify(opened, beganNanos);
-        FetchConnection ready = new FetchConnection(opened, session);
+        FetchConnection ready = new FetchConnection(opened, session, appSettings);
         opened = null;
         return ready;
       } catch (Outdated e) {
@@ -126,9 +127,9 @@ final class Transactions implements AutoCloseable {
     }
   }
 
-  /** Returns whether this is the server's word on a statement, and the connection can go on. */
-  boolean survives(SQLException error) throws SQLException {
-    return Database.isFromServer(error) && isOpen();
+  /** Returns whether the server found fault with a statement, and the connection can go on. */
+  boolean blamesStatement(SQLException error) throws SQLException {
+    return Database.isFromServer(error) && !Database.isOverload(error) && isOpen();
   }
 
   boolean isOpen() throws SQLException {

@@ -2,6 +2,7 @@ package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fetch gives what a new session of the user would, however old its own session is. */
 class DefaultsTest extends EachVersion {
@@ -112,7 +113,6 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("PostgreSQL does not list an app's own settings, so a removed one is not seen")
   void aPooledSessionLosesARemovedSettingOfTheApps() throws IOException {
     db.sql("ALTER ROLE postgres SET shop.sale = yes");
     String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
@@ -121,6 +121,62 @@ class DefaultsTest extends EachVersion {
       fetch(pooled);
       db.sql("ALTER ROLE postgres RESET ALL");
       assertThat(fetch(pooled)).isEqualTo(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE VIEW sale AS SELECT current_setting('Shop.Sale', true)",
+        "CREATE FUNCTION sale() RETURNS text RETURN current_setting('shop.sale', true); CREATE VIEW sale AS SELECT sale()",
+        "CREATE FUNCTION sale() RETURNS text LANGUAGE sql AS $$SELECT current_setting('shop.sale', true)$$; CREATE VIEW sale AS SELECT sale()",
+        "ALTER TABLE cats ENABLE ROW LEVEL SECURITY; CREATE POLICY sale ON cats USING (current_setting('shop.sale', true) = 'yes'); CREATE VIEW sale AS SELECT 'yes' FROM cats; ALTER VIEW sale OWNER TO reader"
+      })
+  void soDoesOneThatIsOlderThanTheSourceWhereverTheSettingIsRead(String view) throws IOException {
+    db.sql(view + "; ALTER ROLE postgres SET shop.sale = yes");
+    String query = "SELECT id, (TABLE sale) FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {
+      assertThat(fetch(at(pooler.url(), query))).isEqualTo("yes");
+      db.sql("ALTER ROLE postgres RESET ALL");
+      assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void aSettingOfTheAppsInTheServersOwnFileCostsAPoolerOneSession() throws IOException {
+    assumeTrue(version() >= 17); // ALTER SYSTEM takes such a name from then on.
+    db.sql("ALTER SYSTEM SET shop.region = eu");
+    db.sql("SELECT pg_reload_conf()");
+    TestCache.eventually()
+        .until(() -> db.sql("SELECT current_setting('shop.region', true)"), "eu"::equals);
+    String query =
+        "SELECT id, current_setting('shop.region') || pg_backend_pid() FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource pooled = at(pooler.url(), query).openSource()) {
+      assertThat(fetch(pooled)).startsWith("eu").isEqualTo(fetch(pooled));
+    }
+  }
+
+  @Test
+  void aDefaultThatALoginOnlyWarnsOfIsPassedOver() throws IOException {
+    db.sql(
+        """
+        CREATE TEXT SEARCH CONFIGURATION shop (COPY = english);
+        ALTER DATABASE postgres SET default_text_search_config = 'public.shop'
+        """);
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenFeed feed = at(db.url(), Shop.QUERY).openFeed();
+        OpenSource pooled = at(pooler.url(), Shop.QUERY).openSource();
+        OpenSource direct = at(db.url(), Shop.QUERY).openSource()) {
+      Position position = requireNonNull(FeedReader.caughtUp(feed).position());
+      fetch(pooled);
+      db.sql("DROP TEXT SEARCH CONFIGURATION shop");
+
+      assertThat(Outcomes.of("1").after(position).from(pooled)).containsExactly("old");
+      assertThat(Outcomes.of("1").after(position).from(direct)).containsExactly("old");
+      try (OpenSource later = at(db.url(), Shop.QUERY).openSource()) {
+        assertThat(Outcomes.of("1").after(position).from(later)).containsExactly("old");
+      }
     }
   }
 

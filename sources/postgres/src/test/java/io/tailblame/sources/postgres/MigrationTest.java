@@ -5,13 +5,18 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -68,6 +73,64 @@ class MigrationTest extends EachVersion {
     assertThat(db.sql(SESSIONS)).isEqualTo(sessions);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, 1 / (id % 20) FROM p WHERE id = ANY(?) AND '{}'::jsonb ?? v IS NOT NULL",
+        "SELECT id, 1 / (id % 20) FROM parted WHERE id = ANY(?)",
+        "SELECT id, v FROM p, generate_series(0, (id % 20 = 0)::int) WHERE id = ANY(?)"
+      })
+  void severalBadRowsCostTheirBatchFewRoundTrips(String query) throws Exception {
+    db.sql(
+        """
+        INSERT INTO p SELECT i, 'old' FROM generate_series(4, 100) i;
+        CREATE TABLE parted (LIKE p) PARTITION BY LIST (id);
+        DO $$BEGIN FOR i IN 1..120 LOOP
+          EXECUTE format('CREATE TABLE p%1$s PARTITION OF parted FOR VALUES IN (%1$s)', i);
+        END LOOP; END$$;
+        INSERT INTO parted TABLE p
+        """);
+    Outcomes batch =
+        Outcomes.of(
+            IntStream.rangeClosed(1, 100).mapToObj(Integer::toString).toArray(String[]::new));
+    Thread own = Thread.currentThread();
+    Set<Long> roundTrips = new HashSet<>();
+    try (var tap = new TappedSockets.Tap()) {
+      Database database =
+          new Database(db.url() + "?" + tap.urlOptions(), ScratchPostgres.USER, null);
+      try (QueryLink link =
+          new QueryLink.Opener(database, Shop.SESSION, query, new Allowance()).call()) {
+        long[] writes = {0};
+        tap.beforeWrite = () -> writes[0] += Thread.currentThread().equals(own) ? 1 : 0;
+        tap.beforeRead =
+            bytes -> roundTrips.add(Thread.currentThread().equals(own) ? writes[0] : -1);
+        link.fetch(Job.of(batch));
+      }
+    }
+
+    List<String> outcomes = batch.await();
+    assertThat(
+            IntStream.rangeClosed(1, 100).filter(id -> outcomes.get(id - 1).startsWith("failed: ")))
+        .containsExactly(20, 40, 60, 80, 100);
+    assertThat(roundTrips).hasSizeLessThan(9);
+  }
+
+  @Test
+  void aBadRowFailsAloneForAUserWhoMayNotUsePlpgsql() {
+    db.sql(
+        """
+        CREATE ROLE plain LOGIN; GRANT USAGE ON SCHEMA public TO plain; GRANT SELECT ON p TO plain;
+        REVOKE USAGE ON LANGUAGE plpgsql FROM PUBLIC
+        """);
+    source =
+        PostgresBackend.at(db.url())
+            .user("plain")
+            .query("SELECT id, 2 / (id - 2) FROM p WHERE id = ANY(?)")
+            .openSource();
+
+    assertThat(fetch("1", "2", "3")).containsExactly("-2", "failed: PostgreSQL error 22012", "2");
+  }
+
   @Test
   void aBrokenQueryKeepsItsConnection() {
     open(Shop.QUERY);
@@ -88,7 +151,8 @@ class MigrationTest extends EachVersion {
     Database database = new Database(db.url(), "migrant", null);
     assertThatThrownBy(
             () -> {
-              try (Transactions transactions = new Transactions(database, Shop.SESSION)) {
+              try (Transactions transactions =
+                  new Transactions(database, Shop.SESSION, new AppSettings(Shop.QUERY))) {
                 QueryShape.of(transactions, Shop.QUERY, () -> 10_000);
               }
             })

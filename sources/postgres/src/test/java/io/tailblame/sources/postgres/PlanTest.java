@@ -101,7 +101,8 @@ class PlanTest extends EachVersion {
           AND p.id = o.id AND cats.id = o.id AND coded.id = o.id AND pid = o.id AND ref = p.v
         """;
     Database database = new Database(db.url(), ScratchPostgres.USER, null);
-    try (Transactions transactions = new Transactions(database, Shop.SESSION)) {
+    try (Transactions transactions =
+        new Transactions(database, Shop.SESSION, new AppSettings(query))) {
       assertThat(QueryShape.of(transactions, query, () -> 10_000).mostKeysApart()).isEqualTo(1);
     }
   }

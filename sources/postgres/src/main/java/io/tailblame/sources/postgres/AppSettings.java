@@ -1,0 +1,108 @@
+package io.tailblame.sources.postgres;
+
+import static java.util.stream.Collectors.joining;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells when a pooler's session still has a removed default for a setting of the app's own, such as
+ * {@code shop.tier}. For one backend; any thread may call it.
+ *
+ * <p>PostgreSQL does not list those, so their names are taken from the defaults that have been
+ * seen, and from the calls of {@code current_setting} in the query and the catalog. Nor does it say
+ * where a value came from. So one that no default accounts for is taken for the server's own only
+ * once a session that began after it was first met has it too.
+ */
+final class AppSettings {
+  /** A stored tree has a call by its function's OID, and a text constant as a length and bytes. */
+  private static final String NAMES_READ =
+      """
+      WITH text(sql) AS (SELECT ?::text UNION ALL SELECT prosrc FROM pg_proc WHERE oid >= 16384),
+      tree(nodes) AS (SELECT polqual::text FROM pg_policy
+        UNION ALL SELECT prosqlbody::text FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT ev_action::text FROM pg_rewrite r JOIN pg_class c ON c.oid = ev_class
+          JOIN pg_namespace n ON n.oid = relnamespace
+          WHERE r.oid >= 16384 AND (nspname = ANY(current_schemas(false))
+            OR strpos(lower(?), lower(nspname)) > 0))
+      SELECT lower(call[1]) FROM text, regexp_matches(sql, ?, 'gi') call
+      UNION SELECT (SELECT lower(string_agg(chr(byte::int), '' ORDER BY place))
+          FROM unnest(string_to_array(trim(call[1]), ' ')) WITH ORDINALITY bytes(byte, place))
+        FROM tree, regexp_matches(nodes, ?, 'g') call
+      """;
+
+  private static final String CALL_IN_TEXT = "current_setting\\s*\\(\\s*'([^']+)'";
+  private static final String CALL_IN_TREE =
+      ":funcid (?:2077|3294) [^[]*\\[ \\d+ \\d+ 0 0((?: [1-9]\\d*)+) ]";
+
+  private static final String NAME = "[\\w$]+(\\.[\\w$]+)+";
+
+  private final String query;
+  private final Set<String> names = new TreeSet<>();
+  private final Map<String, Double> firstMetAt = new HashMap<>();
+  private final Set<String> serversOwn = new HashSet<>(Set.of(""));
+  private @Nullable String lastDefaults;
+
+  AppSettings(String query) {
+    this.query = query;
+  }
+
+  /**
+   * Returns an expression for a session's values that these defaults do not account for, which is
+   * an empty string if it has none.
+   */
+  String unexplained(Connection connection, String defaults) throws SQLException {
+    List<String> given = namesFrom(connection, "SELECT name FROM " + Settings.DEFAULTS);
+    List<String> read =
+        hasMet(defaults)
+            ? List.of()
+            : namesFrom(connection, NAMES_READ, query, query, CALL_IN_TEXT, CALL_IN_TREE);
+    synchronized (this) {
+      if (!hasMet(defaults)) {
+        firstMetAt.clear();
+        serversOwn.retainAll(Set.of(""));
+      }
+      lastDefaults = defaults;
+      names.addAll(given);
+      names.addAll(read);
+      String suspects = names.stream().filter(name -> !given.contains(name)).collect(joining(","));
+      return suspects.isEmpty()
+          ? "''"
+          : """
+          (SELECT coalesce(string_agg(name || '=' || value, ' '), '')
+            FROM unnest('{%s}'::text[]) name, current_setting(name, true) value WHERE value <> '')"""
+              .formatted(suspects);
+    }
+  }
+
+  private synchronized boolean hasMet(String defaults) {
+    return defaults.equals(lastDefaults);
+  }
+
+  private static List<String> namesFrom(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    return Database.rows(connection, sql, parameters).stream()
+        .map(row -> row.get(0))
+        .filter(name -> name.matches(NAME))
+        .toList();
+  }
+
+  /** Returns whether such values are known to be what a new session gets. */
+  synchronized boolean areServersOwn(String values) {
+    return serversOwn.contains(values);
+  }
+
+  /** Takes a session's values, with its start and the present time by the server's clock. */
+  synchronized void meet(String values, double startedAt, double now) {
+    if (startedAt > firstMetAt.computeIfAbsent(values, unused -> now)) {
+      serversOwn.add(values);
+    }
+  }
+}
