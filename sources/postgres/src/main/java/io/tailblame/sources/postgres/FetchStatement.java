@@ -90,6 +90,7 @@ final class FetchStatement {
   }
 
   private final Transactions transactions;
+  private final String query;
   private final QueryShape shape;
   private final String together;
   private final String apart;
@@ -97,9 +98,13 @@ final class FetchStatement {
   private final long madeNanos = Clock.SYSTEM.nanos();
   private long nextCheckNanos = madeNanos;
 
+  /** See {@link QueryShape#mostKeysApart}. It is -1 until the first batch. */
+  private int mostKeysApart = -1;
+
   FetchStatement(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
     this.transactions = transactions;
+    this.query = query;
     shape = QueryShape.of(transactions, query, limit);
     String type = shape.keyType().sqlName();
     String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
@@ -125,7 +130,10 @@ final class FetchStatement {
       throws SQLException, Refusal, Unanswered {
     List<Object> parameters = new ArrayList<>(List.of(maxValueBytes));
     String rows;
-    if (keys.size() > shape.mostKeysApart()) {
+    if (mostKeysApart < 0) {
+      mostKeysApart = shape.mostKeysApart(transactions, query, keys.iterator().next(), limit);
+    }
+    if (keys.size() > mostKeysApart) {
       rows = together;
       parameters.add(keys.toArray(String[]::new));
     } else {
@@ -157,7 +165,7 @@ final class FetchStatement {
     if (keys.size() == 1) {
       return Map.of();
     }
-    boolean asOne = keys.size() > shape.mostKeysApart();
+    boolean asOne = keys.size() > mostKeysApart;
     String sql = EVALUATE.formatted(shape.binaryValues() ? "" : "::text", asOne ? together : first);
     Map<String, String> bad =
         BadRows.find(transactions, sql, asOne ? keys.size() : 1, List.copyOf(keys), limit);

@@ -47,11 +47,6 @@ enum KeyType {
     return sqlName;
   }
 
-  /** Returns some key of this type. */
-  String example() {
-    return this == UUID ? "00000000-0000-0000-0000-000000000001" : "1";
-  }
-
   boolean spells(Key key) {
     try {
       text(key);

@@ -4,13 +4,11 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.Shared;
 import io.tailblame.time.Clock;
-import java.lang.ref.WeakReference;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.postgresql.PGConnection;
 
 /**
@@ -23,7 +21,7 @@ import org.postgresql.PGConnection;
 final class Primary {
   private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(150);
   private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
-  private static final Map<Long, WeakReference<Primary>> BY_LOGIN = new HashMap<>();
+  private static final Shared<Primary> BY_LOGIN = new Shared<>();
   private static final String RUN = "extract(epoch FROM pg_postmaster_start_time())";
 
   private static final String IDENTIFY =
@@ -47,15 +45,8 @@ final class Primary {
     this.database = database;
   }
 
-  static synchronized Primary of(Database database) {
-    BY_LOGIN.values().removeIf(known -> known.refersTo(null));
-    WeakReference<Primary> known = BY_LOGIN.get(database.loginHash());
-    Primary primary = known == null ? null : known.get();
-    if (primary == null) {
-      primary = new Primary(database);
-      BY_LOGIN.put(database.loginHash(), new WeakReference<>(primary));
-    }
-    return primary;
+  static Primary of(Database database) {
+    return BY_LOGIN.get(database.loginHash(), () -> new Primary(database));
   }
 
   /** Returns the database through which all who share this learn of its silent hosts. */

@@ -21,7 +21,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
@@ -92,8 +91,6 @@ final class QueryLink implements FetchThreads.Link {
   private final Transactions transactions;
 
   private @Nullable FetchStatement statement;
-  private boolean used;
-  private @Nullable Position firstPosition;
 
   /** Where the feed was at the last fetch, if it did not vouch for that one. */
   private @Nullable Position unvouchedAt;
@@ -270,8 +267,6 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   private boolean renewable(@Nullable Position feed, Transactions.Server server) {
-    firstPosition = used ? firstPosition : feed;
-    used = true;
     if (feed == null || !Slot.issued(feed) || server.isFollowedAt(feed)) {
       unvouchedAt = null;
       opener.warned = false;
@@ -293,10 +288,10 @@ final class QueryLink implements FetchThreads.Link {
     return false;
   }
 
-  /** A feed that stands still is down, and then a new connection would do no better. */
+  /** A new connection would do better only if this is left behind, which the looks show. */
   @Override
   public boolean straysFrom(@Nullable Position feed) {
-    return unvouchedAt != null && !Objects.equals(feed, firstPosition);
+    return false;
   }
 
   @Override

@@ -14,13 +14,8 @@ import java.util.regex.Pattern;
 import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
-/**
- * What the server says of a query's keys, values and partitions, without running it.
- *
- * @param mostKeysApart up to this many keys, planning the query for each is less work than planning
- *     it once for every partition
- */
-record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
+/** What the server says of a query's keys, values and partitions, without running it. */
+record QueryShape(KeyType keyType, boolean binaryValues, boolean partitioned) {
   static final String ADVICE =
       "the query must take one array of keys and return a key and a value,"
           + " as in SELECT id, details FROM products WHERE id = ANY(?)";
@@ -64,15 +59,15 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
     KeyType keyType = keyType(transactions, query, limit);
     String noKeys = "(NULL::" + keyType.sqlName() + "[])";
     try (Transaction plan =
-        plan(transactions, UNPLANNED.formatted(replaceParameter(query, noKeys)), limit)) {
+        plan(
+            transactions, UNPLANNED.formatted(replaceParameter(query, noKeys)), List.of(), limit)) {
       ResultSetMetaData columns = plan.results().next().getMetaData();
       if (columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
       }
       boolean binaryValues = columns.getColumnType(2) == Types.BINARY;
       boolean partitioned = plan.results().nextRow().getInt(1) > 0;
-      int mostKeysApart = partitioned ? mostKeysApart(transactions, query, keyType, limit) : 0;
-      return new QueryShape(keyType, binaryValues, mostKeysApart);
+      return new QueryShape(keyType, binaryValues, partitioned);
     }
   }
 
@@ -89,12 +84,18 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
     }
   }
 
-  /** Sees how much one key prunes. If the query rejects that key, it is taken to prune all. */
-  private static int mostKeysApart(
-      Transactions transactions, String query, KeyType keyType, TimeLimit limit)
+  /**
+   * Returns up to how many keys planning the query for each is less work than planning it once for
+   * every partition. It sees how much this key prunes, which locks its partition, so it must be one
+   * that is wanted. If the query rejects the key, it is taken to prune all.
+   */
+  int mostKeysApart(Transactions transactions, String query, String key, TimeLimit limit)
       throws SQLException, Refusal {
-    String sql = forOneKey(query, "'%s'::%s".formatted(keyType.example(), keyType.sqlName()));
-    try (Transaction plan = plan(transactions, sql, limit)) {
+    if (!partitioned) {
+      return 0;
+    }
+    String sql = forOneKey(query, "?::" + keyType.sqlName());
+    try (Transaction plan = plan(transactions, sql, List.of(key), limit)) {
       plan.results().next();
       ResultSet counts = plan.results().nextRow();
       long members = counts.getLong(1);
@@ -109,9 +110,10 @@ record QueryShape(KeyType keyType, boolean binaryValues, int mostKeysApart) {
     }
   }
 
-  private static Transaction plan(Transactions transactions, String sql, TimeLimit limit)
+  private static Transaction plan(
+      Transactions transactions, String sql, List<Object> parameters, TimeLimit limit)
       throws SQLException, Refusal {
-    return transactions.run(PLAN.formatted(sql, LOCKED), List.of(), limit);
+    return transactions.run(PLAN.formatted(sql, LOCKED), parameters, limit);
   }
 
   /**

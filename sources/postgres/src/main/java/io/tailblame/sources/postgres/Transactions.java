@@ -52,7 +52,7 @@ final class Transactions implements AutoCloseable {
   private FetchConnection connection;
   private Primary.@Nullable Sighting reached;
 
-  /** The last epoch for whose sake it connected again. */
+  /** The last epoch for whose sake it looked for a new primary. */
   private long soughtEpoch;
 
   Transactions(Database database, Session session, AppSettings appSettings)
@@ -92,7 +92,6 @@ final class Transactions implements AutoCloseable {
         }
         return ended;
       } catch (Outdated e) {
-        connection.close();
         reconnect();
       }
     }
@@ -105,12 +104,13 @@ final class Transactions implements AutoCloseable {
     }
   }
 
-  /** Connects again, once for each epoch, if the feed has moved to another server than this. */
+  /** Looks at once, for each epoch, if the feed has moved to another server than this. */
   void follow(Position feed) throws Refusal {
     if (feed.epoch() != soughtEpoch && !Slot.isOfRun(feed.epoch(), requireNonNull(reached).run())) {
       soughtEpoch = feed.epoch();
-      connection.close();
-      reconnect();
+      if (primary.hasMovedFrom(reached, Clock.SYSTEM.nanos())) {
+        reconnect();
+      }
     }
   }
 
@@ -120,6 +120,7 @@ final class Transactions implements AutoCloseable {
 
   /** Nothing is at work by now, so a failure is a definite one. */
   private void reconnect() throws Refusal {
+    connection.close();
     try {
       connection = connect();
     } catch (SQLException e) {

@@ -79,7 +79,7 @@ class PlanTest extends EachVersion {
     }
     db.sql("INSERT INTO orders SELECT i, i FROM generate_series(0, 19) i");
     try (Connection other = db.connect()) {
-      Database.execute(other, "BEGIN; LOCK o9");
+      Database.execute(other, "BEGIN; LOCK o0, o1, o9");
       try (OpenSource source = open(query)) {
         assertThat(Outcomes.of("2", "17", "50").lasting(Duration.ofSeconds(10)).from(source))
             .containsExactly("2", "17", Outcomes.NOT_FOUND);
@@ -103,7 +103,8 @@ class PlanTest extends EachVersion {
     Database database = new Database(db.url(), ScratchPostgres.USER, null);
     try (Transactions transactions =
         new Transactions(database, Shop.SESSION, new AppSettings(query))) {
-      assertThat(QueryShape.of(transactions, query, () -> 10_000).mostKeysApart()).isEqualTo(1);
+      QueryShape shape = QueryShape.of(transactions, query, () -> 10_000);
+      assertThat(shape.mostKeysApart(transactions, query, "1", () -> 10_000)).isEqualTo(1);
     }
   }
 
