@@ -6,7 +6,9 @@
 
 **Cause.** Buffers of up to 64 KB were not charged, since the number of connections bounds them. That bound is 1 GB. And a decoder that is left with part of a line keeps the whole buffer of 128 KB that it was read into.
 
-**Fix.** A backend's bodies and unfinished heads are all charged to its allowance, of which only the first 64 KB in all is free. Each read is trimmed to its length.
+**Fix.** A backend's bodies and unfinished heads are all charged to its allowance, of which only the first 64 KB in all is free. A short read is copied to a buffer of its own size.
+
+**Tried and failed.** Lowering the buffer's capacity, which frees nothing in Netty's pool.
 
 **Cost.** A lock for each value, and a copy of each short read.
 

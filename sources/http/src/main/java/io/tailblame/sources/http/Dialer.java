@@ -232,7 +232,13 @@ final class Dialer implements AutoCloseable {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
       ByteBuf read = (ByteBuf) message;
-      context.fireChannelRead(read.capacity(read.writerIndex()));
+      if (read.readableBytes() < read.capacity() / 2) {
+        ByteBuf copy = context.alloc().ioBuffer(read.readableBytes()).writeBytes(read);
+        read.release();
+        context.fireChannelRead(copy);
+      } else {
+        context.fireChannelRead(read);
+      }
     }
   }
 

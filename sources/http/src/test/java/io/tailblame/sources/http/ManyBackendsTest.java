@@ -71,9 +71,12 @@ class ManyBackendsTest {
   @Test
   void aShortReadKeepsNoLargeBuffer() {
     EmbeddedChannel channel = new EmbeddedChannel(new Dialer.Trimmer());
-    channel.writeInbound(Unpooled.buffer(128 << 10).writeZero(20));
+    ByteBuf large = Unpooled.buffer(128 << 10).writeZero(20);
+    channel.writeInbound(large);
 
+    assertThat(large.refCnt()).isZero();
     assertThat(channel.<ByteBuf>readInbound().capacity()).isEqualTo(20);
+    channel.finishAndReleaseAll();
   }
 
   @Test
