@@ -3,8 +3,8 @@ package io.tailblame;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tailblame.engine.BackendSettings;
-import io.tailblame.internal.source.SettlingKeys;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
@@ -99,9 +99,14 @@ public final class BackendBuilder<V> {
 
   /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
   public BackendCache<V> buildOn(Source source) {
-    return add(
-        calls ->
-            source instanceof NonBlocking ? source : new AppSource(source, calls, newSettling()));
+    if (!(source instanceof NonBlocking)) {
+      return add(calls -> settling(new AppSource(source, calls)));
+    }
+    // A connector's own feed names a key only once its write has committed.
+    ChangeFeed feed = settings.feed();
+    boolean appAnnounces =
+        feed instanceof ChangeLog || (feed != null && !(feed instanceof NonBlocking));
+    return add(calls -> appAnnounces ? settling(source) : source);
   }
 
   /** Adds the backend, read one key to a call, with up to 64 calls at once. */
@@ -129,11 +134,11 @@ public final class BackendBuilder<V> {
   }
 
   private BackendCache<V> addLoader(LoaderSource.Load<V> load, Concurrency concurrency) {
-    return add(calls -> new LoaderSource<>(calls, newSettling(), load, codec, concurrency));
+    return add(calls -> settling(new LoaderSource<>(calls, load, codec, concurrency)));
   }
 
-  private SettlingKeys newSettling() {
-    return new SettlingKeys(cache.engine().scheduler());
+  private Source settling(Source source) {
+    return new SettlingSource(source, cache.engine().scheduler());
   }
 
   private BackendCache<V> add(Function<AppCalls, Source> sourceOn) {

@@ -3,11 +3,8 @@ package io.tailblame;
 import io.tailblame.LoaderThread.NestedLookupException;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.internal.freshness.Lease;
-import io.tailblame.internal.source.SettlingKeys;
 import io.tailblame.internal.source.Stragglers;
 import io.tailblame.source.Batch;
-import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
@@ -17,7 +14,6 @@ import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
 import java.net.UnknownHostException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -37,26 +33,19 @@ final class LoaderSource<V> implements Source {
   }
 
   /** One key of a batch. */
-  private record Item(int index, Key key, String text, long validForNanos) {}
+  private record Item(int index, Key key, String text) {}
 
   /** A chain of causes may be a loop. */
   private static final int MAX_CAUSES = 16;
 
   private final AppCalls calls;
-  private final SettlingKeys settling;
   private final Load<V> load;
   private final Codec<V> codec;
   private final Concurrency concurrency;
   private final Stragglers stragglers = new Stragglers(Clock.SYSTEM);
 
-  LoaderSource(
-      AppCalls calls,
-      SettlingKeys settling,
-      Load<V> load,
-      Codec<V> codec,
-      Concurrency concurrency) {
+  LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, Concurrency concurrency) {
     this.calls = calls;
-    this.settling = settling;
     this.load = load;
     this.codec = codec;
     this.concurrency = concurrency;
@@ -68,13 +57,7 @@ final class LoaderSource<V> implements Source {
   }
 
   @Override
-  public ChangeFeed follow(ChangeFeed feed) {
-    return settling.watch(Source.super.follow(feed));
-  }
-
-  @Override
   public void fetch(Batch batch) {
-    BitSet unsettled = settling.among(batch.keys());
     List<Item> items = new ArrayList<>();
     for (int index = 0; index < batch.keys().size(); index++) {
       Key key = batch.keys().get(index);
@@ -82,7 +65,7 @@ final class LoaderSource<V> implements Source {
       if (text == null) {
         batch.fail(index, "the key is not UTF-8");
       } else {
-        items.add(new Item(index, key, text, unsettled.get(index) ? 0 : Lease.FOREVER));
+        items.add(new Item(index, key, text));
       }
     }
     if (!items.isEmpty()) {
@@ -123,7 +106,7 @@ final class LoaderSource<V> implements Source {
       fail(batch, item.index(), "the loader's answer could not be encoded", cause);
       return;
     }
-    batch.answerExpiring(item.index(), encoded, item.validForNanos());
+    batch.answer(item.index(), encoded);
   }
 
   /** The app's own messages may hold values, so only ours goes in the reason. */

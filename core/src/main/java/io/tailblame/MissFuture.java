@@ -97,14 +97,14 @@ final class MissFuture<T> extends CompletableFuture<T> {
 
   /** Has another thread complete it, unless its caller does so first. */
   void handOver() {
-    callbacks.execute(this::finishOnExecutor, this::refuse);
+    callbacks.execute(this::finishOnExecutor, () -> refuse(Callbacks.refusal()));
   }
 
-  private void refuse() {
+  private void refuse(Throwable cause) {
     if (getNumberOfDependents() == 0) {
       finish(); // Its caller may yet come for the value.
     } else {
-      completeExceptionally(Callbacks.refusal());
+      completeExceptionally(cause);
     }
   }
 
@@ -118,7 +118,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
     try {
       executor.execute(this::finish);
     } catch (Throwable refused) {
-      completeExceptionally(refused);
+      refuse(refused);
     }
   }
 

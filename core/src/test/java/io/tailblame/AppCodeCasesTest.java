@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -299,6 +301,22 @@ class AppCodeCasesTest {
 
     assertServed(healthy());
     assertFailsAtDeadline(hung);
+  }
+
+  @Test
+  void aFullExecutorFailsNoLookupThatHasNoCallback() {
+    cache.close();
+    Executor full =
+        task -> {
+          throw new RejectedExecutionException();
+        };
+    cache = Tailblame.builder().capacityBytes(16 << 20).executor(full).build();
+    CompletableFuture<Optional<String>> value = healthy().getAsync("a");
+    while (value.toString().contains("Not completed")) { // Any other question would complete it.
+      Thread.onSpinWait();
+    }
+
+    assertThat(value.join()).contains("a");
   }
 
   @Test

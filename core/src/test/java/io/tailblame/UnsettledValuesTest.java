@@ -1,12 +1,17 @@
 package io.tailblame;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.NonBlocking;
+import io.tailblame.source.Source;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +60,23 @@ class UnsettledValuesTest {
     commitAfter(Duration.ofMillis(4500));
 
     assertThat(prices.get("k")).contains("new");
+  }
+
+  @Test
+  void aConnectorsValueIsNotRenewedBetweenTheRepeats() throws InterruptedException {
+    Source connector =
+        (Source & NonBlocking)
+            batch -> batch.answer(0, Value.wrap(committed.get().getBytes(UTF_8)));
+    BackendCache<String> rows = backend("rows").deadline(Duration.ofMillis(100)).buildOn(connector);
+    awaitFeeds();
+    changes.append(KEY);
+    MILLISECONDS.sleep(300); // The feed has named it.
+    rows.getAsync("k").exceptionally(busyMachine -> null).join();
+    committed.set("new");
+    SECONDS.sleep(2);
+
+    assertThat(rows.getAsync("k").exceptionally(busyMachine -> Optional.empty()).join())
+        .isNotEqualTo(Optional.of("old"));
   }
 
   @Test

@@ -147,10 +147,10 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
    *
    * <p>If the write has yet to commit, caches fetch the old value again. So the change is added
    * again when one of the {@link Transactions} that the cache knows of ends, such as Spring's. For
-   * the sake of any other, it is also added again every second for 10 s. A loader's value for a key
-   * that was named in the last 2 s is not renewed, so until then no old value stays. It is added
-   * once more after a minute and after ten. While more keys are announced in 10 s than the log can
-   * hold, it renews nothing.
+   * the sake of any other, it is also added again every second for 10 s. A value for a key that was
+   * named in the last 2 s is not renewed, so until then no old value stays. It is added once more
+   * after a minute and after ten. While more keys are announced in 10 s than the log can hold, it
+   * renews nothing.
    */
   public Position append(Key key) {
     return announce(0, List.of(key));

@@ -5,16 +5,15 @@ package io.tailblame.source;
  *
  * <p>A fetch must reflect every write that the backend acknowledged before the fetch began, and
  * every change that its feed has published. A replica that may lag does not qualify.
+ *
+ * <p>A source that wraps another must pass every call on, as {@link ForwardingSource} does.
  */
 @FunctionalInterface
 public interface Source {
   /** Starts to fetch a batch. Any thread may call this, so it must not block. */
   void fetch(Batch batch);
 
-  /**
-   * Returns how much it can fetch at once. The engine calls this once. A source that wraps another
-   * must pass the call on.
-   */
+  /** Returns how much it can fetch at once. The engine calls this once. */
   default Concurrency concurrency() {
     return Concurrency.UNLIMITED;
   }
@@ -42,7 +41,7 @@ public interface Source {
    * Returns whether a value that is known to be good only up to this reading of {@link
    * io.tailblame.time.Clock#SYSTEM} may be from a server that had been replaced by then, as in a
    * failover. It is then no hit, unless the feed has vouched for it since. Lookups call this, so it
-   * must be quick. A source that wraps another must pass the call on.
+   * must be quick.
    */
   default boolean doubts(long evidenceNanos) {
     return false;
@@ -50,7 +49,7 @@ public interface Source {
 
   /**
    * Returns whether it has lately found that its feed cannot be naming every change. The whole cell
-   * then stops believing the feed. A source that wraps another must pass the call on.
+   * then stops believing the feed.
    */
   default boolean distrustsFeed() {
     return false;
@@ -58,7 +57,7 @@ public interface Source {
 
   /**
    * Returns the feed through which to renew its values, given the one that was configured. The
-   * engine calls this once. A source that wraps another must pass the call on.
+   * engine calls this once.
    */
   default ChangeFeed follow(ChangeFeed feed) {
     return feed.of(dataset());
@@ -66,41 +65,10 @@ public interface Source {
 
   /** Returns a source that fetches as this one does, and whose dataset also has {@code part}. */
   default Source withDatasetPart(String part) {
-    Source inner = this;
-    return new Source() {
-      @Override
-      public void fetch(Batch batch) {
-        inner.fetch(batch);
-      }
-
-      @Override
-      public Concurrency concurrency() {
-        return inner.concurrency();
-      }
-
+    return new ForwardingSource(this) {
       @Override
       public String dataset() {
         return inner.dataset() + '\n' + part;
-      }
-
-      @Override
-      public boolean sameHistory(long epoch, long otherEpoch) {
-        return inner.sameHistory(epoch, otherEpoch);
-      }
-
-      @Override
-      public boolean doubts(long evidenceNanos) {
-        return inner.doubts(evidenceNanos);
-      }
-
-      @Override
-      public boolean distrustsFeed() {
-        return inner.distrustsFeed();
-      }
-
-      @Override
-      public ChangeFeed follow(ChangeFeed feed) {
-        return inner.follow(feed);
       }
     };
   }

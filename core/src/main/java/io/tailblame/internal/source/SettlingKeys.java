@@ -17,10 +17,9 @@ import java.util.Set;
 /**
  * The keys that a backend's feed has named in the last 2 s. Any thread may call it.
  *
- * <p>What the app's own code loads for one of these may still be the old value: the write may have
- * yet to commit, or the code may read a cache through another thread. So it is served, but the feed
- * does not renew it. Once the key has settled it is named again, which lines it up for a fetch that
- * will be kept.
+ * <p>What is fetched for one of these may still be the old value: the write may have yet to commit,
+ * or a loader may read a cache through another thread. So it is served, but the feed does not renew
+ * it. Once the key has settled it is named again, which lines it up for a fetch that will be kept.
  */
 public final class SettlingKeys {
   /** The keys of one answer, as sorted hashes. */

@@ -1,0 +1,45 @@
+package io.tailblame.source;
+
+/** A source that passes every call on to another. A wrapper overrides only what it changes. */
+public abstract class ForwardingSource implements Source {
+  protected final Source inner;
+
+  protected ForwardingSource(Source inner) {
+    this.inner = inner;
+  }
+
+  @Override
+  public void fetch(Batch batch) {
+    inner.fetch(batch);
+  }
+
+  @Override
+  public Concurrency concurrency() {
+    return inner.concurrency();
+  }
+
+  @Override
+  public String dataset() {
+    return inner.dataset();
+  }
+
+  @Override
+  public boolean sameHistory(long epoch, long otherEpoch) {
+    return inner.sameHistory(epoch, otherEpoch);
+  }
+
+  @Override
+  public boolean doubts(long evidenceNanos) {
+    return inner.doubts(evidenceNanos);
+  }
+
+  @Override
+  public boolean distrustsFeed() {
+    return inner.distrustsFeed();
+  }
+
+  @Override
+  public ChangeFeed follow(ChangeFeed feed) {
+    return inner.follow(feed);
+  }
+}
