@@ -6,9 +6,9 @@
 
 **Cause.** Only three classes of error were put down to a row.
 
-**Fix.** The class no longer decides. After an error the query is examined with no keys. If that works, a row is at fault, and the batch is
-halved until it is found. A timeout or a lack of resources fails the batch, as an overload.
+**Fix.** The class no longer decides. If [some keys work](bad-rows-time-out-good-keys.md), or the query does with no keys, a row is at
+fault. A timeout or a lack of resources fails the batch, as an overload.
 
-**Cost.** Two short transactions for a batch with a bad row.
+**Cost.** A few short transactions for a batch with a bad row.
 
 **Test.** `MigrationTest.anErrorOverOneRowFailsItAlone`.

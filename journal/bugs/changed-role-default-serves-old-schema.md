@@ -14,7 +14,6 @@ failed. A default that was removed cannot be undone, since an ordinary user cann
 itself and the pooler opens another.
 
 **Cost.** One more catalog read in each fetch, [measured with the planning](fresh-read-misses-write-behind-immutable.md). A pooler loses its
-old sessions when a default is removed. A removed setting with a name of the app's own is not listed by PostgreSQL, so a pooler's old
-sessions keep it; a query that reads one has no feed.
+old sessions when a default is removed. An app's own settings [came later](pooler-keeps-removed-default.md).
 
 **Test.** `DefaultsTest`.

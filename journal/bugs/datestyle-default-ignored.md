@@ -11,11 +11,6 @@ the session and got the true default, so it never matched the relay.
 **Fix.** [`Settings`](changed-role-default-serves-old-schema.md) assigns the default and then `ISO`, which keeps its order, on every path.
 An order in the URL's `options` still wins.
 
-**Open.** The same start-up value hides a reload that changes the order in `postgresql.conf` from direct connections that are open. Only a
-new connection can see it. Reconnecting at every reload was not built, since it would fail lookups where the database is full or a password
-has been rotated.
-
 **Cost.** None of its own.
 
-**Test.** `DefaultsTest.theDatabasesOrderOfDatesHoldsOnEveryPathAndIsRenewed`. The open part is
-`aReloadedOrderOfDatesReachesAnOpenConnection`, which is expected to fail.
+**Test.** `DefaultsTest.theDatabasesOrderOfDatesHoldsOnEveryPathAndIsRenewed`.

@@ -6,16 +6,22 @@
 
 **Cause.** A connection that stays open cannot tell that a proxy or an address has moved.
 
-**Fix.** A relay logs in anew four times a second. When that reaches another primary, it resets its readers and moves, and a server's
-connection that is then on another server than the feed's epoch is replaced before it fetches. Each server also looks for itself, once a
-second.
+**Fix.** A relay logs in anew every 150 to 200 ms, and each server once a second, to see which server a new connection reaches. A round
+vouches only up to the start of the last such look, and waits for it. So a relay that dies, or resumes from a pause, has vouched for nothing
+since the move. On a server, a fetch waits for a look if the last is over 1.5 s old. A hit that rests on its own fetch is a miss then too,
+and so is one that was fetched up to 1.5 s after a move was seen, since a peer may not have seen it yet.
 
-**Open.** With no relay following, a fetch can read the old primary for about a second after the move, and its value then lasts under 2 s
-more. A fetch cannot yet tell the cache that its value may be older than the fetch. A relay that dies between the move and its next look has
-likewise vouched for up to 0.4 s too much. Looks that fail show nothing, and change nothing.
+**Open.** Three cases cannot be told from a healthy one. While the address leads to the old primary, that sends the same bytes as a primary
+that nobody writes to. While logins fail or hang, a full or slow primary looks the same as a successor that is; the cache goes on with its
+open connections, or every such spell would be an outage. And a fresh read just after the move is answered by the old primary: only a login
+for each one could tell. Hits in that second are within the bound, unless their page then takes over 500 ms.
 
-**Tried and failed.** Vouching only up to the last look, which [cost hits under a long deadline](long-deadline-loses-feed-hits.md).
+**Tried and failed.** Dating rounds back without waiting for the look, which [cost hits under a long
+deadline](long-deadline-loses-feed-hits.md). Dating each value back to the last look was weighed and not built. An entry's evidence also
+orders its fetches, so an older value could have replaced a newer, and entries with no feed would have lasted a third less.
 
-**Cost.** Those logins, for each URL and user.
+**Cost.** Those logins, for each URL and user. A feed's evidence is up to 150 ms older. For 1.5 s after a failover or restart, only entries
+that a feed renews are hits.
 
-**Test.** `FailoverTest`. The open part is `theVeryNextFetchWithNoFeedReadsTheNewPrimary`, which is expected to fail.
+**Test.** `FailoverTest` and `LookoutTest`. Expected to fail are `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` and
+`theVeryNextFetchWithNoFeedReadsTheNewPrimary`.

@@ -7,8 +7,9 @@
 **Cause.** The first [fix for an old primary](known-R6-old-primary.md) dated each round back to the last look. A hit must stay fresh until
 its deadline, which left too little time for that.
 
-**Fix.** A round vouches for its own start again. A relay that sees another primary resets its readers at once instead.
+**Fix.** A round now waits for its look, and looks come every 150 to 200 ms. One that fails counts as a look. Once they have gone unanswered
+for 500 ms, a round vouches for its own start.
 
-**Cost.** A relay that dies just after such a failover can leave values stale for up to 0.4 s past the bound.
+**Cost.** Where a login takes 200 to 500 ms, a deadline near 1.5 s may still lose hits. That was not measured.
 
-**Test.** `FailoverTest.aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo` and `readersAreResetBeforeTheNewPrimarysFeedStarts`.
+**Test.** `FailoverTest.aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo`, and `LookoutTest`.

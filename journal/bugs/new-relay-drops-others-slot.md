@@ -9,6 +9,9 @@
 **Fix.** The promise was unsound, and is withdrawn: [no slot is resumed in a later run](pg-restore-behind-relay.md), so the dropped slot is
 of no use to its owner either. Entries are still dropped in this case, and now in every restart.
 
+With no restart, a new relay may take another's idle slot and read on from it. Its owner then waited 12 s for it, and now makes a new one at
+once. Backends with the same source likewise end with a slot each.
+
 **Cost.** See there.
 
-**Test.** `RestartTest.aCleanRestartOfPostgresMovesEveryRelayToOneNewEpoch`.
+**Test.** `RestartTest.aCleanRestartOfPostgresMovesEveryRelayToOneNewEpoch` and `aRelayWhoseSlotWasTakenDoesNotWaitForIt`.

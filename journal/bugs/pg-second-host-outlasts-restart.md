@@ -6,10 +6,11 @@
 
 **Cause.** The driver remembers a failed host for `hostRecheckSeconds`.
 
-**Fix.** That is fixed at 0.
+**Fix.** [Each host is tried alone](silent-first-host-fails-new-primary.md), so the driver's memory plays no part.
 
-**Tried and failed.** The first test passed without the fix: the test kit connects through the same driver, which then forgot the failure.
+**Tried and failed.** Setting that option to 0, which made every login wait for a silent host. The first test also passed without a fix: the
+test kit connects through the same driver, which then forgot the failure.
 
-**Cost.** Each new connection tries a dead host again, which takes 2 s if it is silent.
+**Cost.** See there.
 
 **Test.** `HostsTest`.

@@ -8,13 +8,15 @@ pooler kept its session.
 **Cause.** The check for [removed defaults](changed-role-default-serves-old-schema.md) left out the text search configuration. It cannot
 cover an app's own settings, which PostgreSQL does not list.
 
-**Fix.** It covers the text search configuration.
+**Fix.** It covers the text search configuration. For an app's own settings, `AppSettings` gathers names from the defaults that it has seen,
+and from calls of `current_setting` in the query, policies, functions and the views of the schemas in reach. A pooled session with a value
+that no default accounts for is ended, until one that began later shows the same value to be the server's own.
 
-**Open.** An app's own setting. To an ordinary user, a value that is left from a removed default looks the same as one from
-`postgresql.conf`. Not yet tried: a server that saw the default go could end the sessions that began before. PgBouncer's `RECONNECT` clears
-it.
+**Open.** A name that is worked out at run time, and whose default went before the server started. PostgreSQL has no way to list such
+settings, and only ending every older session at each start would clear them.
 
-**Cost.** None.
+**Cost.** One scan of those catalogs when a pooled source starts, or the defaults change. Where `postgresql.conf` sets such a name, a
+starting server ends the older sessions that it meets.
 
-**Test.** `DefaultsTest.theFirstFetchAfterAChangeFollowsIt`. The open part is `aPooledSessionLosesARemovedSettingOfTheApps`, which is
-expected to fail.
+**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps` and the tests after it. `norOneWhoseNameIsWorkedOut` is expected to
+fail.

@@ -6,8 +6,9 @@
 
 **Cause.** A `Lookout` had one look at a time, and that one waited out its timeout.
 
-**Fix.** The next look starts on time, with up to eight at once. That holds for Redis and for name lookups too.
+**Fix.** The next look starts on time. Once they have gone unanswered for 500 ms they start twice a second, up to 64 at once. A first limit
+of eight was soon full where a login may wait longer than 2 s. That holds for Redis and for name lookups too.
 
-**Cost.** A backend that hangs has up to eight logins waiting from each process.
+**Cost.** A backend that hangs has about four logins waiting from each process, and more with a longer timeout.
 
-**Test.** `LookoutTest`.
+**Test.** `LookoutTest.looksThatHangDoNotHoldUpTheNext`.

@@ -8,14 +8,18 @@
 
 **Fix.** Only the fetch is sure to be there at the time, so each batch takes a `CatalogSum` of such rows, before and after its query. Its
 values are renewed only if the slot's name holds the same sum. On a busy connection, one batch's last sum is the next one's first, for 10
-ms. What can still pass is a change that is made and undone between those two sums, and a few kinds that the sum leaves out: collations,
-casts of the user's own types, operators that the query only implies, and the owner of the database.
+ms. The first sum left out collations, casts of the user's own types, operators that a query only implies, a second path to a role, and the
+database's owner. It now has them all.
+
+**Open.** A grant or a name that comes and goes between one batch's two sums, and is missed by the relay's rounds too. A change to a table
+cannot, since the batch holds its lock. The catalog afterwards is the same as if nothing had happened, and PostgreSQL keeps no count of its
+changes that a fetch could read in time. A third sum would only narrow the gap, so none was built.
 
 **Tried and failed.** Summing only before the query: a fetch that waits for the DDL's lock has its sum by then. Resetting after any long gap
 between rounds was not built, since it would drop everything at each stall, and miss a quicker undoing.
 
 **Cost.** About 0.2 ms of the database's time for each sum, and 2 ms through a pooler, where it is planned each time; with 1,000 partitions,
-1 and 3 ms (version 15, `pgbench`, one run each on a busy machine). Making or dropping an object that is named like a word of the query
-drops all entries.
+1 and 3 ms (version 15, `pgbench`, one run each on a busy machine, before the last kinds were added). Making or dropping any cast or
+operator, or an object that is named like a word of the query, drops all entries.
 
-**Test.** `UndoneChangeTest`. What is left out is shown by `norIsItWhenTheDatabaseChangedHandsAndBack`, which is expected to fail.
+**Test.** `UndoneChangeTest`, where `norIsItWhenTheChangeCameAndWentWithinTheFetch` is expected to fail.

@@ -1,9 +1,8 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.stream.Collectors.joining;
-
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -22,6 +21,14 @@ import org.jspecify.annotations.Nullable;
  * once a session that began after it was first met has it too.
  */
 final class AppSettings {
+  /** The expression for a session that can have no such value. */
+  static final String NONE = "''";
+
+  private static final String VALUES =
+      """
+      (SELECT coalesce(string_agg(name || '=' || value, ' '), '')
+        FROM unnest('{%s}'::text[]) name, current_setting(name, true) value WHERE value <> '')""";
+
   /** A stored tree has a call by its function's OID, and a text constant as a length and bytes. */
   private static final String NAMES_READ =
       """
@@ -64,22 +71,34 @@ final class AppSettings {
         hasMet(defaults)
             ? List.of()
             : namesFrom(connection, NAMES_READ, query, query, CALL_IN_TEXT, CALL_IN_TREE);
-    synchronized (this) {
-      if (!hasMet(defaults)) {
-        firstMetAt.clear();
-        serversOwn.retainAll(Set.of(""));
-      }
-      lastDefaults = defaults;
-      names.addAll(given);
-      names.addAll(read);
-      String suspects = names.stream().filter(name -> !given.contains(name)).collect(joining(","));
-      return suspects.isEmpty()
-          ? "''"
-          : """
-          (SELECT coalesce(string_agg(name || '=' || value, ' '), '')
-            FROM unnest('{%s}'::text[]) name, current_setting(name, true) value WHERE value <> '')"""
-              .formatted(suspects);
+    List<String> suspects = learn(defaults, given, read);
+    if (suspects.isEmpty() || Database.accepts(connection, "SELECT " + valuesOf(suspects))) {
+      return valuesOf(suspects);
     }
+    // A library may have a setting that only a superuser can read.
+    List<String> readable = new ArrayList<>();
+    for (String name : suspects) {
+      if (Database.accepts(connection, "SELECT " + valuesOf(List.of(name)))) {
+        readable.add(name);
+      }
+    }
+    return valuesOf(readable);
+  }
+
+  /** Returns the known names that have no default now. */
+  private synchronized List<String> learn(String defaults, List<String> given, List<String> read) {
+    if (!hasMet(defaults)) {
+      firstMetAt.clear();
+      serversOwn.retainAll(Set.of(""));
+    }
+    lastDefaults = defaults;
+    names.addAll(given);
+    names.addAll(read);
+    return names.stream().filter(name -> !given.contains(name)).toList();
+  }
+
+  private static String valuesOf(List<String> names) {
+    return names.isEmpty() ? NONE : VALUES.formatted(String.join(",", names));
   }
 
   private synchronized boolean hasMet(String defaults) {

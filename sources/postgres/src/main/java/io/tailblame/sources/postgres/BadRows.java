@@ -29,6 +29,7 @@ final class BadRows {
           BEGIN
             EXECUTE current_setting('tailblame.query') USING keys[place : place + size - 1];
             place := place + size;
+            size := least(2 * size, most);
           EXCEPTION
             WHEN insufficient_resources OR lock_not_available THEN RAISE;
             WHEN OTHERS THEN
@@ -37,7 +38,6 @@ final class BadRows {
               ELSE
                 RAISE INFO USING MESSAGE = SQLERRM, ERRCODE = SQLSTATE, DETAIL = place, HINT = 'tailblame';
                 place := place + 1;
-                size := least(most, greatest(1, cardinality(keys) - place + 1));
               END IF;
           END;
         END LOOP;

@@ -150,6 +150,20 @@ final class Database {
     return rows(connection, sql, parameters).get(0).get(0);
   }
 
+  /** Runs a query outside any transaction, and returns false if the server finds fault with it. */
+  static boolean accepts(Connection connection, String sql, Object... parameters)
+      throws SQLException {
+    try {
+      rows(connection, sql, parameters);
+      return true;
+    } catch (SQLException e) {
+      if (isPassing(e)) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
   /** Returns each row's columns as text, with an empty string for null. */
   static List<List<String>> rows(Connection connection, String sql, @Nullable Object... parameters)
       throws SQLException {

@@ -116,7 +116,7 @@ final class FetchConnection {
             .get(0);
     loadTime = first.get(0);
     defaults = first.get(2);
-    unexplained = pooled ? appSettings.unexplained(connection, defaults) : "''";
+    unexplained = pooled ? appSettings.unexplained(connection, defaults) : AppSettings.NONE;
     String server = SERVER.formatted(unexplained);
     serverStatement = pooled ? server : "EXECUTE tailblame_server";
     // Some platforms refuse any value but 0.

@@ -29,6 +29,9 @@ final class Progress {
   /** The history that it was made in. */
   @Nullable String provedIn;
 
+  /** That of the last connection, which may have outlasted it. */
+  @Nullable SlotSweeper sweeper;
+
   /** Gives the slot up, and returns the refusal that ends the session. */
   Refusal lose(String reason) {
     loss = reason;

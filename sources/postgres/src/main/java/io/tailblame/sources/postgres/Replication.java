@@ -127,7 +127,11 @@ final class Replication implements Follower.Session {
         begin(wanted, slots);
       }
       progress.loss = null;
+      if (progress.sweeper != null) {
+        progress.sweeper.stop();
+      }
       sweeper = SlotSweeper.start(database, !temporary);
+      progress.sweeper = sweeper;
     } catch (SQLException e) {
       throw Database.refusal(e);
     }

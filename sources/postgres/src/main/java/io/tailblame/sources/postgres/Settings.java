@@ -112,15 +112,7 @@ final class Settings {
 
   /** A login only warns of a default that names something which is gone, and passes it over. */
   private boolean isValid(Connection connection) throws SQLException {
-    try {
-      Database.rows(connection, statement(true), parameters().toArray());
-      return true;
-    } catch (SQLException e) {
-      if (Database.isPassing(e)) {
-        throw e;
-      }
-      return false;
-    }
+    return Database.accepts(connection, statement(true), parameters().toArray());
   }
 
   Settings with(String name, @Nullable String value) {

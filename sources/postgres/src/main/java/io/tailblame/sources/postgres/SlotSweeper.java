@@ -30,18 +30,20 @@ final class SlotSweeper implements AutoCloseable {
   private static final long MAX_IDLE_NANOS = MINUTES.toNanos(10);
 
   private final Thread thread;
+  private volatile boolean lingers;
 
   /**
    * Starts to sweep. After it is closed it goes on while there are idle slots to see out, if {@code
    * lingers}: the backend may have been removed, and nothing else may ever look at this database.
    */
   SlotSweeper(Database database, long maxIdleNanos, boolean lingers) {
+    this.lingers = lingers;
     List<Host> hosts = database.hosts().stream().map(host -> new Host(host, maxIdleNanos)).toList();
     Runnable work =
         () -> {
           sweepWhile(hosts, () -> true);
           long endNanos = Clock.SYSTEM.nanos() + maxIdleNanos + 3 * LONGEST_PAUSE_NANOS;
-          if (lingers) {
+          if (this.lingers) {
             sweepWhile(
                 hosts,
                 () ->
@@ -73,6 +75,12 @@ final class SlotSweeper implements AutoCloseable {
 
   @Override
   public void close() {
+    thread.interrupt();
+  }
+
+  /** Ends it for good, since another has taken over. */
+  void stop() {
+    lingers = false;
     thread.interrupt();
   }
 

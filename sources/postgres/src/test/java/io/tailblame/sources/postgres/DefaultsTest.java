@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fetch gives what a new session of the user would, however old its own session is. */
 class DefaultsTest extends EachVersion {
@@ -137,6 +138,18 @@ class DefaultsTest extends EachVersion {
     String query = "SELECT id, (TABLE sale) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {
       assertThat(fetch(at(pooler.url(), query))).isEqualTo("yes");
+      db.sql("ALTER ROLE postgres RESET ALL");
+      assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("PostgreSQL does not list an app's own settings, so this name is never learned")
+  void norOneWhoseNameIsWorkedOut() throws IOException {
+    db.sql("ALTER ROLE postgres SET shop.sale1 = yes");
+    String query = "SELECT id, current_setting('shop.sale' || id, true) FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {
+      fetch(at(pooler.url(), query));
       db.sql("ALTER ROLE postgres RESET ALL");
       assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
     }

@@ -154,7 +154,7 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("with no feed, fetches read the old primary until the next look, for up to 1 s")
+  @ExpectedToFail("a fresh read goes to the old primary until the next look, for up to 1 s")
   void theVeryNextFetchWithNoFeedReadsTheNewPrimary() {
     for (int failover = 0; failover < 10; failover++) { // A look may happen to come between.
       name.moveTo(old);
@@ -164,6 +164,14 @@ class FailoverTest {
         assertThat(Outcomes.of("1").from(justOpened)).containsExactly("new");
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail("an old primary that takes no more writes looks just like a quiet one")
+  void anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt() {
+    letTheBoundPass(); // The other has taken a write.
+
+    assertThat(Outcomes.of("1").from(source)).containsExactly("new");
   }
 
   @Test

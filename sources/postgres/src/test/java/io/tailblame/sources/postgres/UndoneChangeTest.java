@@ -13,6 +13,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the catalog may be made and undone between two of a relay's rounds. */
 class UndoneChangeTest extends EachVersion {
@@ -86,6 +87,28 @@ class UndoneChangeTest extends EachVersion {
       Database.execute(migration, "COMMIT");
 
       assertThat(waiting.await()).containsExactly("expiring: SECRET2");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a change that comes and goes within one fetch is in neither of its sums")
+  void norIsItWhenTheChangeCameAndWentWithinTheFetch() throws Exception {
+    String waitsFor = "SELECT relation::regclass FROM pg_locks WHERE NOT granted";
+    try (SteppedRelay relay = relay(QUERY).connect();
+        OpenSource source = source(QUERY);
+        Connection first = db.connect();
+        Connection second = db.connect()) {
+      fetch(source, relay);
+      Database.execute(first, "BEGIN; GRANT staff TO owner; LOCK ONLY p");
+      Database.execute(second, "BEGIN; LOCK first");
+      Outcomes waiting = Outcomes.of("1").after(relay.log.head());
+      source.fetch(waiting);
+      eventually().until(() -> db.sql(waitsFor).equals("p"));
+      Database.execute(first, "COMMIT");
+      eventually().until(() -> db.sql(waitsFor).equals("first"));
+      Database.execute(second, "REVOKE staff FROM owner; COMMIT");
+
+      assertThat(waiting.await()).doesNotContain("SECRET2");
     }
   }
 
