@@ -6,7 +6,7 @@
 
 **Cause.** A connection that stays open cannot tell that a proxy or an address has moved.
 
-**Fix.** A relay logs in anew every 150 to 200 ms, and each server once a second, to see which server a new connection reaches. A round
+**Fix.** A relay logs in anew in each round, and each server once a second, to see which server a new connection reaches. A round
 vouches only up to the start of the last such look, and waits for it. So a relay that dies, or resumes from a pause, has vouched for nothing
 since the move. On a server, a fetch waits for a look if the last is over 1.5 s old. A hit that rests on its own fetch is a miss then too,
 and so is one that was fetched up to 1.5 s after a move was seen, since a peer may not have seen it yet.
@@ -20,7 +20,7 @@ for each one could tell. Hits in that second are within the bound, unless their 
 deadline](long-deadline-loses-feed-hits.md). Dating each value back to the last look was weighed and not built. An entry's evidence also
 orders its fetches, so an older value could have replaced a newer, and entries with no feed would have lasted a third less.
 
-**Cost.** Those logins, for each URL and user. A feed's evidence is up to 150 ms older. For 1.5 s after a failover or restart, only entries
+**Cost.** Those logins, for each URL and user. A round takes a login longer. For 1.5 s after a failover or restart, only entries
 that a feed renews are hits.
 
 **Test.** `FailoverTest` and `LookoutTest`. Expected to fail are `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` and

@@ -7,9 +7,11 @@
 **Cause.** The first [fix for an old primary](known-R6-old-primary.md) dated each round back to the last look. A hit must stay fresh until
 its deadline, which left too little time for that.
 
-**Fix.** A round now waits for its look, and looks come every 150 to 200 ms. One that fails counts as a look. Once they have gone unanswered
+**Fix.** Each round now has its own look, which a process's feeds share, and waits for it. One that fails counts as a look. Once they have gone unanswered
 for 500 ms, a round vouches for its own start.
 
-**Cost.** Where a login takes 200 to 500 ms, a deadline near 1.5 s may still lose hits. That was not measured.
+**Tried and failed.** A look in every second round: 102 rows were fetched again.
+
+**Cost.** Ten logins a second. Where one takes 100 to 500 ms, a deadline near 1.5 s may still lose hits. That was not measured.
 
 **Test.** `FailoverTest.aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo`, and `LookoutTest`.

@@ -24,10 +24,15 @@ final class AppSettings {
   /** The expression for a session that can have no such value. */
   static final String NONE = "''";
 
+  /**
+   * An assignment that has ended leaves an empty string, where a new session has null. That counts
+   * only for the second list of names, which we have assigned ourselves.
+   */
   private static final String VALUES =
       """
       (SELECT coalesce(string_agg(name || '=' || value, ' '), '')
-        FROM unnest('{%s}'::text[]) name, current_setting(name, true) value WHERE value <> '')""";
+        FROM unnest('{%s}'::text[]) name, current_setting(name, true) value
+        WHERE value <> '' OR (value = '' AND name = ANY('{%s}')))""";
 
   /** A stored tree has a call by its function's OID, and a text constant as a length and bytes. */
   private static final String NAMES_READ =
@@ -53,6 +58,7 @@ final class AppSettings {
 
   private final String query;
   private final Set<String> names = new TreeSet<>();
+  private final Set<String> onceDefaults = new TreeSet<>();
   private final Map<String, Double> firstMetAt = new HashMap<>();
   private final Set<String> serversOwn = new HashSet<>(Set.of(""));
   private @Nullable String lastDefaults;
@@ -92,13 +98,16 @@ final class AppSettings {
       serversOwn.retainAll(Set.of(""));
     }
     lastDefaults = defaults;
+    onceDefaults.addAll(given);
     names.addAll(given);
     names.addAll(read);
     return names.stream().filter(name -> !given.contains(name)).toList();
   }
 
-  private static String valuesOf(List<String> names) {
-    return names.isEmpty() ? NONE : VALUES.formatted(String.join(",", names));
+  private synchronized String valuesOf(List<String> suspects) {
+    return suspects.isEmpty()
+        ? NONE
+        : VALUES.formatted(String.join(",", suspects), String.join(",", onceDefaults));
   }
 
   private synchronized boolean hasMet(String defaults) {

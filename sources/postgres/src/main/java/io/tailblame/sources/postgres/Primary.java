@@ -19,7 +19,9 @@ import org.postgresql.PGConnection;
  * reached. The backends of one URL and login share those connections.
  */
 final class Primary {
-  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(150);
+  /** Each round has a look of its own, or its evidence would be too old for a long deadline. */
+  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(60);
+
   private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
   private static final Shared<Primary> BY_LOGIN = new Shared<>();
   private static final String RUN = "extract(epoch FROM pg_postmaster_start_time())";

@@ -20,18 +20,6 @@ final class Settings {
   private static final String ASSIGN =
       "SELECT set_config(name, value, %s) FROM unnest(?::text[], ?::text[]) s(name, value)";
 
-  /**
-   * A dotted name is the app's own, or a library's. Which it is shows only in a session that has
-   * loaded the library, and then it may be for superusers alone.
-   */
-  private static final String IF_ALLOWED =
-      """
-       WHERE strpos(name, '.') = 0 OR coalesce(
-        (SELECT bool_or(lower(p.name) = s.name AND context = 'user') FROM pg_settings p
-          WHERE split_part(p.name, '.', 1) = split_part(s.name, '.', 1)),
-        current_setting(name, true) IS DISTINCT FROM value)
-      """;
-
   /** The user's own default outranks the database's, and one for both outranks either. */
   static final String DEFAULTS =
       """
@@ -40,6 +28,20 @@ final class Settings {
       FROM %s, unnest(setconfig) setting ORDER BY 1, setrole DESC, setdatabase DESC)
       defaults(name, value)"""
           .formatted(Session.DEFAULT_ROWS);
+
+  /**
+   * A dotted name is the app's own, or a library's. Which it is shows only in a session that has
+   * loaded the library, and then it may be for superusers alone. One whose default has just been
+   * removed is left alone, since an assignment would leave its trace in a new session.
+   */
+  private static final String IF_ALLOWED =
+      """
+       WHERE strpos(name, '.') = 0 OR name IN (SELECT name FROM %s) AND coalesce(
+        (SELECT bool_or(lower(p.name) = s.name AND context = 'user') FROM pg_settings p
+          WHERE split_part(p.name, '.', 1) = split_part(s.name, '.', 1)),
+        current_setting(name, true) IS DISTINCT FROM value)
+      """
+          .formatted(DEFAULTS);
 
   private static final String READ =
       """

@@ -143,6 +143,22 @@ class DefaultsTest extends EachVersion {
     }
   }
 
+  /** An assignment that is rolled back leaves an empty string, where a new session has null. */
+  @Test
+  void soDoesOneThatWasOnlyAssignedIt() throws IOException {
+    String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource first = at(pooler.url(), query).openSource();
+        OpenSource second = at(pooler.url(), query).openSource()) {
+      fetch(first);
+      db.sql("ALTER ROLE postgres SET shop.sale = yes");
+      assertThat(List.of(fetch(first), fetch(second))).containsOnly("yes");
+      db.sql("ALTER ROLE postgres RESET ALL");
+      assertThat(List.of(fetch(first), fetch(second), fetch(first)))
+          .containsOnly(Outcomes.NOT_FOUND);
+    }
+  }
+
   @Test
   @ExpectedToFail("PostgreSQL does not list an app's own settings, so this name is never learned")
   void norOneWhoseNameIsWorkedOut() throws IOException {

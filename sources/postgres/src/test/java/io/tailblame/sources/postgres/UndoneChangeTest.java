@@ -184,6 +184,7 @@ class UndoneChangeTest extends EachVersion {
         .role("reader")
         .query(query)
         .watch("p", "id")
+        .connections(1)
         .openSource();
   }
 

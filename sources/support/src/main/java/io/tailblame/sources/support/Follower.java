@@ -120,7 +120,8 @@ public final class Follower implements OpenFeed {
       retryMillis = 0;
       LOG.info("Following the changes of {}", backend);
     }
-    NANOSECONDS.sleep(beganNanos + ROUND_NANOS - Clock.SYSTEM.nanos());
+    // A process's rounds begin together, so that they can share one look for a new primary.
+    NANOSECONDS.sleep((beganNanos / ROUND_NANOS + 1) * ROUND_NANOS - Clock.SYSTEM.nanos());
   }
 
   /** Does not wait: the thread closes its connections when its current request ends. */
