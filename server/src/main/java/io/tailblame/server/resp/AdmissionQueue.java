@@ -17,9 +17,9 @@ import java.util.function.LongSupplier;
  *
  * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
- * sheds nothing, since those who sat through it get a slice first. Once it is shedding, a loop that
- * keeps stalling sheds sooner, because a page that it leaves for the next turn will lose that much
- * again.
+ * sheds nothing, since those who sat through it get a slice first. A loop that keeps stalling sheds
+ * sooner, once it is shedding or its queue has sat through a stall, because a page that it leaves
+ * for the next turn will lose that much again.
  *
  * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
  * shedding so few would free next to nothing. They get longer slices, and all the time there is.
@@ -57,6 +57,10 @@ final class AdmissionQueue {
   private long sliceEndNanos;
   private long memberEndNanos;
   private long overloadedUntilNanos;
+
+  /** When the last turn ended, if it left anyone waiting. */
+  private long leftWaitingNanos = Long.MAX_VALUE;
+
   private Service service = Service.FULL;
   private long joinedNanos;
 
@@ -107,6 +111,7 @@ final class AdmissionQueue {
       serve(clock.nanos());
     } finally {
       scheduled = !places.isEmpty();
+      leftWaitingNanos = scheduled ? clock.nanos() : Long.MAX_VALUE;
       if (scheduled) {
         nextTurn.execute(turn);
       }
@@ -124,7 +129,8 @@ final class AdmissionQueue {
       serveFirst();
     } while (!places.isEmpty() && sliceLasts());
 
-    long stalledNanos = overloaded ? stallNanos.getAsLong() : 0;
+    boolean satThroughStall = !few && leftWaitingNanos < nowNanos - STANDING_NANOS;
+    long stalledNanos = overloaded || satThroughStall ? stallNanos.getAsLong() : 0;
     long hopelessNanos = Math.max(0, HOPELESS_NANOS - stalledNanos);
     long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
     long shedBeforeNanos = nowNanos - Math.min(limitNanos, hopelessNanos);

@@ -79,7 +79,7 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aSheddingLoopThatKeepsStallingLeavesNoPageForItsNextTurn() {
+  void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
     long turnNanos = MILLISECONDS.toNanos(140);
     stallNanos = 2 * turnNanos;
     for (int turn = 0; turn < 10; turn++) {
@@ -90,8 +90,9 @@ class AdmissionQueueTest {
       tasks.remove().run();
       nowNanos += turnNanos;
     }
-    assertThat(served).hasSize(1000);
-    assertThat(served.subList(300, 1000)).allMatch(page -> page.waitedNanos() < turnNanos);
+    // The first hundred look like a burst that can be worked off, until they have met a stall.
+    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < 2 * turnNanos);
+    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < turnNanos);
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
