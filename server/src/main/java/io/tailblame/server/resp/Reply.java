@@ -20,7 +20,8 @@ final class Reply {
    */
   private static final int MISS_BYTES = 400;
 
-  private static final int COPIES_A_BATCH = 4;
+  /** Copying or encrypting much more at once would hold up the loop's other pages. */
+  private static final int MAX_BATCH_BYTES = 3 << 19;
 
   /** Encoded bytes, and between them the gap of each miss. */
   private List<Object> parts = new ArrayList<>();
@@ -116,14 +117,14 @@ final class Reply {
   }
 
   /**
-   * Gives away the buffers of a reply that is no longer waiting, but only a few that the socket
-   * must copy. Returns whether that was all.
+   * Gives away the buffers of a reply that is no longer waiting, as far as they make one batch.
+   * Returns whether that was all.
    */
   boolean send(Consumer<ByteBuf> socket) {
     int sent = 0;
-    for (int onHeap = 0; sent < parts.size() && onHeap < COPIES_A_BATCH; sent++) {
+    for (int bytes = 0; sent < parts.size() && bytes < MAX_BATCH_BYTES; sent++) {
       ByteBuf part = (ByteBuf) parts.get(sent);
-      onHeap += part.isDirect() ? 0 : 1;
+      bytes += part.readableBytes();
       socket.accept(part);
     }
     parts.subList(0, sent).clear();

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** A large fetched value goes out in batches, so that its loop's other pages get their turns. */
+/** A large reply goes out in batches, so that its loop's other pages get their turns. */
 class LargeValuesTest {
   private static String put(Rig rig, String key, int length) {
     byte[] bytes = new byte[length];
@@ -33,33 +33,47 @@ class LargeValuesTest {
   void noBatchIsLarge() throws IOException {
     try (Rig rig = new Rig()) {
       put(rig, "large", 15_000_000);
-      List<Integer> batchBytes = new ArrayList<>();
-      EmbeddedChannel channel = new EmbeddedChannel();
-      channel
-          .pipeline()
-          .addLast(
-              new ChannelOutboundHandlerAdapter() {
-                @Override
-                public void flush(ChannelHandlerContext context) {
-                  context.flush();
-                  int bytes = 0;
-                  for (ByteBuf piece; (piece = channel.readOutbound()) != null; piece.release()) {
-                    bytes += piece.readableBytes();
-                  }
-                  batchBytes.add(bytes);
-                }
-              });
-      RespServer.serve(rig.sidecar, channel);
-
-      channel.writeInbound(Unpooled.copiedBuffer("GET slow:large\r\n", ISO_8859_1));
-      for (int turn = 0; turn < 100; turn++) {
-        channel.runPendingTasks();
-      }
-      channel.finishAndReleaseAll();
-
-      assertThat(batchBytes).allMatch(bytes -> bytes < 2 << 20);
-      assertThat(batchBytes.stream().mapToInt(bytes -> bytes).sum()).isEqualTo(15_000_013);
+      assertSentInBatches(rig, "GET slow:large", 15_000_013);
     }
+  }
+
+  @Test
+  void norIsOneOfManyHits() throws IOException {
+    try (Rig rig = new Rig()) {
+      put(rig, "cached", 300_000);
+      rig.connect().call("GET", "slow:cached");
+      assertSentInBatches(rig, "MGET" + " slow:cached".repeat(50), 5 + 50 * 300_011);
+      assertThat(rig.slow.fetches).hasValue(1);
+    }
+  }
+
+  private static void assertSentInBatches(Rig rig, String command, int replyBytes) {
+    List<Integer> batchBytes = new ArrayList<>();
+    EmbeddedChannel channel = new EmbeddedChannel();
+    channel
+        .pipeline()
+        .addLast(
+            new ChannelOutboundHandlerAdapter() {
+              @Override
+              public void flush(ChannelHandlerContext context) {
+                context.flush();
+                int bytes = 0;
+                for (ByteBuf piece; (piece = channel.readOutbound()) != null; piece.release()) {
+                  bytes += piece.readableBytes();
+                }
+                batchBytes.add(bytes);
+              }
+            });
+    RespServer.serve(rig.sidecar, channel);
+
+    channel.writeInbound(Unpooled.copiedBuffer(command + "\r\n", ISO_8859_1));
+    for (int turn = 0; turn < 100; turn++) {
+      channel.runPendingTasks();
+    }
+    channel.finishAndReleaseAll();
+
+    assertThat(batchBytes).allMatch(bytes -> bytes < 2 << 20);
+    assertThat(batchBytes.stream().mapToInt(bytes -> bytes).sum()).isEqualTo(replyBytes);
   }
 
   @Test
