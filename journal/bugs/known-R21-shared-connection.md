@@ -6,7 +6,7 @@
 
 **Cause.** The Redis protocol matches replies to commands by their order alone.
 
-**Open.** The server could keep the later deadline only by failing the earlier lookup before its own, though it might be served. That was not tried. A connection for each page avoids it.
+**Open.** No server can keep both promises. Take a miss with a deadline of 500 ms, and behind it a hit with one of 100 ms. In one history the backend answers the miss at 300 ms, and in the other never. At 100 ms they look the same. The hit's reply cannot go before the miss's, so the server must either fail the miss, which the first history could have served, or make the hit late. It does the second, since the first would let any quick backend fail a slow one's lookups. RESP3's pushes could come out of order, but no client takes one for a reply. A connection for each page avoids it, and so does one deadline for all backends.
 
 **Cost.** None.
 
