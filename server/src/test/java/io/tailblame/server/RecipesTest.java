@@ -88,7 +88,7 @@ class RecipesTest {
   void kubernetes() throws Exception {
     String recipe = Files.readString(HOME.resolve("docs/deploying.md"));
     List<String> command = new ArrayList<>(List.of(HOME.resolve("tailblame").toString()));
-    for (String argument : find("args: \\[(.*)]", recipe).split(", ")) {
+    for (String argument : find("args: \\[(.*)]", recipe).split(", ", -1)) {
       command.add(here(argument.replace("\"", "").replace("$(NODE)", "node-1.example")));
     }
     environment.put("TAILBLAME_SHARED_MEMORY", root.toString());
