@@ -29,11 +29,20 @@ public final class Allowance {
 
   /** Asks for room for one buffer. If it is granted, {@link #giveBack} the same number later. */
   public boolean tryTake(long bytes) {
+    return tryTake(bytes, 0);
+  }
+
+  /** Asks likewise for room that may not be needed. It leaves half the budget for room that is. */
+  public boolean tryTakeSpare(long bytes) {
+    return tryTake(bytes, budget.workBytes / 2);
+  }
+
+  private boolean tryTake(long bytes, long leaveBytes) {
     if (bytes <= SMALL_BYTES) {
       return true;
     }
     synchronized (this) {
-      boolean granted = budget.tryTake(bytes, heldBytes + bytes);
+      boolean granted = budget.tryTake(bytes, Math.max(leaveBytes, heldBytes + bytes));
       if (granted) {
         heldBytes += bytes;
       }

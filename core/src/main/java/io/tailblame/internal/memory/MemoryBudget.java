@@ -18,9 +18,11 @@ public final class MemoryBudget {
   public static final MemoryBudget PROCESS = forHeap(Runtime.getRuntime().maxMemory());
 
   private final LogWindow logs;
+  final long workBytes;
   private long freeBytes;
 
   public MemoryBudget(long workBytes, long logBytes) {
+    this.workBytes = workBytes;
     freeBytes = workBytes;
     logs = new LogWindow(logBytes);
   }

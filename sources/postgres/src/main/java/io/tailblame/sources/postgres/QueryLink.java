@@ -177,7 +177,7 @@ final class QueryLink implements FetchThreads.Link {
       long guessBytes =
           Math.max(
               LEAST_GUESS_BYTES, Math.min(MOST_GUESS_BYTES, wanted.size() * GUESS_BYTES_A_KEY));
-      return allowance.tryTake(guessBytes) ? guessBytes : Allowance.SMALL_BYTES;
+      return allowance.tryTakeSpare(guessBytes) ? guessBytes : Allowance.SMALL_BYTES;
     }
     long largestBytes = wanted.stream().mapToLong(Wanted::sizeBytes).max().orElseThrow();
     // The extra eighth lets a value that keeps growing fit.

@@ -14,6 +14,7 @@ import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -90,18 +91,38 @@ class QueryTest {
   void aValueWithNoRoomFailsAloneAndTheRoomIsGivenBack() {
     String query = "SELECT k, repeat('x', k) FROM unnest(?::int[]) k";
     MemoryBudget budget = new MemoryBudget(1 << 20, 0);
-    Database database = new Database(DB.url(), ScratchPostgres.USER, null);
-    try (OpenSource source =
-        new FetchThreads(
-            "test",
-            "",
-            1,
-            new QueryLink.Opener(database, Shop.SESSION, query, new Allowance(budget)))) {
+    try (OpenSource source = within(budget, query)) {
       assertThat(Outcomes.of("900000", "300000", "300001", "0", "2").from(source))
           .containsExactly(
               "failed: " + Allowance.NO_ROOM, "x".repeat(300_000), "x".repeat(300_001), "", "xx");
       TestCache.eventually().until(() -> budget.freeBytes() == 1 << 20);
     }
+  }
+
+  @Test
+  void backendsThatStallLeaveRoomForAnothersLargeValue() {
+    MemoryBudget budget = new MemoryBudget(8 << 20, 0);
+    List<OpenSource> stalled = new ArrayList<>();
+    String asleep =
+        " FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%stalled%'";
+    try (OpenSource healthy = within(budget, "SELECT k, repeat('x', k) FROM unnest(?::int[]) k")) {
+      for (int i = 0; i < 7; i++) {
+        stalled.add(within(budget, "SELECT k, pg_sleep(k)::text stalled FROM unnest(?::int[]) k"));
+        stalled.get(i).fetch(Outcomes.of("600"));
+      }
+      TestCache.eventually().until(() -> DB.sql("SELECT count(*)" + asleep).equals("7"));
+
+      assertThat(Outcomes.of("1500000").bytesFrom(healthy)).isEqualTo(1_500_000);
+    } finally {
+      stalled.forEach(OpenSource::close);
+      DB.sql("SELECT pg_terminate_backend(pid)" + asleep);
+    }
+  }
+
+  private static OpenSource within(MemoryBudget budget, String query) {
+    Database database = new Database(DB.url(), ScratchPostgres.USER, null);
+    return new FetchThreads(
+        "test", "", 1, new QueryLink.Opener(database, Shop.SESSION, query, new Allowance(budget)));
   }
 
   @Test
