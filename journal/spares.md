@@ -117,7 +117,7 @@ That was not the whole cause. On a quieter machine the check still often broke, 
 | The part for copies hardly moves in a lull | 3 of 3 | 2, 3, 3; and once, replacing every server cost 21 fetches |
 
 So the lull was a wrong guess, and neither was kept. What fits the rest is that the audit's hot keys are not hot to a server that has lost its history: it has seen each five times, while handovers bring smaller entries
-that were used hundreds of times under the earlier load. The caches are 8 to 14 MB and full, so the store prefers those. That was not proved, and the check was left as it is.
+that were used hundreds of times under the earlier load. The caches are 8 to 14 MB and full, so the store prefers those. That was not proved, and the check was left as it is. It was [traced and mended later](bugs/known-S15-deploy-loses-hot-keys.md).
 
 ## What went wrong
 

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which entries outlast a server's clean stop and start. */
 class DeployTest {
@@ -62,7 +61,6 @@ class DeployTest {
   }
 
   @Test
-  @ExpectedToFail("hits do not advance the store's time, so a hot key counts as few uses")
   void largeHotKeysOutlastARollingDeploy() {
     start(1 << 19);
     List<String> small = keys("k", 30_000);
@@ -85,6 +83,22 @@ class DeployTest {
       long now = read(NAMES.get(i), hot);
       assertThat(10 * now).isGreaterThanOrEqualTo(9 * before[i]);
     }
+  }
+
+  @Test
+  void aStandInsCopiesGoBackToAHomeThatCrashed() {
+    start(Server.CAPACITY_BYTES);
+    Server crashed = cell.servers.get("b");
+    List<String> keys =
+        keys("k", 900).stream().filter(key -> crashed.pool.isHome(Key.of(key))).toList();
+    NAMES.forEach(name -> read(name, keys));
+
+    Server back = cell.start("b", settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+    read("b", keys);
+
+    assertThat(back.fetches).isZero();
   }
 
   private void start(long capacityBytes) {

@@ -231,7 +231,10 @@ final class Server {
           read.skipsCache ? sentNanos : droppedNanos.getOrDefault(slot(read.origin, read.key), 0L);
       read.hit = miss == null;
       replies.add(
-          () -> reply(read, read.hit ? sink.value() : miss.value(), sentNanos, deadlineNanos));
+          () -> {
+            Value value = read.hit ? sink.value() : miss.value();
+            reply(read, value, sentNanos, deadlineNanos, isHurried(round, read, deadlineNanos));
+          });
     }
     round.send(
         () -> {
@@ -240,13 +243,23 @@ final class Server {
         });
   }
 
-  private void reply(Read read, Value value, long sentNanos, long deadlineNanos) {
+  /** Returns whether a miss may have ended with a value that will not last until the deadline. */
+  private static boolean isHurried(Round round, Read read, long deadlineNanos) {
+    return !read.hit
+        && !read.skipsCache
+        && round.freshUntilNanos() < round.beganNanos() + deadlineNanos;
+  }
+
+  private void reply(Read read, Value value, long sentNanos, long deadlineNanos, boolean hurried) {
     cell.require(read.content.equals(Read.WAITING), "answered once", read);
     read.tookNanos = cell.time.now() - sentNanos;
     read.content = value == null ? Read.FAILED : read.origin.contentOf(read.key, value);
     if (value != null) {
       // A timely reply may yet spend the rest of its deadline on the way to the client.
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
+      if (hurried) {
+        servedNanos = Math.min(servedNanos, cell.time.now() + 500 * Time.MS);
+      }
       cell.require(read.content != null, "the right key's value", read);
       cell.require(
           read.origin.heldAfter(read.key, read.content, servedNanos - 2 * Time.SECOND),

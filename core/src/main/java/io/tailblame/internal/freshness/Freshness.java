@@ -125,7 +125,17 @@ public final class Freshness {
    *
    * @param spanNanos how long after its evidence it may end unannounced, or {@link Lease#FOREVER}
    */
-  public synchronized Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
+  public Evidenced admit(Key key, Evidenced arrival, long spanNanos, Tier tier) {
+    return admit(key, arrival, spanNanos, tier, /* handedOver= */ false);
+  }
+
+  /** Does the same for a value that a peer hands over. See {@link Partition#takeOver}. */
+  public Evidenced takeOver(Key key, Evidenced arrival) {
+    return admit(key, arrival, Lease.FOREVER, Tier.HOME, /* handedOver= */ true);
+  }
+
+  private synchronized Evidenced admit(
+      Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
     if (drops.bars(key, arrival)) {
       return arrival.unrenewable();
     }
@@ -142,7 +152,11 @@ public final class Freshness {
     }
     spotCheck(key, arrival, held);
     refill.arrived(held.present() && before.lost(held.stamp()));
-    partition.write(key, arrival.value(), stamp, tier);
+    if (handedOver) {
+      partition.takeOver(key, arrival.value(), stamp);
+    } else {
+      partition.write(key, arrival.value(), stamp, tier);
+    }
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
     return best;

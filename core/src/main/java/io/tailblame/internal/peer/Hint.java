@@ -33,6 +33,7 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
   /** Reads hints, and lines up a pull of those that are not held. */
   static void follow(
       Peer from,
+      MessageKind kind,
       ByteBuffer in,
       BackendTable backends,
       Members members,
@@ -59,21 +60,26 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
       // One that is held still learns of its uses, if it is about to be asked for in earnest.
       boolean wanted = (uses > 1 || lacked) && backend.freshness.wants(key, sizeBytes, uses);
       if (wanted && lacked) {
-        client.ask(MessageKind.PULL, from, new Pull(backend, key, nowNanos), nowNanos);
+        client.ask(MessageKind.PULL, from, new Pull(backend, key, kind, nowNanos), nowNanos);
       }
     }
   }
 
   /** Nobody waits for it, and it never leads to a fetch. */
   private static final class Pull extends Search {
-    Pull(PooledBackend backend, Key key, long nowNanos) {
+    private final boolean handedOver;
+
+    Pull(PooledBackend backend, Key key, MessageKind hinted, long nowNanos) {
       super(backend, key, nowNanos - Lease.NANOS, nowNanos + Lease.NANOS);
+      handedOver = hinted == MessageKind.TRANSFER;
     }
 
     @Override
     protected Evidenced keep(Evidenced arrival) {
       pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
-      return pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
+      return handedOver
+          ? pooled.freshness.takeOver(key, arrival)
+          : pooled.freshness.admit(key, arrival, Lease.FOREVER, Tier.HOME);
     }
 
     @Override

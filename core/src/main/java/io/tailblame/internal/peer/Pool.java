@@ -179,7 +179,7 @@ public final class Pool {
       if (kind == MessageKind.TRANSFER) {
         client.form(MessageKind.PULL, peer, nowNanos);
       }
-      Hint.follow(peer, in, backends, members, client, nowNanos);
+      Hint.follow(peer, kind, in, backends, members, client, nowNanos);
     }
   }
 

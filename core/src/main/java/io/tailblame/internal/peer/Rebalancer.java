@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.store.Scan;
 import io.tailblame.internal.store.Store;
-import io.tailblame.internal.store.Tier;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>One rule fills a server that joins, empties one that leaves, and replaces the spares of one
  * that was lost. A <em>pass</em> walks the store, most valuable first. For each key of which this
  * server is the first holder, it hints to the homes that the key did not have at the last pass.
+ * Copies count, since one stands in for its key's home entry after that home has crashed.
  */
 final class Rebalancer {
   /** A lost server is given this long to come back before its spares are made again elsewhere. */
@@ -128,7 +128,7 @@ final class Rebalancer {
             layout(),
             fillOnly,
             donors,
-            fillOnly ? store.scan(Tier.HOME) : scanFor(layout()),
+            fillOnly ? store.scan() : scanFor(layout()),
             new LinkedHashMap<>());
   }
 
@@ -138,8 +138,8 @@ final class Rebalancer {
     return before == null
             || !before.runs().equals(goal.runs())
             || members.self.phase != Phase.SERVING
-        ? store.scan(Tier.HOME)
-        : store.scan(Tier.HOME, backend -> goal.count(backend) > before.count(backend));
+        ? store.scan()
+        : store.scan(backend -> goal.count(backend) > before.count(backend));
   }
 
   private Layout layout() {

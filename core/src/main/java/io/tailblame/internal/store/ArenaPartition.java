@@ -78,7 +78,7 @@ final class ArenaPartition implements Partition {
       return false;
     }
     int sizeClass = SizeClass.of(Slab.HEADER_BYTES + key.length() + sizeBytes);
-    float price = ledger.price(accounts[0], SizeClass.bytes(sizeClass));
+    float price = ledger.price(accounts[0], SizeClass.bytes(sizeClass), /* handedOver= */ false);
     synchronized (this) {
       return !closed()
           && (index.buckets() == 0
@@ -100,6 +100,15 @@ final class ArenaPartition implements Partition {
 
   @Override
   public void write(Key key, Value value, long stamp, Tier tier) {
+    write(key, value, stamp, tier, /* handedOver= */ false);
+  }
+
+  @Override
+  public void takeOver(Key key, Value value, long stamp) {
+    write(key, value, stamp, Tier.HOME, /* handedOver= */ true);
+  }
+
+  private void write(Key key, Value value, long stamp, Tier tier, boolean handedOver) {
     if (standIns && key.length() + value.bytes().length > Slab.MAX_STAND_IN_BYTES) {
       throw new IllegalArgumentException(
           "a sizes-only store keeps at most %d bytes of key and token, not %d"
@@ -116,7 +125,7 @@ final class ArenaPartition implements Partition {
     }
     int sizeClass = SizeClass.of(wantedBytes);
     int entryBytes = SizeClass.bytes(sizeClass);
-    float price = ledger.price(account, entryBytes);
+    float price = ledger.price(account, entryBytes, handedOver);
     Outcome outcome;
     boolean batchEnded;
     synchronized (this) {
@@ -130,11 +139,13 @@ final class ArenaPartition implements Partition {
     }
     long freedBytes = 0;
     for (int attempt = 0; outcome == Outcome.NO_SPACE; attempt++) {
-      int bytes = attempt < MAX_ATTEMPTS ? evictFor(account) : 0;
+      int bytes = attempt < MAX_ATTEMPTS ? evictFor(account, handedOver) : 0;
       freedBytes += bytes;
       synchronized (this) {
         if (closed() || bytes == 0) {
-          remove(key);
+          if (!handedOver) {
+            remove(key);
+          }
           return;
         }
         table.resize();
@@ -142,34 +153,34 @@ final class ArenaPartition implements Partition {
       }
     }
     while (outcome == Outcome.STORED && freedBytes <= entryBytes && ledger.isOverdrawn(account)) {
-      int bytes = evictFor(account);
+      int bytes = evictFor(account, handedOver);
       if (bytes == 0) {
         break;
       }
       freedBytes += bytes;
     }
     if (batchEnded) {
-      upkeep.advance(WRITES_PER_UPKEEP);
+      upkeep.advance(handedOver ? 0 : WRITES_PER_UPKEEP);
     }
   }
 
   /** Evicts for the sake of {@code writer}, and returns the bytes freed, or 0 if none may go. */
-  private int evictFor(Account writer) {
-    Account donor = ledger.donor(writer);
-    int bytes = donor.partition.evict(donor.tier);
+  private int evictFor(Account writer, boolean handedOver) {
+    Account donor = ledger.donor(writer, handedOver);
+    int bytes = donor.partition.evict(donor.tier, handedOver);
     if (bytes == 0 && !ledger.isHard()) {
       for (Account any : ledger.accounts()) {
-        bytes = bytes > 0 ? bytes : any.partition.evict(any.tier);
+        bytes = bytes > 0 ? bytes : any.partition.evict(any.tier, handedOver);
       }
     }
     return bytes;
   }
 
-  private synchronized int evict(Tier tier) {
+  private synchronized int evict(Tier tier, boolean onlyUnused) {
     if (closed()) {
       return 0;
     }
-    int bytes = table.evict(number(tier));
+    int bytes = table.evict(number(tier), onlyUnused);
     table.resize();
     return bytes;
   }
@@ -179,12 +190,12 @@ final class ArenaPartition implements Partition {
     for (Account account : accounts) {
       boolean progress = true;
       while (progress && ledger.isHard() && account.heldBytes > account.targetBytes) {
-        progress = evict(account.tier) > 0 || resize();
+        progress = evict(account.tier, false) > 0 || resize();
       }
     }
     boolean progress = true;
     while (progress && heldBytes() > ledger.limitBytes(accounts[0])) {
-      progress = evict(Tier.COPY) > 0 || resize();
+      progress = evict(Tier.COPY, false) > 0 || resize();
     }
   }
 

@@ -20,7 +20,6 @@ final class ArenaScan implements Scan {
   private record Sampled(float worth, double entries) {}
 
   private final List<Cursor> cursors = new ArrayList<>();
-  private final int tier;
 
   /** The least worth of each band, from the top. */
   private final float[] floors = new float[BANDS.length + 1];
@@ -29,8 +28,7 @@ final class ArenaScan implements Scan {
   private int turn;
   private int ended;
 
-  ArenaScan(List<ArenaPartition> partitions, int tier) {
-    this.tier = tier;
+  ArenaScan(List<ArenaPartition> partitions) {
     List<Sampled> sample = new ArrayList<>();
     for (ArenaPartition partition : partitions) {
       Cursor cursor = new Cursor(partition);
@@ -76,23 +74,24 @@ final class ArenaScan implements Scan {
   }
 
   /** A place in one partition's index. It keeps the rates that it began with, so bands hold. */
-  private final class Cursor {
+  private static final class Cursor {
     final ArenaPartition partition;
     final Index index;
-    final float[] costByKind;
+    final float[][] costByTierAndKind;
     final BitSet given = new BitSet();
     long position;
 
     Cursor(ArenaPartition partition) {
       this.partition = partition;
       index = partition.index;
-      costByKind = partition.costsByKind(tier);
+      costByTierAndKind = new float[][] {partition.costsByKind(0), partition.costsByKind(1)};
     }
 
-    /** Returns a slot's worth, or -1 if it holds no entry of the tier. */
+    /** Returns a slot's worth, or -1 if it holds no entry. */
     private float worth(long slot) {
-      return Slot.isLive(slot) && Slot.tier(slot) == tier
-          ? costByKind[History.kind(Slot.history(slot))] * Ranking.perByte(Slot.sizeClass(slot))
+      return Slot.isLive(slot)
+          ? costByTierAndKind[Slot.tier(slot)][History.kind(Slot.history(slot))]
+              * Ranking.perByte(Slot.sizeClass(slot))
           : -1;
     }
 

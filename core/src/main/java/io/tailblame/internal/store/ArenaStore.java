@@ -190,10 +190,9 @@ public final class ArenaStore implements Store {
   }
 
   @Override
-  public Scan scan(Tier tier, Predicate<String> backends) {
+  public Scan scan(Predicate<String> backends) {
     return new ArenaScan(
-        openPartitions().stream().filter(each -> backends.test(each.backend)).toList(),
-        ArenaPartition.number(tier));
+        openPartitions().stream().filter(each -> backends.test(each.backend)).toList());
   }
 
   @Override

@@ -156,7 +156,7 @@ final class Ledger {
   }
 
   /** Returns the worth that a new entry needs if it is to be let in. */
-  float price(Account writer, int entryBytes) {
+  float price(Account writer, int entryBytes, boolean handedOver) {
     long wantedBytes = writer.heldBytes + roundUp(entryBytes);
     long ownBytes = isHard() ? writer.targetBytes : writer.leastBytes;
     boolean nearlyFull = wantedBytes > ownBytes - ownBytes / NEARLY_PARTS;
@@ -170,7 +170,7 @@ final class Ledger {
       rival =
           entitled ? null : cheapest(writer, writer.tier == Tier.COPY ? Among.COPIES : Among.HOMES);
     } else if (isBorrowing(writer)) {
-      rival = cheapestBorrower(writer);
+      rival = cheapestBorrower(writer, handedOver);
     } else {
       rival = nearlyFull ? writer : null;
     }
@@ -182,11 +182,11 @@ final class Ledger {
   }
 
   /** Returns the account that should give up an entry for {@code writer}. */
-  Account donor(Account writer) {
+  Account donor(Account writer, boolean handedOver) {
     Account donor =
         switch (allocation.mode()) {
           case HARD -> writer;
-          case LENDING -> cheapestBorrower(writer);
+          case LENDING -> cheapestBorrower(writer, handedOver);
           case SHARED -> cheapest(writer, excessCopyBytes() > 0 ? Among.COPIES : Among.HOMES);
         };
     return donor != null ? donor : writer;
@@ -209,12 +209,12 @@ final class Ledger {
 
   /**
    * The part for copies follows the recent hops, so it falls in a quiet spell. The hottest copies
-   * must not then give way to the coldest home entries, such as those of a handover.
+   * must not then give way to the coldest home entries while they are few, and never to a handover.
    */
-  private @Nullable Account cheapestBorrower(Account writer) {
+  private @Nullable Account cheapestBorrower(Account writer, boolean handedOver) {
     Account first = cheapest(writer, Among.BORROWERS);
-    boolean fewCopies = copyBytes <= capacityBytes / SPARED_COPY_PARTS;
-    if (first == null || writer.tier == Tier.COPY || !fewCopies || !first.hasExcessCopies()) {
+    boolean maySpare = handedOver || copyBytes <= capacityBytes / SPARED_COPY_PARTS;
+    if (first == null || writer.tier == Tier.COPY || !maySpare || !first.hasExcessCopies()) {
       return first;
     }
     Account next = cheapest(writer, Among.BORROWERS_BUT_EXCESS_COPIES);

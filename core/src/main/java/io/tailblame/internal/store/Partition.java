@@ -51,6 +51,15 @@ public interface Partition {
    */
   void write(Key key, Value value, long stamp, Tier tier);
 
+  /**
+   * Offers a home entry that a peer hands over. These come in thousands and no page asked for them,
+   * so they age nothing, and displace only cold entries that are not in use. If there is no room
+   * for one, the key keeps any entry that it has.
+   */
+  default void takeOver(Key key, Value value, long stamp) {
+    write(key, value, stamp, Tier.HOME);
+  }
+
   /** Replaces the stamp of the key's entry, if it has one. This is not a use of the key. */
   void restamp(Key key, LongUnaryOperator change);
 

@@ -32,13 +32,13 @@ public interface Store {
    */
   default void warm(Partition[] partitions, Key[] keys, int count) {}
 
-  /** Starts a walk over one tier's entries, of all backends. A store may decline, and give none. */
-  default Scan scan(Tier tier) {
-    return scan(tier, backend -> true);
+  /** Starts a walk over the entries of all backends. A store may decline, and give none. */
+  default Scan scan() {
+    return scan(backend -> true);
   }
 
   /** Starts such a walk over the entries of the backends whose names are accepted. */
-  default Scan scan(Tier tier, Predicate<String> backends) {
+  default Scan scan(Predicate<String> backends) {
     return Scan.EMPTY;
   }
 

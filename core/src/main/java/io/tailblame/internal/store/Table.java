@@ -23,6 +23,7 @@ final class Table {
   private static final int MAX_MOVES = 2;
 
   private static final int ENTRIES_A_VICTIM = 256;
+  private static final int SAMPLES_FOR_AN_UNUSED_VICTIM = 8;
 
   /** Allows for the rounding of a victim's worth. */
   private static final float SAME_WORTH = 1.001f;
@@ -178,19 +179,22 @@ final class Table {
     slabs.free(slot, index);
   }
 
-  /** Evicts a few entries of little worth and returns their size, or 0 if the tier has none. */
-  int evict(int tier) {
-    int bytes = evictVictims(tier);
-    pickVictims(tier);
-    if (bytes == 0) {
-      bytes = evictVictims(tier);
+  /**
+   * Evicts a few entries of little worth and returns their size, or 0 if it finds none.
+   *
+   * @param onlyUnused whether to spare those that have been used in this round
+   */
+  int evict(int tier, boolean onlyUnused) {
+    int bytes = 0;
+    for (int left = onlyUnused ? SAMPLES_FOR_AN_UNUSED_VICTIM : 2; bytes == 0 && left > 0; left--) {
+      bytes = evictVictims(tier, onlyUnused);
       pickVictims(tier);
     }
     return bytes;
   }
 
   /** Spares a victim that has been used since it was picked, or whose place a better one has. */
-  private int evictVictims(int tier) {
+  private int evictVictims(int tier, boolean onlyUnused) {
     Victims picked = victims[tier];
     long end = Index.start(index.buckets());
     long[] slots = new long[picked.count()];
@@ -203,6 +207,7 @@ final class Table {
       long slot = picked.position(i) < end ? index.get(picked.position(i)) : Slot.EMPTY;
       if (Slot.isLive(slot)
           && Slot.tier(slot) == tier
+          && !(onlyUnused && History.recentUses(Slot.history(slot)) > 0)
           && ranking.worth(slot) <= picked.mostWorth() * SAME_WORTH) {
         bytes += SizeClass.bytes(Slot.sizeClass(slot));
         evictions++;

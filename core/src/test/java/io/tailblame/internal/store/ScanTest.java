@@ -39,7 +39,7 @@ class ScanTest {
   }
 
   @Test
-  void givesEachEntryOfATierOnceAndTheUsedOnesFirst() {
+  void givesEachEntryOnceAndTheUsedOnesFirst() {
     fill();
     List<Key> hot = new ArrayList<>();
     for (int i = 0; i < KEYS; i += 40) {
@@ -48,13 +48,10 @@ class ScanTest {
         prices.read(key(i), new HeapSink());
       }
     }
-    List<Scan.Entry> homes = drain(store.scan(Tier.HOME), () -> {});
-    assertThat(homes.stream().map(Scan.Entry::key).distinct()).hasSize(KEYS / 10 * 9);
-    assertThat(homes).hasSize(KEYS / 10 * 9).allMatch(entry -> entry.sizeBytes() == 100);
-    assertThat(homes.stream().limit(2L * hot.size()).map(Scan.Entry::key)).containsAll(hot);
-    assertThat(drain(store.scan(Tier.COPY), () -> {}))
-        .hasSize(KEYS / 10)
-        .allMatch(entry -> entry.backend().equals("reviews"));
+    List<Scan.Entry> all = drain(store.scan(), () -> {});
+    assertThat(all.stream().map(Scan.Entry::key).distinct()).hasSize(KEYS);
+    assertThat(all).hasSize(KEYS).allMatch(entry -> entry.sizeBytes() == 100);
+    assertThat(all.stream().limit(2L * hot.size()).map(Scan.Entry::key)).containsAll(hot);
   }
 
   @Test
@@ -72,8 +69,8 @@ class ScanTest {
         prices.read(key(i), new HeapSink());
       }
     }
-    assertThat(drain(store.scan(Tier.HOME), readSome).stream().map(Scan.Entry::key).distinct())
-        .hasSize(KEYS / 10 * 9);
+    assertThat(drain(store.scan(), readSome).stream().map(Scan.Entry::key).distinct())
+        .hasSize(KEYS);
   }
 
   @Test
@@ -82,7 +79,7 @@ class ScanTest {
     int[] removed = {0};
     List<Scan.Entry> found =
         drain(
-            store.scan(Tier.HOME),
+            store.scan(),
             () -> {
               reviews.close();
               for (int i = 0; i < 200; i++) {
