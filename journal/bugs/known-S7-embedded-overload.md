@@ -8,10 +8,22 @@
 
 **Fix.** In part. Once over 256 pages wait and the cache's timer has been late for 100 ms, only 16 pages may wait for misses, and the rest fail at once as `OVERLOADED`. Hits are served. The number grows back while the timer is on time. At 2,800 a second, about 2,100 of 42,000 pages were late in each of two runs, and 18,800 and 24,500 were served. At 8,000, 4,040 of 42,232 were late and 1,473 served.
 
-**Open.** The pages that got in before the shedding began still end late. At 8,000 a second the overload does not end: parsing and failing the pages takes the whole core. With every miss shed from the start, and none served, 2,679 of 112,606 were still late, so shedding inside the cache cannot close this. Such an app must limit its own threads.
+A shed miss now fails on the spot, and `join` makes no stack trace for it. With every miss shed, that took the late pages at 8,000 a second from about 2,700 to 261. A caller that is blocked on a page also fails its overdue misses itself, so it does not wait for the timer's thread.
+
+**Open.** The overload still has late pages. On one core of a busy machine, a prototype of those two steps had 1,419 to 2,561 of about 42,000 at 2,800 a second (four runs; 2,105 without them), and 5,861 of 62,424 at 8,000 (5,630 of 63,179 without). In three of those runs 300 to 600 were late between the page's opening and its end. The rest waited before the cache saw them, it seems for the app's one thread that accepts connections and starts threads. The same app with no cache, answering at once, had none late at 8,000. With no cache and an ordinary failed future for each key, it had 3,169. A miss that has only callbacks still waits for the timer.
 
 **Tried and failed.** Lifting the limit as soon as the timer was on time let the whole crowd in again: at 2,800 a second, 6,441 pages were late and 2,577 were served.
 
-**Cost.** Two atomic updates for a page that misses, and a timer every 10 ms while over 256 pages wait.
+The sidecar's rule (shed past a wait of 150 ms, and then past 30 ms) was tried in its place, so that there would be one. An app has no queue to time, and each stand-in did worse at 2,800 a second:
 
-**Test.** `SheddingTest`. `aMissThatBeganBeforeThatEndsByItsDeadline` is expected to fail.
+| the wait that was timed | late pages |
+| --- | --- |
+| a task on the timer's thread | 6,923; 8,615 with at most 16 pages waiting |
+| the oldest round that is being sent | 2,895 and 5,395; 3,841 with at most 16 |
+| how long over 16 threads have been sending | 3,713 and 4,854, with at most 16 |
+
+With limits of 30 and 10 ms the second had 695 to 1,498, but one pause of the collector would then shed a healthy app's misses. So there are still two rules.
+
+**Cost.** Two atomic updates for a page that misses, a timed wait for a caller that blocks, and a timer every 10 ms while over 256 pages wait.
+
+**Test.** `SheddingTest`. `andOneThatOnlyHasACallback` is expected to fail.

@@ -170,12 +170,8 @@ final class MissFuture<T> extends CompletableFuture<T> {
     return state > READY && !super.isDone();
   }
 
-  /** A way of waiting for the gate. */
-  private interface Wait<E extends Exception> {
-    void on(CompletableFuture<Boolean> gate) throws E, ExecutionException, TimeoutException;
-  }
-
-  private <E extends Exception> void sendAndWait(Wait<E> wait) throws E {
+  /** Returns once it is ready or done, or the time is up. */
+  private void sendAndWait(long limitNanos) throws InterruptedException {
     if (!mustWait()) {
       page.send();
       finishIfFree();
@@ -184,26 +180,47 @@ final class MissFuture<T> extends CompletableFuture<T> {
     waiters.beginWait();
     try {
       page.send();
-      if (mustWait()) {
-        wait.on(gate());
+      long startNanos = System.nanoTime();
+      long stepNanos = waiters.nanosUntil(handOverNanos);
+      for (long leftNanos = limitNanos;
+          leftNanos > 0 && !opensWithin(Math.min(stepNanos, leftNanos));
+          leftNanos = limitNanos - (System.nanoTime() - startNanos)) {
+        stepNanos = waiters.failOverdue();
       }
-    } catch (ExecutionException | TimeoutException e) {
-      return; // The gate never fails, and the caller's own wait reports a timeout.
     } finally {
       waiters.endWait();
     }
     finishIfFree();
   }
 
+  private boolean opensWithin(long nanos) throws InterruptedException {
+    try {
+      return !mustWait() || gate().get(nanos, NANOSECONDS);
+    } catch (ExecutionException | TimeoutException e) {
+      return false;
+    }
+  }
+
   @Override
   public T join() {
-    sendAndWait(CompletableFuture::join);
+    boolean interrupted = false;
+    do {
+      try {
+        sendAndWait(Long.MAX_VALUE);
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    } while (mustWait());
+    finishIfFree();
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
     return super.join();
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    this.<InterruptedException>sendAndWait(CompletableFuture::get);
+    sendAndWait(Long.MAX_VALUE);
     return super.get();
   }
 
@@ -211,7 +228,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
     long startNanos = System.nanoTime();
-    this.<InterruptedException>sendAndWait(opened -> opened.get(timeout, unit));
+    sendAndWait(unit.toNanos(timeout));
     long waitedNanos = System.nanoTime() - startNanos;
     return super.get(Math.max(unit.toNanos(timeout), 0) - waitedNanos, NANOSECONDS);
   }

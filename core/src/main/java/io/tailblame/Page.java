@@ -45,6 +45,7 @@ public final class Page implements AutoCloseable {
   // Guarded by trace.
   private @Nullable Round round;
   private volatile long roundDueNanos = NO_ROUND;
+  private boolean shedding;
   private boolean timed;
   private @Nullable PageWaiters waiters;
 
@@ -206,7 +207,8 @@ public final class Page implements AutoCloseable {
     if (round == null) {
       round = trace.round();
       roundDueNanos = round.beganNanos() + GATHER_NANOS;
-      if (cache.shedding.isOn()) {
+      shedding = cache.shedding.isOn();
+      if (shedding) {
         round.shortenDeadlines(Lease.NANOS); // That is longer than any deadline.
       }
     }
@@ -232,6 +234,9 @@ public final class Page implements AutoCloseable {
 
   private <T> CompletableFuture<T> await(
       BackendCache<?> from, Round current, List<Miss> misses, Supplier<T> decode) {
+    if (shedding) {
+      return new ShedFuture<>(LookupException.shed(from.name()));
+    }
     Supplier<T> checked =
         () -> {
           T value = decode.get();
@@ -243,7 +248,7 @@ public final class Page implements AutoCloseable {
     }
     long halfwayNanos = current.beganNanos() + from.backend().settings().deadlineNanos() / 2;
     Callbacks callbacks = from.callbacks.forCaller();
-    waiters.lookupMissed(callbacks, halfwayNanos);
+    waiters.lookupMissed(current, callbacks, halfwayNanos);
     MissFuture<T> future =
         new MissFuture<>(this, waiters, callbacks, halfwayNanos, misses.size(), checked);
     misses.forEach(future::follow);

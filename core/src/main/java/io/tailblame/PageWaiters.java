@@ -1,5 +1,6 @@
 package io.tailblame;
 
+import io.tailblame.engine.Round;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -26,6 +27,7 @@ final class PageWaiters {
 
   // Guarded by this.
   private final List<MissFuture<?>> left = new ArrayList<>();
+  private final List<Round> rounds = new ArrayList<>(1);
   private int blockedCallers;
   private long polledUntilNanos = Long.MIN_VALUE;
   private int unendedLookups;
@@ -40,7 +42,11 @@ final class PageWaiters {
     this.cache = cache;
   }
 
-  synchronized void lookupMissed(Callbacks itsCallbacks, long itsHandOverNanos) {
+  synchronized void lookupMissed(Round round, Callbacks itsCallbacks, long itsHandOverNanos) {
+    if (!rounds.contains(round)) {
+      rounds.removeIf(earlier -> !earlier.waiting());
+      rounds.add(round);
+    }
     if (unendedLookups++ == 0) {
       cache.shedding.pageBeganToWait();
     }
@@ -55,6 +61,7 @@ final class PageWaiters {
     synchronized (this) {
       if (--unendedLookups == 0) {
         cache.shedding.pageStoppedWaiting();
+        rounds.clear();
         ready = wholes;
         wholes = List.of();
       }
@@ -87,6 +94,23 @@ final class PageWaiters {
     ended.forEach(MissFuture::finishIfFree);
     sweep();
     return page;
+  }
+
+  /**
+   * Fails the page's misses whose time is up, and returns how long it is until the next is due. A
+   * blocked caller does this itself, since the one timer thread may be short of a core.
+   */
+  long failOverdue() {
+    List<Round> sent;
+    synchronized (this) {
+      sent = List.copyOf(rounds);
+    }
+    long nextNanos = sent.stream().mapToLong(Round::failOverdue).min().orElse(Long.MAX_VALUE);
+    return nextNanos == Long.MAX_VALUE ? SWEEP_NANOS : nanosUntil(nextNanos);
+  }
+
+  long nanosUntil(long instantNanos) {
+    return instantNanos - cache.engine().scheduler().nanos();
   }
 
   /** Notes that a caller is about to wait for one of the page's futures. */

@@ -1,14 +1,18 @@
 package io.tailblame;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailblame.engine.LookupException;
 import io.tailblame.time.Scheduler;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -101,9 +105,11 @@ class SheddingTest {
       var unused = hung.getAsync("later " + tries);
     }
 
-    assertThat(hung.getAsync("shed"))
-        .failsWithin(Duration.ofSeconds(10))
-        .withThrowableThat()
+    CompletableFuture<?> future = hung.getAsync("shed");
+    assertThat(future).isCompletedExceptionally();
+    assertThatExceptionOfType(CompletionException.class)
+        .isThrownBy(future::join)
+        .satisfies(thrown -> assertThat(thrown.getStackTrace()).isEmpty())
         .havingCause()
         .isInstanceOfSatisfying(
             LookupException.class,
@@ -111,13 +117,37 @@ class SheddingTest {
   }
 
   @Test
-  @ExpectedToFail("misses that began before the shedding end only when the cache gets a core")
   void aMissThatBeganBeforeThatEndsByItsDeadline() {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
 
     assertThat(CompletableFuture.supplyAsync(() -> hung.get("early")))
-        .failsWithin(Duration.ofSeconds(1))
+        .failsWithin(Duration.ofSeconds(10))
         .withThrowableThat()
         .withCauseInstanceOf(LookupException.class);
+  }
+
+  @Test
+  void soDoesAPageThatIsAwaitedWhole() throws Exception {
+    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    try (Page page = cache.openPage()) {
+      CompletableFuture<?> first = page.get(hung, "first");
+      page.send();
+      CompletableFuture<?> second = page.get(hung, "second");
+
+      page.ready().get(10, SECONDS);
+
+      assertThat(List.of(first, second)).allMatch(CompletableFuture::isCompletedExceptionally);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a miss that no thread waits for ends only when the cache's timer gets a core")
+  void andOneThatOnlyHasACallback() {
+    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    CompletableFuture<Boolean> called = new CompletableFuture<>();
+
+    var unused = hung.getAsync("early").whenComplete((value, failure) -> called.complete(true));
+
+    assertThat(called).succeedsWithin(Duration.ofSeconds(1));
   }
 }

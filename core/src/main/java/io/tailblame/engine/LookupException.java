@@ -38,6 +38,12 @@ public final class LookupException extends RuntimeException {
     return new LookupException(Kind.BACKEND, backend, "the value could not be decoded", cause);
   }
 
+  /** Returns the failure of a miss that is not sought, for want of processor time. */
+  public static LookupException shed(String backend) {
+    return new LookupException(
+        Kind.OVERLOADED, backend, "this server is too far behind to fetch in time");
+  }
+
   public Kind kind() {
     return kind;
   }

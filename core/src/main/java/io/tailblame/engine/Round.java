@@ -160,8 +160,8 @@ public final class Round {
       router.dispatch().later(allAnswered);
     } else {
       this.allAnswered = allAnswered;
-      unanswered.set(misses.size());
       fallbacks.missesSent(misses.size());
+      unanswered.set(misses.size());
     }
     try {
       for (int i = 0; i < misses.size(); i++) {
@@ -181,8 +181,7 @@ public final class Round {
       String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
       router.dispatch().fail(miss, new Failure(Failure.Kind.REFUSED, reason));
     } else if (miss.expiresNanos <= beganNanos) {
-      String reason = "this server is too far behind to fetch in time";
-      router.dispatch().fail(miss, new Failure(Failure.Kind.OVERLOADED, reason));
+      router.dispatch().later(() -> miss.fail(LookupException.shed(miss.backend.name())));
     } else if (miss.skipsCaches()) {
       miss.stuck = router.direct(miss.backend.pooled, miss);
     } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
@@ -220,15 +219,21 @@ public final class Round {
     fallbacks.missEnded();
   }
 
-  /** One timer serves all its misses. */
-  private void scheduleDeadline() {
+  /** Returns when the first of its open misses is to fail, or the largest long if none is. */
+  private long firstExpiryNanos() {
     long firstNanos = Long.MAX_VALUE;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
       firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, miss.expiresNanos);
     }
+    return firstNanos;
+  }
+
+  /** One timer serves all its misses. */
+  private void scheduleDeadline() {
+    long firstNanos = firstExpiryNanos();
     if (firstNanos != Long.MAX_VALUE) {
-      timer = scheduler.schedule(Math.max(0, firstNanos - scheduler.nanos()), this::failOverdue);
+      timer = scheduler.schedule(Math.max(0, firstNanos - scheduler.nanos()), this::deadlineCame);
       if (!waiting()) {
         cancelDeadline();
       }
@@ -242,14 +247,28 @@ public final class Round {
     }
   }
 
-  private void failOverdue() {
+  private void deadlineCame() {
+    var unused = failOverdue();
+    scheduleDeadline();
+  }
+
+  /**
+   * Fails the misses whose time is up, as its timer does once that gets a core. Any thread may call
+   * it, with no lock held.
+   *
+   * @return when the next is due, or the largest long if it is not {@link #waiting}
+   */
+  public long failOverdue() {
+    if (!waiting()) {
+      return Long.MAX_VALUE;
+    }
     long nowNanos = scheduler.nanos();
     for (OpenMiss miss : misses) {
       if (miss.expiresNanos <= nowNanos && !miss.ended()) {
         miss.fail(overdue(miss, nowNanos - beganNanos + lostNanos));
       }
     }
-    scheduleDeadline();
+    return firstExpiryNanos();
   }
 
   private static LookupException overdue(OpenMiss miss, long waitedNanos) {
@@ -278,7 +297,8 @@ public final class Round {
         Kind.DEADLINE, backend.name(), "no answer within the deadline of " + millis + " ms");
   }
 
-  boolean waiting() {
+  /** Returns whether it has been sent, and some miss has not ended. */
+  public boolean waiting() {
     return unanswered.get() > 0;
   }
 
