@@ -6,8 +6,8 @@
 
 **Cause.** The fix for [half-written files](half-written-source.md) took any text added at the file's end for the rest of one. It removed the backend, and added it again.
 
-**Fix.** An edit by rename waits for a restart again, unless the file before it was written in place or ended in the middle of a line. Text that is added in place cannot be told from the rest of a stalled write, so it is put in force, but by `Engine.replaceBackend`. The old source answers the lookups that it has, and the new one is not asked for a key until the old one is done with it.
+**Fix.** An edit by rename waits for a restart again, unless the file before it was written in place under a minute ago, or ended in the middle of a line. Text that is added in place cannot be told from the rest of a stalled write, so it is put in force, but by `Engine.replaceBackend`. The old source answers the lookups that it has, and the new one is not asked for a key until the old one is done with it.
 
-**Cost.** Such text still empties the backend if it changes what is read, since the entries may be another source's, or if the backend is under a minute old, since it may lack its password. A file that is cut at a line's end, read by a start or renamed into place, and then mended by a rename, keeps its half source until a restart. The log says so.
+**Cost.** Such text still empties the backend if it changes what is read, since the entries may be another source's, or if the backend is under a minute old, since it may lack its password. A file that is cut at a line's end, and otherwise mended by a rename, keeps its half source until a restart. The log says so.
 
 **Test.** `ReplacedBackendTest`, and `OperationsTest.textThatIsAddedInPlaceFailsNoLookupInFlight` and `aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`.

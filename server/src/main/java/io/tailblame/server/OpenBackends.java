@@ -76,13 +76,13 @@ final class OpenBackends implements AutoCloseable {
     for (Open each : List.copyOf(open.values())) {
       String name = each.plan().config().name();
       Plan plan = plans.get(name);
-      if (plan != null && plan.opensLike(each.plan())) {
-        continue;
-      }
       if (plan == null) {
         open.remove(name);
         each.resources().close();
         LOG.info("Closed backend {}", name);
+      } else if (plan.opensLike(each.plan())) {
+        // This file may show that the backend's text was whole.
+        open.put(name, new Open(plan, each.resources(), each.sinceNanos()));
       } else if (wasHalfWritten(each, plan)) {
         LOG.info("The text of backend {} has grown, so it starts afresh from that", name);
         open.remove(name);
@@ -103,7 +103,8 @@ final class OpenBackends implements AutoCloseable {
    */
   private boolean wasHalfWritten(Open was, Plan now) {
     boolean isNew = node.scheduler().nanos() - was.sinceNanos() < NEW_NANOS;
-    return now.config().continues(was.plan().config()) && (isNew || !now.readsLike(was.plan()));
+    return now.config().continues(was.plan().config(), isNew)
+        && (isNew || !now.readsLike(was.plan()));
   }
 
   private void open(Plan plan, Opener how) {

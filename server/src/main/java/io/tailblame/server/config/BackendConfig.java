@@ -119,8 +119,8 @@ public final class BackendConfig {
   /**
    * Returns whether the other's file may have ended part of the way through this backend's text.
    */
-  public boolean continues(BackendConfig other) {
-    return item.continues(other.item);
+  public boolean continues(BackendConfig other, boolean soon) {
+    return item.continues(other.item, soon);
   }
 
   static long deadlineNanos(Field field) {

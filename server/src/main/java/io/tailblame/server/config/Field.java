@@ -307,16 +307,17 @@ public final class Field {
 
   /**
    * Returns whether the other's file may have been cut short in that field, and this is more of it.
-   * A line that is added by replacing one whole file with another is an ordinary edit.
+   * A line that is added by renaming a whole file over it is an ordinary edit, unless it comes soon
+   * after a write in place.
    */
-  boolean continues(Field other) {
+  boolean continues(Field other, boolean soon) {
     String before = other.restOfFile();
     String now = restOfFile();
     if (now.length() <= before.length() || !now.startsWith(before)) {
       return false;
     }
     boolean midLine = !before.endsWith("\n") && "\r\n".indexOf(now.charAt(before.length())) < 0;
-    return midLine || origin.inPlace() || other.origin.inPlace();
+    return midLine || origin.inPlace() || (soon && other.origin.inPlace());
   }
 
   /** Returns the file's text, from this field's line to the end. */
