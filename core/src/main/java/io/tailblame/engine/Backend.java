@@ -86,10 +86,10 @@ public final class Backend {
     this.refreshes = new Refreshes(pooled);
     this.addedNanos = scheduler.nanos();
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
-    this.catchUp = new CatchUp(pooled, scheduler);
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
+    this.catchUp = new CatchUp(pooled, scheduler, follower == null ? () -> {} : follower::poll);
   }
 
   private static FetchLimits limits(BackendSettings settings) {

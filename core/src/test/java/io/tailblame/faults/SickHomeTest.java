@@ -11,6 +11,7 @@ import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +58,23 @@ class SickHomeTest {
             step -> oneHotKey && step % 4 > 0 ? "bad" : (step % 50 == 0 ? "bad" : "k") + step);
 
     assertThat(reads).allMatch(read -> served(read) || read.key.startsWith("bad"));
+  }
+
+  @Test
+  void orLongAfterManyKeysDid() {
+    Server home = start("b");
+    cell.servers.values().forEach(server -> server.badKeys = key -> key.startsWith("bad"));
+    cell.join();
+    readFor(SECOND, step -> "bad" + step);
+    time.pass(100 * SECOND);
+
+    home.refused = 1;
+    List<Read> reads =
+        asker.send(
+            origin, IntStream.range(0, 50).mapToObj(rank -> "k" + rank).toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(this::served);
   }
 
   @Test

@@ -169,6 +169,29 @@ class SlowBackendTest {
     assertThat(fresh.content).isEqualTo("v0");
   }
 
+  /** Each server is always fetching the key, and one of them starts anew every 70 ms. */
+  @Test
+  void freshReadsOfAHotKeyTakeWhicheverServersFetchBeginsNext() {
+    List.of("a", "b", "c", "d").forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+    List<Read> reads = new ArrayList<>();
+    for (Server server : cell.servers.values()) {
+      server.fetchReplies.delay(280 * MS, 0);
+    }
+
+    for (int step = 0; step < 1000; step++) {
+      for (Server server :
+          List.copyOf(cell.servers.values()).subList(0, Math.min(4, 1 + step / 7))) {
+        reads.add(server.sendFresh(origin, KEY));
+      }
+      time.pass(10 * MS);
+    }
+    time.pass(SECOND);
+
+    assertThat(reads.stream().skip(400).filter(read -> !read.content.equals("v0")).count())
+        .isZero();
+  }
+
   private static BackendSettings patient(BackendSettings settings) {
     return settings.withFeed(null).withDeadlineNanos(1500 * MS);
   }

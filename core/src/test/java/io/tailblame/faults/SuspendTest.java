@@ -79,6 +79,59 @@ class SuspendTest {
     assertThat(server.read(origin, "same").hit).isTrue();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 60, 120, 180})
+  void aWallClockThatIsSetForwardCausesNoFetches(int laterMs) {
+    Server server = cell.start("a", settings -> settings);
+    time.pass(SECOND);
+    server.read(origin, KEY);
+    time.pass(laterMs * MS);
+    stepWallClock(server);
+
+    assertThat(server.read(origin, KEY).tookNanos).isLessThan(50 * MS);
+    assertThat(server.fetches).isOne();
+  }
+
+  @Test
+  void norFailsALookupThatIsWaitingForItsHome() {
+    Server asker = cell.start("a", settings -> settings.withFeed(null));
+    cell.start("b", settings -> settings.withFeed(null));
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(300 * MS, 0));
+    cell.servers.get("b").read(origin, KEY); // It now knows the backend to be slow, and not lost.
+    origin.write(KEY);
+    time.pass(3 * SECOND);
+    List<Read> reads = asker.send(origin, KEY);
+    time.pass(250 * MS);
+
+    stepWallClock(asker);
+    time.pass(SECOND);
+
+    assertThat(reads.get(0).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aHomesAnswerThatWaitedOutTheSuspendIsNoHitAfterIt() {
+    Server asker = cell.start("a", settings -> settings.withFeed(null));
+    Server home = cell.start("b", settings -> settings.withFeed(null));
+    cell.join();
+    home.fetchReplies.delay(800 * MS, 0);
+    home.send(origin, KEY);
+    time.pass(700 * MS);
+    home.fetchReplies.heal();
+    asker.send(origin, KEY);
+    suspendAcrossAWrite(asker);
+    asker.host.resume(cell.random);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  /** To the server, this is a suspend that took no time. */
+  private void stepWallClock(Server server) {
+    server.host.suspendFor(0);
+    server.host.resume(cell.random);
+  }
+
   @Test
   void butNotAValueWithATimeToLive() {
     Source expiring = batch -> batch.answerExpiring(0, origin.value(KEY), 30 * SECOND);

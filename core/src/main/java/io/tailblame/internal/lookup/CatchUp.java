@@ -3,7 +3,6 @@ package io.tailblame.internal.lookup;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.HeapSink;
-import io.tailblame.internal.freshness.FeedState;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.peer.Search;
@@ -12,7 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Holds one backend's lookups for a moment after this process was paused. Thread-safe.
+ * Holds one backend's lookups for a moment after this process was paused, or its wall clock jumped
+ * as if it had been suspended. Thread-safe.
  *
  * <p>On waking, every lease has run out and a backlog of pages is waiting. Fetching all their keys
  * would swamp the backend for the whole fleet, when one answer from the feed revives nearly all of
@@ -21,15 +21,19 @@ import java.util.List;
 public final class CatchUp {
   private static final long PAUSE_NANOS = MILLISECONDS.toNanos(750);
   private static final long CHECK_NANOS = MILLISECONDS.toNanos(2);
+  private static final long ASK_EVERY_NANOS = MILLISECONDS.toNanos(25);
   private static final int MAX_HELD = 65_536;
 
   private final PooledBackend backend;
   private final Scheduler scheduler;
+  private final Runnable askFeed;
   private List<Search> held = new ArrayList<>();
   private long tickedNanos;
   private long endsNanos;
+  private long nextAskNanos;
 
-  public CatchUp(PooledBackend backend, Scheduler scheduler) {
+  public CatchUp(PooledBackend backend, Scheduler scheduler, Runnable askFeed) {
+    this.askFeed = askFeed;
     this.scheduler = scheduler;
     this.backend = backend;
     this.tickedNanos = scheduler.nanos();
@@ -60,19 +64,33 @@ public final class CatchUp {
       tickedNanos = nowNanos;
       endsNanos = nowNanos + backend.deadlineNanos() / 2;
     }
+    endsNanos = Math.max(endsNanos, scheduler.wokeNanos() + backend.deadlineNanos() / 2);
   }
 
   private void check() {
-    FeedState feed = backend.freshness.feed();
-    synchronized (this) {
-      boolean caughtUp =
-          held.isEmpty() || feed.evidenceNanos() >= held.get(held.size() - 1).oldestNanos;
-      if (!caughtUp && scheduler.nanos() < endsNanos) {
-        scheduler.schedule(CHECK_NANOS, this::check);
-        return;
-      }
+    if (!awaitsFeed()) {
+      release();
+      return;
     }
-    release();
+    scheduler.schedule(CHECK_NANOS, this::check);
+    if (takeAsk()) {
+      askFeed.run();
+    }
+  }
+
+  private synchronized boolean awaitsFeed() {
+    return !held.isEmpty()
+        && backend.freshness.feed().evidenceNanos() < held.get(held.size() - 1).oldestNanos
+        && scheduler.nanos() < endsNanos;
+  }
+
+  private synchronized boolean takeAsk() {
+    long nowNanos = scheduler.nanos();
+    if (nowNanos < nextAskNanos) {
+      return false;
+    }
+    nextAskNanos = nowNanos + ASK_EVERY_NANOS;
+    return true;
   }
 
   /** Answers the held lookups that the feed has revived, and routes the rest. */

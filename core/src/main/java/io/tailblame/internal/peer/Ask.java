@@ -127,10 +127,10 @@ final class Ask {
    * clocks may drift, and counted back from when the ask was sent. That too errs on the old side,
    * since the ask arrived no earlier.
    */
-  Evidenced arrival(Value value, Outcome outcome, long nowNanos) {
+  Evidenced arrival(Value value, Outcome outcome, long latestNanos) {
     long ageNanos = Math.max(Lease.NO_EVIDENCE, Math.min(outcome.ageNanos(), -Lease.NO_EVIDENCE));
     long evidenceNanos = sentNanos - ageNanos - Math.abs(ageNanos) / 100;
-    long knownNanos = Math.min(nowNanos, evidenceNanos);
+    long knownNanos = Math.min(latestNanos, evidenceNanos);
     return kind == MessageKind.SECOND_ASK
         ? Evidenced.fetched(value, knownNanos, outcome.goodAt())
         : new Evidenced(value, knownNanos, outcome.goodAt());

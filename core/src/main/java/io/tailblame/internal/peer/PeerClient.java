@@ -73,11 +73,26 @@ final class PeerClient {
 
   /** Lines a search up for the next peer that it has not tried, beside the fetch that it awaits. */
   void askSecond(Search search, long nowNanos) {
-    List<Peer> others = members.holders().homes(search.key, MAX_SECOND_ASKS + 1);
-    others.removeIf(peer -> peer == members.self || !peer.knowsFormatTwo());
-    if (search.waiting(nowNanos) && search.asks < Math.min(others.size(), MAX_SECOND_ASKS)) {
+    List<Peer> others = secondFetchers(search);
+    if (search.asks >= others.size()) {
+      search.declined = true;
+    } else if (search.waiting(nowNanos)) {
       ask(MessageKind.SECOND_ASK, others.get(search.asks), search, nowNanos);
     }
+  }
+
+  /** Asks them all once more if all declined, since one may by now be making a new enough fetch. */
+  void askSecondAgain(Search search, long nowNanos) {
+    if (search.declined && search.waiting(nowNanos)) {
+      secondFetchers(search).forEach(peer -> ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
+    }
+  }
+
+  private List<Peer> secondFetchers(Search search) {
+    return members.holders().homes(search.key, MAX_SECOND_ASKS + 1).stream()
+        .filter(peer -> peer != members.self && peer.knowsFormatTwo())
+        .limit(MAX_SECOND_ASKS)
+        .toList();
   }
 
   /** Adds a search to what {@link #send} will ask of a peer. */
@@ -193,10 +208,13 @@ final class PeerClient {
       long nowNanos,
       Dispatch dispatch) {
     Value value = outcome.value();
-    if (value == null || search.pooled.freshness.isFromBeforeWaking(ask.sentNanos)) {
+    if (value == null) {
       return false;
     }
-    Evidenced answer = search.keep(ask.arrival(value, outcome, nowNanos));
+    // If the clock has stood still since the ask, the time that the peer took says nothing.
+    long latestNanos =
+        search.pooled.freshness.isFromBeforeWaking(ask.sentNanos) ? ask.sentNanos : nowNanos;
+    Evidenced answer = search.keep(ask.arrival(value, outcome, latestNanos));
     if (!search.takes(answer)) {
       boolean mayDo =
           backendNanos > 0 && search.mayMakeDoWith(answer, search.pooled.freshness, nowNanos);

@@ -126,6 +126,10 @@ public final class Pool {
             owned((nowNanos, dispatch) -> client.askSecond(search, nowNanos));
           }
         });
+    // A fetch that takes over half its time, and can still serve it, is in flight at half time.
+    scheduler.schedule(
+        Math.max(0, search.expiresNanos - scheduler.nanos()) / 2,
+        () -> owned((nowNanos, dispatch) -> client.askSecondAgain(search, nowNanos)));
   }
 
   /**

@@ -18,6 +18,7 @@ import java.util.Map;
 final class RetryGate {
   private static final long TRIAL_GAP_NANOS = MILLISECONDS.toNanos(1000);
   private static final int VAIN_KEYS = 8;
+  private static final long FORGET_AFTER_NANOS = MILLISECONDS.toNanos(60_000);
 
   /** By hash, the latest keys to have failed here too since one succeeded, each with when. */
   private final Map<Long, Long> vain = new LinkedHashMap<>();
@@ -33,6 +34,7 @@ final class RetryGate {
   }
 
   private synchronized boolean admits(long hash, long nowNanos) {
+    vain.values().removeIf(nanos -> nowNanos - nanos > FORGET_AFTER_NANOS);
     Long failedNanos = vain.get(hash);
     if (vain.size() < VAIN_KEYS) {
       return failedNanos == null || nowNanos - failedNanos >= TRIAL_GAP_NANOS;
