@@ -66,10 +66,13 @@ class FailoverTest {
 
   @Test
   void aRelayThatWasPausedVouchesForNothingSinceTheMove() throws Exception {
-    try (SteppedRelay relay = new SteppedRelay(url())) {
+    try (var tap = new TappedSockets.Tap();
+        SteppedRelay relay = new SteppedRelay(url() + "?sslmode=disable&" + tap.urlOptions())) {
       Position before = relay.connect().log.head();
       name.moveTo(promoted);
       letTheBoundPass();
+      // A login is slower than a round.
+      tap.beforeRead = bytes -> LockSupport.parkNanos(bytes == 0 ? 100_000_000 : 0);
 
       assertThat(catchThrowable(relay::round)).hasMessageContaining("another primary");
       assertThat(relay.log.read(before).ageNanos()).isGreaterThan(2_000_000_000L);
