@@ -55,6 +55,7 @@ public final class Controller {
   private final RunningPolicies running = new RunningPolicies();
   private Policy inForce = Policy.INITIAL;
   private long inForceSinceNanos;
+  private boolean wasLed;
   private long rounds;
   private long roundNanos;
   private @Nullable Address http;
@@ -157,8 +158,9 @@ public final class Controller {
     }
     Optional<Policy> reported = running.inForce(roster.heard(nowNanos), election.rival());
     if (election.role() != Role.LEADING || before != Role.LEADING) {
-      reported.ifPresent(policy -> adopt(policy, nowNanos));
+      reported.filter(policy -> !isSetback(policy)).ifPresent(policy -> adopt(policy, nowNanos));
     }
+    wasLed |= election.leader() != null;
     if (election.role() != before || rounds % roundsPerDecision == 0) {
       decide(nowNanos);
     }
@@ -187,6 +189,11 @@ public final class Controller {
     return (!version.equals(PolicyVersion.NONE) && !ControllerId.issuerOf(version).equals(self))
         || roster.heard(nowNanos).stream()
             .anyMatch(server -> server.applied().isAfter(version) && !server.hasLeader());
+  }
+
+  /** Servers that all return on old disks run an older policy than a leader had put in force. */
+  private boolean isSetback(Policy reported) {
+    return wasLed && election.rival() == null && inForce.version().isAfter(reported.version());
   }
 
   private void adopt(Policy policy, long nowNanos) {

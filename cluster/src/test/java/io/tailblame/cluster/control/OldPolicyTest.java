@@ -117,6 +117,34 @@ class OldPolicyTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void oneThatEveryServerBringsBackGivesWayToTheControllers(int controllers) {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = new SimulatedFleet(seed, controllers, 2);
+      fleet.time.runMillis(10_000);
+      Policy backup = fleet.servers.get(0).policy;
+      ControllerProcess leader = fleet.leaders().get(0);
+      keepIssuing(fleet, leader, 3);
+      // This one keeps the hard limits that it finds, for as long as there are no pages.
+      var keeping = new ControllerSettings("robinhood", leader.settings.allocator(), false);
+      fleet.controllers.forEach(each -> each.logic.configure(keeping));
+      fleet.time.runMillis(3000);
+      Policy last = fleet.servers.get(0).policy;
+      fleet.servers.forEach(ServerProcess::leave);
+      fleet.time.runMillis(3000);
+      for (ServerProcess server : fleet.servers) {
+        server.policy = backup;
+        server.start();
+      }
+      fleet.time.runMillis(5000);
+
+      fleet.assertSettled();
+      assertThat(fleet.servers.get(0).policy.version()).isGreaterThanOrEqualTo(last.version());
+      assertThat(fleet.servers.get(0).policy.allocation()).isEqualTo(last.allocation());
+    }
+  }
+
   @Test
   void aFetchBudgetThatNobodyRenewsIsNoLongerShown() {
     SimulatedFleet fleet = settled(1, 2);
