@@ -74,6 +74,9 @@ public final class Audit implements Callable<Integer> {
   @Option(names = "--tls", description = "Turns on TLS for every port of the fleet.")
   boolean tls;
 
+  @Option(names = "--unnamed", description = "Gives the fleet no name.")
+  boolean unnamed;
+
   @Option(names = "--pause-redis", description = "In place of its other faults, about every 10 s.")
   boolean pauseRedis;
 
@@ -126,7 +129,8 @@ public final class Audit implements Callable<Integer> {
     if (tls) {
       Certificates.make(root);
     }
-    var fleet = new Fleet(root, pool == Pool.ON, tls, upgradeFrom != null, history, verdict);
+    var fleet =
+        new Fleet(root, pool == Pool.ON, tls, !unnamed, upgradeFrom != null, history, verdict);
     fleet.start(release);
     var load = new Load(fleet, history);
     if (parts.contains(Part.FAULTS) || upgradeFrom != null) {

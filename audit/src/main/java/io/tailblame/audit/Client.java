@@ -94,8 +94,9 @@ final class Client implements AutoCloseable {
       }
     } catch (JedisConnectionException | JedisDataException e) {
       close();
-      List<Answer> lost = List.of(new Answer(pages.get(0).get(0), Answer.LOST));
-      replies.add(new Page(name, read, sent, History.now(), lost, e.toString()));
+      int version = e instanceof JedisDataException ? Answer.REFUSED : Answer.LOST;
+      List<Answer> none = List.of(new Answer(pages.get(0).get(0), version));
+      replies.add(new Page(name, read, sent, History.now(), none, e.toString()));
     }
     return replies;
   }

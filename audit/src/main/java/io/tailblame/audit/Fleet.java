@@ -62,14 +62,16 @@ final class Fleet {
   final Leaks leaks;
   final boolean pool;
 
-  /** Whether it starts on a release that has neither embedded servers nor a name for the fleet. */
-  final boolean upgrading;
-
   final Access oldAccess;
   final Access newAccess;
 
   private final String backendPassword = UUID.randomUUID().toString();
   private final Map<Backend, HttpService> services = new EnumMap<>(Backend.class);
+
+  /** Whether it starts on an older release, which the audit's app is not built to embed. */
+  private final boolean upgrading;
+
+  private final boolean named;
   private final Path root;
   private final Verdict verdict;
   private final int redisPort;
@@ -80,10 +82,18 @@ final class Fleet {
   /** Below any ephemeral range, so that no connection takes a dead process's port. */
   private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 80;
 
-  Fleet(Path root, boolean pool, boolean tls, boolean upgrading, History history, Verdict verdict)
+  Fleet(
+      Path root,
+      boolean pool,
+      boolean tls,
+      boolean named,
+      boolean upgrading,
+      History history,
+      Verdict verdict)
       throws IOException {
     this.root = root;
     this.pool = pool;
+    this.named = named;
     this.upgrading = upgrading;
     this.verdict = verdict;
     oldAccess = new Access(UUID.randomUUID().toString(), tls);
@@ -147,7 +157,7 @@ final class Fleet {
     for (Child child : product()) {
       child.awaitAnswer();
     }
-    Threads.forEach(upgrading ? List.of() : servers, Server::awaitReady).run();
+    Threads.forEach(servers, Server::awaitReady).run();
   }
 
   /** Every other one is embedded in an app, whose own ports need no TLS. */
@@ -336,7 +346,7 @@ final class Fleet {
     try (var template = Objects.requireNonNull(Fleet.class.getResourceAsStream("fleet.yaml"))) {
       String file =
           new String(template.readAllBytes(), StandardCharsets.UTF_8)
-              .replace("@fleet\n", upgrading ? "" : NAME)
+              .replace("@fleet\n", named ? NAME : "")
               .replace("@secret", given.equals(oldAccess) ? "AUDIT_SECRET" : "AUDIT_NEW_SECRET")
               .replace("@tls\n", given.tls() ? Certificates.setting(Certificates.FLEET) : "")
               .replace("@pool", Boolean.toString(pool))

@@ -32,6 +32,7 @@ final class Herds {
   private static final int DRAIN_MS = 60;
 
   private static final int WAKING_READS = 20;
+  private static final int MOST_PILEUPS = 5;
 
   /** It and every twentieth rank after it are absent, and nothing else reads them. */
   private static final int UNREAD_RANK = 7_654_303;
@@ -87,15 +88,32 @@ final class Herds {
   }
 
   /**
+   * A query that comes late may have waited for a connection, or be a spot check, and the database
+   * cannot tell which. So none is excused: it tries again until a pile-up leaves no doubt.
+   */
+  private void pileUp(Backend backend, Child database) throws Exception {
+    for (int trial = 1; ; trial++) {
+      Trial seen = pileUpOnce(backend, database, UNREAD_RANK + 20 * trial * fleet.servers.size());
+      if (!seen.spotChecked() || seen.inAll().equals(seen.atOnce()) || trial == MOST_PILEUPS) {
+        history.pileups.addAll(seen.inAll());
+        return;
+      }
+      history.pileups.addAll(seen.atOnce());
+    }
+  }
+
+  private record Trial(List<Pileup> atOnce, List<Pileup> inAll, boolean spotChecked) {}
+
+  /**
    * Each server is asked again and again for a key of its own, while the database is paused. All
    * that the database then finds waiting were outstanding together.
    */
-  private void pileUp(Backend backend, Child database) throws Exception {
+  private Trial pileUpOnce(Backend backend, Child database, int firstRank) throws Exception {
     List<Key> keys = new ArrayList<>();
     List<Task> wakers = new ArrayList<>();
     List<Task> clients = new ArrayList<>();
     for (Server server : fleet.servers) {
-      var key = new Key(backend, UNREAD_RANK + 20 * keys.size());
+      var key = new Key(backend, firstRank + 20 * keys.size());
       keys.add(key);
       clients.addAll(Collections.nCopies(CLIENTS, () -> insist(server, key)));
       Key.range(backend, 1, CLIENTS).forEach(other -> wakers.add(() -> wake(server, other)));
@@ -110,22 +128,15 @@ final class Herds {
     striker.hold(
         database.name, "STOP", Effect.BACKEND_DOWN, 0, pause, () -> database.signal("CONT"));
     Threads.sleep(DRAIN_MS);
-    List<Long> atOnce = queries(keys);
+    List<Pileup> atOnce = queries(keys);
     Threads.sleep(PageJudge.RECOVERY_MS);
-    // A query that came later may have waited for a connection, unless a spot check explains it.
-    List<Long> inAll = queries(keys);
-    long checks = spotChecks(backend) - checksBefore;
-    for (int i = 0; i < keys.size(); i++) {
-      long excused = Math.min(checks, inAll.get(i) - atOnce.get(i));
-      checks -= excused;
-      history.pileups.add(new Pileup(keys.get(i), fleet.pool, inAll.get(i) - excused));
-    }
+    return new Trial(atOnce, queries(keys), spotChecks(backend) > checksBefore);
   }
 
-  private List<Long> queries(List<Key> keys) throws IOException {
-    List<Long> counts = new ArrayList<>();
+  private List<Pileup> queries(List<Key> keys) throws IOException {
+    List<Pileup> counts = new ArrayList<>();
     for (Key key : keys) {
-      counts.add(fleet.queries(key));
+      counts.add(new Pileup(key, fleet.pool, fleet.queries(key)));
     }
     return counts;
   }

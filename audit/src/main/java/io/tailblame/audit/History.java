@@ -103,6 +103,9 @@ final class History {
     /** The connection broke, or nothing came back. */
     static final int LOST = -7;
 
+    /** The server answered the client's greeting with an error. */
+    static final int REFUSED = -8;
+
     boolean failed() {
       return version <= TIMEOUT;
     }

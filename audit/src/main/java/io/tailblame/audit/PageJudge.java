@@ -72,6 +72,10 @@ final class PageJudge {
   }
 
   private void judge(Page page) {
+    if (page.answers().get(0).version() == Answer.REFUSED) {
+      verdict.check(Promise.ADMITTED, false, () -> describe(page));
+      return;
+    }
     boolean lost = page.answers().get(0).version() == Answer.LOST;
     double tookMs = page.arrived() - page.sent();
     if (!hit(page.server(), DOWN, page.sent(), page.arrived())) {

@@ -38,10 +38,8 @@ final class Strangers {
       strangers.visit("no-tls", file -> file.replace(tls, ""), plain, false);
       strangers.visit("other-trust", file -> file.replace(tls, other), right, false);
     }
-    if (!fleet.upgrading) {
-      strangers.visit(
-          "other-fleet", file -> file.replace(Fleet.NAME, "fleet: staging\n"), right, false);
-    }
+    strangers.visit(
+        "other-fleet", file -> "fleet: staging\n" + file.replace(Fleet.NAME, ""), right, false);
     strangers.visit("newcomer", file -> file, right, true);
   }
 

@@ -6,7 +6,6 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.Threads.Task;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,14 +47,13 @@ final class Upgrade {
     while (!steps.isEmpty()) {
       fleet.leaks.forgetPooled();
       Threads.sleep(restMs);
-      // Servers pool only with those of their own release.
+      // Releases need not pool with each other, since one cannot vouch for what the other fetched.
       List<Server> rest = fleet.servers.stream().filter(it -> !upgraded.contains(it)).toList();
       Stream.of(upgraded, rest).filter(side -> side.size() > 1).forEach(fleet::checkPooled);
       steps.remove(random.nextInt(steps.size())).run();
     }
     Child regretted = striker.pick(fleet.servers).child();
     regretted.use(old);
-    nameFleet(regretted, "");
     double wentBack = History.now();
     // The old release may be unable to read the saved policy, and start as a new server.
     striker.end(regretted, "TERM", Effect.DISK_LOST, 0);
@@ -85,15 +83,6 @@ final class Upgrade {
   private static void replace(Child child, Effect effect, double millis, Striker striker)
       throws Exception {
     child.use(Release.current());
-    nameFleet(child, Fleet.NAME);
     striker.end(child, "TERM", effect, millis);
-  }
-
-  /**
-   * Each process here lists the controllers by its own links to them, so the changelog says to name
-   * the fleet. The old release has no such setting.
-   */
-  private static void nameFleet(Child child, String line) throws IOException {
-    Fleet.edit(child, file -> line + file.replace(Fleet.NAME, ""));
   }
 }

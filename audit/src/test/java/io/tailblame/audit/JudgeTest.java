@@ -148,6 +148,13 @@ class JudgeTest {
   }
 
   @Test
+  void noFaultExcusesAnErrorWhileConnecting() {
+    fault("s", Effect.SERVER_DOWN, 0, 900);
+    read(Read.PLAIN, 100, 101, KEY, Answer.REFUSED);
+    assertBroken(Promise.ADMITTED);
+  }
+
+  @Test
   void noFaultExcusesAnEarlyTimeout() {
     fault("catalog", Effect.BACKEND_DOWN, 0, 9000);
     read(Read.PLAIN, 0, 450, KEY, Answer.TIMEOUT);
