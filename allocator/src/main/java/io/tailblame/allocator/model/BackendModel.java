@@ -101,7 +101,7 @@ public final class BackendModel implements Inheritable {
     foreseenSeconds *= kept;
 
     // Space cures a failure only if a queue caused it. In an outage, misses say nothing of space.
-    boolean failuresCount = paced || speed.isQueueing();
+    boolean failuresCount = (paced && backend.fetchLatency().perSecond() > 0) || speed.isQueueing();
     boolean down = backend.perSecond(Counter.FETCH_FAILURES) > backend.fetchLatency().perSecond();
     if (rate > 0 && (failuresCount || !down || homes.isBlank())) {
       learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));

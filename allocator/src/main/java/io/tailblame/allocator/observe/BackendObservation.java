@@ -32,6 +32,9 @@ public final class BackendObservation {
   /** The most that any one server's sampled keys would take, in multiples of its own capacity. */
   double greatestDemand;
 
+  /** The most fetches a second that any one server makes. */
+  double greatestFetches;
+
   double fetchesInFlight;
   long feedAgeNanos = -1;
 
@@ -102,6 +105,12 @@ public final class BackendObservation {
   public double skew(double meanCapacityBytes) {
     double meanDemand = Arrays.stream(get(Series.HOME_BYTES)).sum() / meanCapacityBytes;
     return meanDemand > 0 ? Math.max(1, greatestDemand / meanDemand) : 1;
+  }
+
+  /** Returns how many times the mean server's fetches the busiest server makes. */
+  public double fetchSkew(int servers) {
+    double fetches = perSecond(Counter.FETCHES);
+    return fetches > 0 ? Math.max(1, greatestFetches * servers / fetches) : 1;
   }
 
   /** Returns the part of {@link #heldBytes} that holds copies. */

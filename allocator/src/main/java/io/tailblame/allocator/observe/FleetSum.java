@@ -114,6 +114,8 @@ final class FleetSum {
     sum.heldBytes += (double) to.usage().heldBytes();
     sum.copyBytes += (double) to.usage().copyBytes();
 
+    sum.greatestFetches =
+        Math.max(sum.greatestFetches, perSecond * growth(base, to, Counter.FETCHES));
     sum.fetchesInFlight += (double) to.fetchesInFlight();
     sum.feedAgeNanos = Math.max(sum.feedAgeNanos, to.feedAgeNanos());
     to.conditions().forEach(sum::report);

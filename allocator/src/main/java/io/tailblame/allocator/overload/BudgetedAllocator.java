@@ -78,7 +78,7 @@ public final class BudgetedAllocator implements Allocator {
     String reason =
         String.format(
             Locale.ROOT,
-            "is overloaded, so servers hold back %.0f%% of its fetches to keep the rest quick",
+            "seems overloaded, so servers hold back %.0f%% of its fetches to keep the rest quick",
             100 * backend.heldPart());
     for (int i = 0; i < moves.size(); i++) {
       Move move = moves.get(i);

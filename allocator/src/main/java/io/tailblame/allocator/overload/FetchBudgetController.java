@@ -14,15 +14,19 @@ import io.tailblame.internal.stats.Counter;
  * late. The budget is steered so that few of the fetches that are sent miss the goal, and ends once
  * it holds nothing back.
  *
- * <p>Holding fetches back from a backend that is merely slow would only fail them, and one round of
- * latencies cannot tell a flat delay from a queue. Nor can several, if the delay grows. So a budget
- * starts only when latencies are bunched, still rising and about to fail lookups anyway, or when
- * many misses are failing already. Two signs show that there is no queue to cut: fewer fetches are
- * in flight than the backend is known to have workers for, or a cut has cost throughput. Such a cut
- * is undone, and the latency is taken as the backend's own.
+ * <p>Holding fetches back from a backend that is merely slow, or that fails some keys, would only
+ * fail more. Latencies cannot tell a delay from a queue, so it cuts only once answers themselves
+ * come too late to be used, when there is little to lose. Before that, and when no answer comes at
+ * all, it sets a {@link Limit} that a backend with no queue would not reach.
+ *
+ * <p>Two signs show that there is no queue to cut: fewer fetches are in flight than the backend is
+ * known to have workers for, or a cut has cost throughput. Such a cut is undone, and the latency is
+ * taken as the backend's own.
  */
 final class FetchBudgetController {
-  /** It starts when this part of the misses fail twice in a row, and most answers are late. */
+  /**
+   * It starts when this part of the misses fail twice in a row, and as many answers are too late.
+   */
   private static final double LOSING = 0.25;
 
   /** It also starts when a queue has raised the median by this factor within one spell. */
@@ -72,6 +76,42 @@ final class FetchBudgetController {
   private static final double OLDEST_SECONDS = 3;
 
   /**
+   * A guard is set this early, since a round's news is a round old, and its budget takes another.
+   */
+  private static final double ROUNDS_AHEAD = 3;
+
+  /** A trial slows the recovery from an outage a little, so a brief one gets none. */
+  private static final double BLIP_SECONDS = 4.5;
+
+  private static final double TRIAL_OF_FAILING = 1 / 3.0;
+
+  /** With this many in flight for each that will be answered, hung keys are using up the budget. */
+  private static final double HOGGED = 3;
+
+  /** What a budget is for. */
+  private enum Limit {
+    NONE,
+
+    /**
+     * Latencies are rising toward the deadline. It has room for every fetch to take that long, so a
+     * delay that stops short of it loses nothing, and a queue stops there.
+     */
+    GUARD,
+
+    /**
+     * Fetches time out, and none is answered. That is an outage, or a queue longer than a fetch's
+     * lifetime. It has room for what the backend needs when well, and lets such a queue drain.
+     */
+    TRIAL,
+
+    /** A trial's first answers were slow, but they may be from before it. */
+    ANSWERED_TRIAL,
+
+    /** There is a queue, and it is being held to the goal. */
+    STEERED
+  }
+
+  /**
    * The fleet's answered fetches in one observation.
    *
    * @param heldPart the part of all wanted fetches that a budget held back
@@ -105,7 +145,11 @@ final class FetchBudgetController {
   private double failingNanos;
 
   private double lastMedianNanos;
+  private Limit limit = Limit.STEERED;
   private boolean losing;
+  private boolean late;
+  private boolean hogged;
+  private double stuckSeconds;
   private double idleSeconds;
 
   /** The lowest median of the present spell, or infinity if there is none. */
@@ -145,14 +189,43 @@ final class FetchBudgetController {
     if (fleet.ageSeconds() > OLDEST_SECONDS) {
       return 0;
     }
+    boolean wasLate = late;
+    late = fetches.quantileNanos(1 - LATE) > failingNanos;
+    boolean stuck = getsNothingInTime(backend, heardSeconds);
+    stuckSeconds = stuck ? stuckSeconds + fleet.seconds() : 0;
+    Limit was = budget > 0 ? limit : Limit.NONE;
+    limit = Limit.STEERED;
     if (fetches.perSecond() * heardSeconds < FEWEST_FETCHES) {
-      return idleSeconds > IDLE_SECONDS ? 0 : budget * MARGIN;
+      if (stuck && (budget > 0 || (stuckSeconds > BLIP_SECONDS && isTimingOut(backend)))) {
+        limit = was == Limit.STEERED ? was : Limit.TRIAL;
+        double trial = backend.lostLookupsPerSecond() * trialNanos() / 1e9 / fleet.serversKnown();
+        return budget > 0 ? Math.min(budget * MARGIN, trial) : trial;
+      }
+      return was != Limit.STEERED || idleSeconds > IDLE_SECONDS ? 0 : budget * MARGIN;
     }
     Load load = Load.of(backend, budget > 0);
-    double goalRoom = goalNanos / fetches.quantileNanos(1 - LATE);
+    double medianNanos = fetches.quantileNanos(0.5);
+    double slowNanos = fetches.quantileNanos(1 - LATE);
+    double goalRoom = goalNanos / slowNanos;
     double room = Math.max(goalRoom, unqueuedRoom(load, goalRoom));
     double each = load.inFlight() / fleet.serversKnown();
-    boolean building = isBuilding(fetches);
+    double riseNanos = Math.max(0, medianNanos - lastMedianNanos);
+    boolean building = isBuilding(medianNanos);
+
+    boolean wasHogged = hogged;
+    hogged =
+        load.isFailing()
+            && goalRoom < 1
+            && !late
+            && backend.fetchesInFlight() > HOGGED * load.inFlight();
+    boolean onTrial = was == Limit.TRIAL || was == Limit.ANSWERED_TRIAL;
+    if ((hogged && wasHogged) || (onTrial && medianNanos < trialNanos())) {
+      return 0;
+    }
+    if (was == Limit.TRIAL) {
+      limit = Limit.ANSWERED_TRIAL;
+      return budget * NUDGE;
+    }
 
     boolean flat = speed.relativeSpread(fetches) < FLAT_SPREAD;
     countVainRounds(load, goalRoom, room, heardSeconds);
@@ -166,33 +239,56 @@ final class FetchBudgetController {
       vainRounds = 0;
       return Math.max(budget * NUDGE, each * regained);
     }
-    if (budget > 0) {
+    if (was != Limit.NONE && was != Limit.GUARD) {
       return steer(budget, load, room, each);
     }
-    boolean late = fetches.quantileNanos(0.5) > goalNanos;
-    // A queue that is older than this controller passes for the usual latency.
-    boolean standing = speed.usualNanos() > goalNanos && fetches.quantileNanos(0.5) > failingNanos;
-    boolean overloaded =
-        losing && wasLosing && late && (speed.isQueueing() || load.isFailing() || standing);
-    // Fetches that were sent and never answered may be from a stall that is over.
-    return (building || overloaded) && room < 1
-        ? each * room * Math.max(1, sent / load.perSecond)
-        : 0;
+    if (room >= 1) {
+      return 0;
+    }
+    // Late answers with few fetches left in flight are from a stall that is over.
+    boolean backlog = backend.fetchesInFlight() > load.perSecond * failingNanos / 1e9 / 2;
+    double lateNanos = speed.isQueueing() ? fetches.quantileNanos(1 - LOSING) : medianNanos;
+    boolean overloaded = losing && wasLosing && wasLate && lateNanos > failingNanos;
+    boolean overflowing = building && late && backend.lostLookupsPerSecond() > LATE * sent;
+    if (backlog && (overloaded || overflowing)) {
+      return each * room * Math.max(1, sent / load.perSecond);
+    }
+    if (building
+        && load.meanNanos < failingNanos
+        && slowNanos + ROUNDS_AHEAD * riseNanos > failingNanos) {
+      limit = Limit.GUARD;
+      // Every server gets the same budget, so it must suit one that is busier than chance explains.
+      double skew = backend.fetchSkew(fleet.serversKnown());
+      return each * (skew > MARGIN ? skew : 1) * failingNanos / load.meanNanos;
+    }
+    return 0;
   }
 
-  /**
-   * Takes a round's latencies, and returns whether a queue has built up over several rounds, and
-   * would fail lookups by the next.
-   */
-  private boolean isBuilding(Latencies fetches) {
-    double medianNanos = fetches.quantileNanos(0.5);
+  /** Returns whether fetches fail only after outlasting their lookups, unlike refusals. */
+  private boolean isTimingOut(BackendObservation backend) {
+    double shed = backend.shedFetchesPerSecond();
+    return shed > 0 && backend.fetchesInFlight() > shed * failingNanos / 1e9;
+  }
+
+  private boolean getsNothingInTime(BackendObservation backend, double heardSeconds) {
+    Latencies fetches = backend.fetchLatency();
+    return backend.lostLookupsPerSecond() * heardSeconds >= FEWEST_FETCHES
+        && backend.fetchesInFlight() > 0
+        && (fetches.perSecond() == 0 || fetches.quantileNanos(LATE) > failingNanos);
+  }
+
+  /** Returns the latency that a trial leaves room for. */
+  private double trialNanos() {
+    return Math.min(
+        failingNanos, Math.max(TRIAL_OF_FAILING * failingNanos, MARGIN * speed.usualNanos()));
+  }
+
+  /** Takes a round's median, and returns whether latencies are bunched and have risen twice. */
+  private boolean isBuilding(double medianNanos) {
     boolean raised = medianNanos > RAISED * speed.usualNanos();
     spellNanos = raised ? Math.min(spellNanos, medianNanos) : Double.POSITIVE_INFINITY;
-    double riseNanos = Math.max(0, medianNanos - lastMedianNanos);
     lastMedianNanos = medianNanos;
-    return speed.isQueueing()
-        && medianNanos > BUILT * spellNanos
-        && fetches.quantileNanos(1 - LATE) + riseNanos > failingNanos;
+    return speed.isQueueing() && medianNanos > BUILT * spellNanos;
   }
 
   /** Takes a round, and returns the factor by which its load could change with next to no queue. */

@@ -118,7 +118,7 @@ class LatencyModelTest {
         double millis = waitMillis + 10 * slowdown * Math.exp(0.5 * random.nextGaussian());
         latencies[LatencyScale.bucket((long) (millis * 1e6))]++;
       }
-      speed.learn(ToyFleet.seen(Map.of(), latencies), 1, true, false);
+      speed.learn(ToyFleet.seen(Map.of(), latencies, 0), 1, true, false);
     }
   }
 }

@@ -179,9 +179,11 @@ public final class ToyFleet {
     return seen;
   }
 
-  /** Returns an observation of nothing but these rates and fetch latencies. */
-  public static BackendObservation seen(Map<Counter, Double> perSecond, double[] latencies) {
+  /** Returns an observation of nothing but these rates, fetch latencies and fetches in flight. */
+  public static BackendObservation seen(
+      Map<Counter, Double> perSecond, double[] latencies, double inFlight) {
     var seen = new BackendObservation();
+    seen.fetchesInFlight = inFlight;
     perSecond.forEach((counter, rate) -> seen.counters[counter.index()] = rate);
     new Latencies(latencies).addTo(seen.get(Series.FETCH_LATENCY), 1);
     return seen;

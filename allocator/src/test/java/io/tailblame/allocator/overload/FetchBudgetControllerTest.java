@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One backend with 40 workers, as a fluid, behind 40 servers that keep to their budgets. */
 class FetchBudgetControllerTest {
@@ -127,12 +126,18 @@ class FetchBudgetControllerTest {
   void aQueueThatIsBuildingGetsABudgetBeforeAnyLookupFails() {
     run(30).networkSeconds = 0.06;
     assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
-    networkSeconds = 0.18; // At this pace the next round is still in time.
-    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
-    networkSeconds = 0.36;
+    networkSeconds = 0.18;
 
-    assertThat(observe().lostLookupsPerSecond()).isZero();
     assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
+  }
+
+  @Test
+  void thatBudgetHasRoomForWhatCanBeAnsweredInTimeAndNoMore() {
+    run(30).networkSeconds = 0.06;
+    run(1).networkSeconds = 0.18;
+    double inFlight = SERVERS * run(1).last.allocation().fetchBudgets().get("a");
+
+    assertThat(inFlight / WANTED_PER_SECOND).isBetween(0.44, 0.46);
   }
 
   @Test
@@ -171,7 +176,6 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  @ExpectedToFail("a delay that is about to reach the deadline cannot be told from a queue")
   void aDelayThatGrowsToJustInsideTheDeadlineLosesNoLookup() {
     run(30);
     for (int second = 1; second <= 30; second++) {
@@ -332,6 +336,6 @@ class FetchBudgetControllerTest {
     rates.put(
         Counter.FAILED_LOOKUPS,
         WANTED_PER_SECOND - (bareSeconds + waitSeconds > DEADLINE_SECONDS ? 0 : served - errors));
-    return ToyFleet.seen(rates, latencies);
+    return ToyFleet.seen(rates, latencies, served * (bareSeconds + waitSeconds));
   }
 }

@@ -138,13 +138,13 @@ final class Notices {
   }
 
   private void addIfOverloaded(String name, BackendStatus backend) {
-    if (backend.fetchBudget() > 0) {
+    if (backend.fetchBudget() > 0 && !backend.down()) {
       add(
           "overloaded",
           Level.WARNING,
           name,
           0,
-          name + " is overloaded, so servers hold its fetches back");
+          name + " seems overloaded, so servers limit its fetches");
     }
   }
 

@@ -15,19 +15,23 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 
@@ -42,12 +46,27 @@ public final class VirtualFleet implements Scheduler {
   /** A backend that a test can slow down, hang or break. */
   public final class Origin implements Source {
     public long millis = 5;
+    public double spread = 0.2;
     public boolean failing;
+
+    /** Whether it takes its usual time, and then says that it is overloaded. */
+    public boolean refusing;
+
     public int keys = 20_000;
+
+    /** A wait on the way, which takes up no worker. */
+    public long delayMillis;
+
+    /** How many fetches it serves at once, in order of arrival; or 0 for any number. */
+    public int workers;
+
+    /** The part of its keys that it never answers. */
+    public double hungPart;
 
     /** A server whose fetches never arrive. */
     public String cutOff = "";
 
+    private final PriorityQueue<Long> busyUntilNanos = new PriorityQueue<>();
     private final ChangeLog log = ChangeLog.origin(1, 1 << 16);
 
     /** Starts its feed afresh, as a restart of the backend does. */
@@ -63,9 +82,24 @@ public final class VirtualFleet implements Scheduler {
       }
       for (int i = 0; i < batch.keys().size(); i++) {
         int index = i;
-        long nanos = (long) (millis * MS * (0.8 + 0.4 * random.nextDouble()));
-        schedule(nanos, () -> batch.answer(index, Value.wrap(new byte[1000])));
+        if (refusing) {
+          schedule(serve(), () -> batch.fail(index, Fault.OVERLOAD, "it answered 503", null));
+        } else if (Math.floorMod(batch.keys().get(i).hash(), 100) >= 100 * hungPart) {
+          schedule(
+              serve() + MS * delayMillis, () -> batch.answer(index, Value.wrap(new byte[1000])));
+        }
       }
+    }
+
+    /** Takes on a fetch, and returns the time until it is done. */
+    private long serve() {
+      long takesNanos = (long) (millis * MS * (1 - spread + 2 * spread * random.nextDouble()));
+      if (workers > 0) {
+        takesNanos +=
+            busyUntilNanos.size() < workers ? 0 : Math.max(0, busyUntilNanos.remove() - nanos);
+        busyUntilNanos.add(nanos + takesNanos);
+      }
+      return takesNanos;
     }
   }
 
@@ -102,6 +136,12 @@ public final class VirtualFleet implements Scheduler {
   private long order;
   private int turn;
   public boolean idle;
+
+  /** If set, the one server that gets pages. */
+  public String busy = "";
+
+  /** The lookups that have failed so far. */
+  public long failedLookups;
 
   /** A server that applies no more policies, as when its disk is full. */
   public String stuck = "";
@@ -201,7 +241,8 @@ public final class VirtualFleet implements Scheduler {
     if (idle || servers.isEmpty()) {
       return;
     }
-    String name = List.copyOf(servers.keySet()).get(turn++ % servers.size());
+    String name =
+        busy.isEmpty() ? List.copyOf(servers.keySet()).get(turn++ % servers.size()) : busy;
     Engine engine = servers.get(name).engine();
     long arrivedNanos = nanos;
     onceRunning(name, () -> serve(engine, arrivedNanos));
@@ -211,12 +252,17 @@ public final class VirtualFleet implements Scheduler {
     Page page = engine.openPage(arrivedNanos);
     Round round = page.round();
     round.shortenDeadlines(nanos - arrivedNanos);
+    List<Miss> misses = new ArrayList<>();
     origins.forEach(
         (name, origin) -> {
           Key key = Key.of("k" + (int) Math.pow(origin.keys, random.nextDouble()));
-          round.lookup(engine.backend(name), key, new HeapSink());
+          misses.add(round.lookup(engine.backend(name), key, new HeapSink()));
         });
-    round.send(page::close);
+    round.send(
+        () -> {
+          failedLookups += misses.stream().filter(it -> it != null && it.value() == null).count();
+          page.close();
+        });
   }
 
   private void reportIfDue(String name, Server server) {

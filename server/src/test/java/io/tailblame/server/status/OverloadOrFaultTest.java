@@ -1,0 +1,167 @@
+package io.tailblame.server.status;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import io.tailblame.allocator.Allocators;
+import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.allocator.plan.BackendRule;
+import io.tailblame.cluster.control.ControllerSettings;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Fetch budgets on real engines: a queue gets one, and no other fault is made worse by one. */
+class OverloadOrFaultTest {
+  /** About this many of the fleet's 300 lookups a second miss. */
+  private static final double MISSES_PER_SECOND = 215;
+
+  private static final ControllerSettings SETTINGS =
+      new ControllerSettings(
+          Allocators.TAIL_BLAME,
+          AllocatorSettings.of(MILLISECONDS.toNanos(150))
+              .withRule("a", BackendRule.FREE.withDeadlineNanos(MILLISECONDS.toNanos(500))),
+          false);
+
+  private final VirtualFleet fleet = new VirtualFleet("a");
+  private final VirtualFleet.Origin backend = fleet.backend("a");
+
+  @BeforeEach
+  void missMostLookups() {
+    backend.keys = Integer.MAX_VALUE;
+    backend.millis = 10;
+    fleet.configure(SETTINGS);
+  }
+
+  /** Lets time pass, and returns about what part of the misses failed. */
+  private double failedOver(int seconds) {
+    long before = fleet.failedLookups;
+    fleet.run(seconds);
+    return (fleet.failedLookups - before) / MISSES_PER_SECOND / seconds;
+  }
+
+  private double excess() {
+    return 1 - backend.workers * 1000 / (backend.millis * MISSES_PER_SECOND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {44, 55, 100})
+  void aQueueSoonFailsOnlyItsExcess(int millis) {
+    backend.workers = 8;
+    fleet.run(20);
+    backend.millis = millis;
+    fleet.run(8);
+
+    assertThat(failedOver(10)).isCloseTo(excess(), within(0.08));
+  }
+
+  @Test
+  void soDoesOneThatOutlastsEveryFetch() {
+    backend.workers = 8;
+    fleet.configure(new ControllerSettings(SETTINGS.policy(), SETTINGS.allocator(), true));
+    fleet.run(20);
+    backend.millis = 100;
+    fleet.run(6);
+    assertThat(failedOver(2)).isGreaterThan(0.9);
+    fleet.restartController();
+    fleet.configure(SETTINGS);
+    fleet.run(50);
+
+    assertThat(failedOver(10)).isCloseTo(excess(), within(0.08));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 200", "10, 200"})
+  void aHungShardFailsOnlyItsOwnKeys(int usualMillis, int millis) {
+    backend.millis = usualMillis;
+    fleet.run(20);
+    backend.millis = millis;
+    backend.hungPart = 0.33;
+
+    assertThat(failedOver(20)).isCloseTo(0.33, within(0.04));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void orSoonDoesAfterAQueueOrAnOutage(boolean outage) {
+    backend.workers = outage ? 0 : 8;
+    backend.millis = outage ? 200 : 10;
+    fleet.run(20);
+    backend.millis = outage ? 200 : 55;
+    backend.hungPart = outage ? 1 : 0;
+    assertThat(fleet.run(10).backends().get("a").fetchBudget()).isPositive();
+    backend.workers = 0;
+    backend.millis = 200;
+    backend.hungPart = 0.33;
+    fleet.run(6);
+
+    assertThat(failedOver(15)).isCloseTo(0.33, within(0.04));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "refuses, 3, 200",
+    "refuses, 15, 200",
+    "hangs, 3, 200",
+    "hangs, 15, 200",
+    "hangs, 15, 80"
+  })
+  void anOutageFailsNothingOnceItIsOver(String how, int seconds, int millis) {
+    backend.millis = millis;
+    fleet.run(15);
+    for (int phase = 0; phase < 4; phase++) {
+      backend.refusing = how.equals("refuses");
+      backend.hungPart = 1;
+      fleet.schedule(
+          MILLISECONDS.toNanos(1000L * seconds + 250L * phase),
+          () -> {
+            backend.refusing = false;
+            backend.hungPart = 0;
+          });
+      fleet.run(seconds + 4);
+
+      assertThat(failedOver(5)).isZero();
+    }
+  }
+
+  @Test
+  void aBackendThatHangsIsNotCalledOverloaded() {
+    fleet.run(15);
+    backend.hungPart = 1;
+
+    assertThat(fleet.run(15).describe()).contains("a is failing").doesNotContain("overloaded");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "s1"})
+  void aDelayThatGrowsTowardTheDeadlineFailsNothingHoweverPagesAreSpread(String busy) {
+    fleet.busy = busy;
+    backend.spread = 0.7;
+    fleet.run(20);
+    double budget = 0;
+    for (int second = 1; second < 15; second++) {
+      backend.delayMillis = Math.min(45 * second, 360);
+      budget += fleet.run(1).backends().get("a").fetchBudget();
+    }
+
+    assertThat(budget).isPositive();
+    assertThat(fleet.failedLookups).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("until it stops, a delay that races toward the deadline is just like a queue")
+  void norDoesOneThatRacesToJustInsideIt() {
+    backend.spread = 0.7;
+    fleet.run(10);
+    for (int step = 0; step <= 280; step++) {
+      long delayMillis = 3L * step / 2;
+      fleet.schedule(MILLISECONDS.toNanos(10L * step), () -> backend.delayMillis = delayMillis);
+    }
+
+    assertThat(failedOver(10)).isZero();
+  }
+}
