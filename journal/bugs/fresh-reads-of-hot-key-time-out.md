@@ -8,8 +8,8 @@
 
 **Fix.** If all decline, all are asked once more when half the read's time has gone. Any fetch that could still serve it is then in flight.
 
-**Open.** If the servers' fetches all begin at about the same time, none begins soon enough for some reads. That is [known-R21-fresh-waits-twice](known-R21-fresh-waits-twice.md) on every server at once.
+**Open.** If the servers' fetches all begin at about the same time, none begins soon enough for some reads. That is [known-R21-fresh-waits-twice](known-R21-fresh-waits-twice.md) on every server at once. On real processes 18 of 1,111 still failed, in one run. Having the servers take turns is untried.
 
 **Cost.** Up to four more small messages for such a read.
 
-**Test.** `SlowBackendTest.freshReadsOfAHotKeyTakeWhicheverServersFetchBeginsNext`.
+**Test.** `SlowBackendTest.freshReadsOfAHotKeyTakeWhicheverServersFetchBeginsNext`. `orWithNoneThatIsFree` is expected to fail.

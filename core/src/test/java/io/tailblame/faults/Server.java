@@ -53,6 +53,9 @@ final class Server {
     boolean hit;
     long tookNanos;
 
+    /** Its value is promised only 500 ms on the way, which is a known issue. */
+    private boolean joinedLate;
+
     /** It must reflect every write up to this instant, beyond the usual 2 s. */
     private long notBeforeNanos;
 
@@ -230,11 +233,12 @@ final class Server {
       read.notBeforeNanos =
           read.skipsCache ? sentNanos : droppedNanos.getOrDefault(slot(read.origin, read.key), 0L);
       read.hit = miss == null;
+      if (miss != null) {
+        // The engine asks this only as it hands over the value of a fetch that was joined late.
+        miss.awaitedIf(() -> read.joinedLate = true);
+      }
       replies.add(
-          () -> {
-            Value value = read.hit ? sink.value() : miss.value();
-            reply(read, value, sentNanos, deadlineNanos, isHurried(round, read, deadlineNanos));
-          });
+          () -> reply(read, read.hit ? sink.value() : miss.value(), sentNanos, deadlineNanos));
     }
     round.send(
         () -> {
@@ -243,21 +247,14 @@ final class Server {
         });
   }
 
-  /** Returns whether a miss may have ended with a value that will not last until the deadline. */
-  private static boolean isHurried(Round round, Read read, long deadlineNanos) {
-    return !read.hit
-        && !read.skipsCache
-        && round.freshUntilNanos() < round.beganNanos() + deadlineNanos;
-  }
-
-  private void reply(Read read, Value value, long sentNanos, long deadlineNanos, boolean hurried) {
+  private void reply(Read read, Value value, long sentNanos, long deadlineNanos) {
     cell.require(read.content.equals(Read.WAITING), "answered once", read);
     read.tookNanos = cell.time.now() - sentNanos;
     read.content = value == null ? Read.FAILED : read.origin.contentOf(read.key, value);
     if (value != null) {
       // A timely reply may yet spend the rest of its deadline on the way to the client.
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
-      if (hurried) {
+      if (read.joinedLate && deadlineNanos > 500 * Time.MS) {
         servedNanos = Math.min(servedNanos, cell.time.now() + 500 * Time.MS);
       }
       cell.require(read.content != null, "the right key's value", read);

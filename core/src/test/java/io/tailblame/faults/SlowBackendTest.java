@@ -50,6 +50,23 @@ class SlowBackendTest {
   }
 
   @Test
+  @ExpectedToFail("A value from a fetch that was joined late may not last until a long deadline")
+  void withAValueThatLastsUntilItsDeadline() {
+    Server server = cell.start("a", SlowBackendTest::patient);
+    server.fetchReplies.delay(1100 * MS, 0);
+    server.send(origin, KEY);
+    time.pass(10 * MS);
+    origin.write(KEY);
+    time.pass(590 * MS);
+
+    Read joined = server.send(origin, KEY).get(0);
+    time.pass(1500 * MS);
+
+    // Its reply may reach the client as late as now, which is over 2 s after the write.
+    assertThat(joined.content).isEqualTo("v1");
+  }
+
+  @Test
   void butNotWithAValueThatWouldGrowStaleWhileItsPageWaitsForAnother() {
     Server server = cell.start("a", SlowBackendTest::patient);
     server.fetchReplies.delay(1100 * MS, 0);
@@ -164,6 +181,23 @@ class SlowBackendTest {
     time.pass(10 * MS);
 
     Read fresh = server.sendFresh(origin, KEY);
+    time.pass(SECOND);
+
+    assertThat(fresh.content).isEqualTo("v0");
+  }
+
+  @Test
+  @ExpectedToFail("A fresh read waits for two fetches if every peer has just begun one too")
+  void orWithNoneThatIsFree() {
+    List.of("a", "b", "c").forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+    for (Server server : cell.servers.values()) {
+      server.fetchReplies.delay(300 * MS, 0);
+      server.sendFresh(origin, KEY);
+    }
+    time.pass(10 * MS);
+
+    Read fresh = cell.servers.get("a").sendFresh(origin, KEY);
     time.pass(SECOND);
 
     assertThat(fresh.content).isEqualTo("v0");
