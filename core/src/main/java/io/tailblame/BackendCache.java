@@ -40,7 +40,7 @@ public final class BackendCache<V> {
     this.first = backend;
     this.byName = byName;
     this.codec = codec;
-    this.callbacks = cache.newCallbacks();
+    this.callbacks = cache.callbacksOf(backend.name());
   }
 
   public String name() {

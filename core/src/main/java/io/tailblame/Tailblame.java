@@ -58,6 +58,8 @@ public final class Tailblame implements AutoCloseable {
   /** The calls to the app's code that each backend makes. */
   private final Map<String, List<AppCalls>> appCalls = new ConcurrentHashMap<>();
 
+  private final Map<String, Callbacks> callbacks = new ConcurrentHashMap<>();
+
   private Tailblame(ArenaStore store, @Nullable Executor executor) {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
@@ -101,6 +103,7 @@ public final class Tailblame implements AutoCloseable {
    */
   public void removeBackend(String name) {
     List<AppCalls> calls = appCalls.remove(name);
+    callbacks.remove(name);
     engine.removeBackend(name);
     if (calls != null) {
       calls.forEach(AppCalls::close);
@@ -151,8 +154,9 @@ public final class Tailblame implements AutoCloseable {
     return new AppCalls(new Lane(loaderThreads::start, loaderThreads.classLoader, maxThreads));
   }
 
-  Callbacks newCallbacks() {
-    return new Callbacks(callbackThreads, scheduler);
+  /** Every handle on a backend shares its threads. */
+  Callbacks callbacksOf(String backend) {
+    return callbacks.computeIfAbsent(backend, name -> new Callbacks(callbackThreads, scheduler));
   }
 
   /** Describes a cache. Only the capacity must be given. */

@@ -166,7 +166,7 @@ class AppCodeCasesTest {
     BackendCache<String> slow = healthy("slow");
     blockCallbacks(slow, Callbacks.MAX_BLOCKED);
 
-    assertThat(afterMiss(slow))
+    assertThat(afterMiss(cache.existingBackend("slow", Codec.utf8())))
         .failsWithin(Duration.ofSeconds(20))
         .withThrowableThat()
         .withMessageContaining("callbacks are blocked");

@@ -13,8 +13,8 @@ final class Heard {
       "more keys changed at once than the heap has room to name. Load them more slowly, or outside"
           + " this backend's prefix";
 
-  /** A key's objects here, and in the log while both have it. */
-  private static final int KEY_OVERHEAD_BYTES = 160;
+  /** A key's objects here. The log is charged for its own. */
+  private static final int KEY_OVERHEAD_BYTES = 96;
 
   private final Tally room;
   private Set<Key> keys = new HashSet<>();

@@ -1,5 +1,6 @@
 package io.tailblame.sources.support;
 
+import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.source.Position;
@@ -110,7 +111,21 @@ final class LinkPool {
         link.straysFrom(feed) && nowNanos - spare.loan().openedNanos() > LEAST_LINK_LIFE_NANOS;
     boolean trusted =
         spare.answeredNanos() > Math.max(lastBreakNanos, nowNanos - TRUSTED_IDLE_NANOS);
-    return !stray && !link.isLeftBehind() && (trusted || link.alive());
+    return !stray && !link.isLeftBehind() && (trusted || isAlive(spare));
+  }
+
+  /** A firewall that has silently dropped one idle link has dropped the older ones too. */
+  private boolean isAlive(Idle spare) {
+    if (spare.loan().link().alive()) {
+      return true;
+    }
+    List<Idle> older;
+    synchronized (this) {
+      older = idle.stream().filter(other -> other.answeredNanos() <= spare.answeredNanos()).toList();
+      idle.removeAll(older);
+    }
+    older.forEach(other -> drop(other.loan()));
+    return false;
   }
 
   private synchronized @Nullable Idle poll() {
