@@ -25,7 +25,9 @@ import redis.clients.jedis.exceptions.JedisException;
  * twice a second, for as long as Redis takes new ones.
  */
 final class Primary {
-  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(150);
+  /** Less than a round, whose evidence would otherwise be too old for the longest deadline. */
+  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(60);
+
   private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
   private static final long BLIND_LINK_NANOS = MILLISECONDS.toNanos(500);
 

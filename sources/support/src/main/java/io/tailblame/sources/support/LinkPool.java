@@ -1,6 +1,5 @@
 package io.tailblame.sources.support;
 
-import java.util.List;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.source.Position;
@@ -9,6 +8,7 @@ import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -121,7 +121,8 @@ final class LinkPool {
     }
     List<Idle> older;
     synchronized (this) {
-      older = idle.stream().filter(other -> other.answeredNanos() <= spare.answeredNanos()).toList();
+      older =
+          idle.stream().filter(other -> other.answeredNanos() <= spare.answeredNanos()).toList();
       idle.removeAll(older);
     }
     older.forEach(other -> drop(other.loan()));
