@@ -11,6 +11,8 @@ values are renewed only if the slot's name holds the same sum. On a busy connect
 ms. The first sum left out collations, casts of the user's own types, operators that a query only implies, a second path to a role, and the
 database's owner. It now has them all.
 
+The sum is also part of the epoch. Otherwise a relay that was paused in mid-round could carry a reader past another's reset.
+
 **Open.** A grant or a name that comes and goes between one batch's two sums, and is missed by the relay's rounds too. A change to a table
 cannot, since the batch holds its lock. The catalog afterwards is the same as if nothing had happened, and PostgreSQL keeps no count of its
 changes that a fetch could read in time. A third sum would only narrow the gap, so none was built.

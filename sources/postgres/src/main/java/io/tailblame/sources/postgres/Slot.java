@@ -2,6 +2,7 @@ package io.tailblame.sources.postgres;
 
 import io.tailblame.data.Key;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.ServerRun;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -14,22 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param backend a hash of what is watched, and as whom
  * @param session a hash of the {@link Session#view} that the proof was made in
  * @param epoch the feed's, which every relay works out for itself: a hash of the server's run, the
- *     database and the proof. Its top bits name the run alone.
+ *     database, the proof and that view. Its top bits name the run alone.
  * @param id tells apart the slots of several relays
  */
 record Slot(int backend, int session, long epoch, int id) {
   private static final Pattern NAME =
       Pattern.compile("tailblame_([0-9a-f]{8})_([0-9a-f]{8})_([0-9a-f]{16})_([0-9a-f]{8})");
-  private static final long RUN_BITS = -1L << 40;
-
-  /** An offset's top byte tells our positions from those of a feed that an app brings. */
-  private static final long KIND = (long) 'p' << 56;
+  private static final char KIND = 'p';
 
   /** A large transaction needs many offsets, which must all come after the commit before it. */
   static final int OFFSETS_PER_LSN = 8;
 
   static Slot of(String backend, String session, String run, String proof, int id) {
-    long epoch = (hash(run) & RUN_BITS) | (hash(run + proof) & ~RUN_BITS);
+    long epoch = epochOf(run, hash(run + proof + session));
     return new Slot((int) hash(backend), (int) hash(session), epoch, id);
   }
 
@@ -61,17 +59,21 @@ record Slot(int backend, int session, long epoch, int id) {
 
   /** Returns whether an epoch is one of this run of a server. */
   static boolean isOfRun(long epoch, String run) {
-    return (epoch & RUN_BITS) == (hash(run) & RUN_BITS);
+    return ServerRun.shared(epoch, epochOf(run, 0));
+  }
+
+  private static long epochOf(String run, long history) {
+    return new ServerRun(KIND, run).position(history, 0).epoch();
   }
 
   /** Returns the position of a commit that ends here, which is the same for every reader. */
   Position position(long lsn) {
-    return new Position(epoch, KIND + lsn * OFFSETS_PER_LSN);
+    return new Position(epoch, ((long) KIND << 56) + lsn * OFFSETS_PER_LSN);
   }
 
-  /** Returns whether the position is one of a PostgreSQL feed. */
+  /** Returns whether the position is one of a PostgreSQL feed, and not one that an app brings. */
   static boolean issued(@Nullable Position position) {
-    return position != null && position.offset() >>> 56 == KIND >>> 56;
+    return position != null && position.offset() >>> 56 == KIND;
   }
 
   /** Returns whether this slot's feed gave the position, and proved the query in this view. */

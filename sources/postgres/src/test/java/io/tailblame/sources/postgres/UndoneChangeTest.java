@@ -173,6 +173,21 @@ class UndoneChangeTest extends EachVersion {
         .containsExactly("OLD1", "expiring: SECRET2", "OLD1");
   }
 
+  /** Otherwise a relay that was paused in mid-round could carry a reader past another's reset. */
+  @Test
+  void aChangeThatOnlyTheSumShowsStartsANewEpoch() throws Exception {
+    try (SteppedRelay relay = relay(QUERY)) {
+      long before = relay.connect().epoch();
+      db.sql(
+          """
+          CREATE OPERATOR CLASS early.points DEFAULT FOR TYPE point USING btree
+            AS FUNCTION 1 btint4cmp(int, int)
+          """);
+
+      assertThat(relay.connect().epoch()).isNotEqualTo(before);
+    }
+  }
+
   private SteppedRelay relay(String query) {
     Session session = new Session("UTC", "reader", PATH, CatalogSum.of(query, List.of("p")));
     return new SteppedRelay(db.url(), new Watch(query, Map.of("p", "id"), "tailblame", session));
