@@ -10,7 +10,7 @@
 
 **Open.** Until a move shows here, the old primary is read. One that was replaced sends the same bytes as one that was not and gets no writes, so only its operator can end that, by stopping or demoting it.
 
-**Tried and failed.** A look in every other round. Under a deadline of 1.5 s, 100 unchanged keys were then fetched 3,000 times in 30 s.
+**Tried and failed.** A look in every other round. Under a deadline of 1.5 s, 100 unchanged keys were then fetched 3,000 times in 30 s. And taking any refusal of `INFO` for another process, which dropped every entry at each long script (`RunIdTest`).
 
 **Cost.** For each URL and login, ten connections a second from a process that follows the feed, and one from any other. Without `+info`, a miss may wait for a connection. There is also and a DNS query a second for each name.
 

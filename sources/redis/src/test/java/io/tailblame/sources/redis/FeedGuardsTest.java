@@ -35,6 +35,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
@@ -78,6 +79,22 @@ class FeedGuardsTest {
     assertThat(fewer.keys()).hasSize(5000);
     tracking.close();
     assertThat(budget.freeBytes()).isEqualTo(BUDGET_BYTES);
+  }
+
+  @Test
+  @ExpectedToFail("a feed that falls behind takes its whole backlog as one round, which must fit")
+  void manySmallWritesThatTheFeedFallsBehindOnAreAllNamed() throws Exception {
+    tracking.start();
+
+    Changes load =
+        round(
+            () -> {
+              for (int write = 0; write < 500; write++) {
+                redis.eval("for i = 1, 100 do redis.call('set', '" + write + "-' .. i, 1) end");
+              }
+            });
+
+    assertThat(load.reason()).isEmpty();
   }
 
   @Test
