@@ -159,7 +159,8 @@ While the multiple above was 1.15, a slowed backend in the toy fleet reached 47%
 match: twice its share to 1.5 times, and half the cache to two fifths (`9352e8c`). With the multiple at 2 both are back as first written.
 
 A third, that a quarter of the fleet heard moves under a quarter as far, was loosened to half before it first landed. The pace had
-been the square of the coverage, which froze `blind-quarter` (73% of windows over, the same as no controller). It is now proportional.
+been the square of the coverage, which froze `blind-quarter` (73% of windows over, the same as no controller). It is now proportional. The test holds the first step
+to a quarter again. Later steps can be held only to half, since the toy fleet trades at most 2% a second, which slows only the fleet that is heard in full.
 
 ## The failures at scale in 0.4.0
 

@@ -48,7 +48,7 @@ checks and for spares, but a noisy line gets mended and a missing one does not.
 - "More space helps" was first the allocator's ratio of fetches at twice the space. For a backend that hit 100% it said "yes, -100%", a ratio of two
   rounding errors. It must now save one lookup in a thousand.
 - The outage test first required that the healthy backend's share not rise. It rose from 72% to 80%, but to 84% in a twin fleet with no outage, because
-  shares were still settling. The test now compares with the twin, from two starting times.
+  shares were still settling. Once they have settled, the share must not rise at all; before that, not past the twin's.
 
 ## The dashboard
 

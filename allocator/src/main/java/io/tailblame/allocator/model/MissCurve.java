@@ -58,7 +58,8 @@ public final class MissCurve implements Inheritable {
     fitDensities();
   }
 
-  boolean isBlank() {
+  /** Returns whether it has yet to see a lookup. */
+  public boolean isBlank() {
     return lookups == 0;
   }
 

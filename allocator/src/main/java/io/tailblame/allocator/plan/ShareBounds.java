@@ -82,6 +82,7 @@ final class ShareBounds {
   private final double held;
   private final double least;
   private final double guaranteed;
+  private final double allowed;
   private final boolean prefetched;
 
   /** Takes the share in force, or null if there is none and what is held must stand for it. */
@@ -99,6 +100,7 @@ final class ShareBounds {
     least = LEAST_OF_EQUAL / outlook.backends();
     copy = share == null ? model.copyBytes() / capacityBytes : Split.part(share.copyMillionths());
     guaranteed = share == null ? held : Split.part(share.terms().leastMillionths());
+    allowed = share == null ? 1 : Split.part(share.terms().mostMillionths());
     prefetched = share != null && share.prefetched();
     harm = new TailCostModel(model, outlook);
   }
@@ -143,14 +145,15 @@ final class ShareBounds {
     return steepest / Math.max(1e-3, model.lookupsPerSecond());
   }
 
-  /** Returns whether it is short of space, and the cost of its misses is only a guess. */
+  /** Returns whether it may be short of space, and the cost of its misses is only a guess. */
   boolean isUnprovenDonor() {
     boolean proven =
         harm.ceiling().measured()
             || model.slowSpells() > 0
             || model.speed().slowdown() > 1
             || isBlamed();
-    return !proven && model.homes().curableAt(model.homeBytes()) > SHORT_OF_SPACE;
+    return !proven
+        && (model.homes().isBlank() || model.homes().curableAt(model.homeBytes()) > SHORT_OF_SPACE);
   }
 
   private boolean isBlamed() {
@@ -171,10 +174,12 @@ final class ShareBounds {
    *     taken, or a floor that is never filled would never be granted.
    */
   double bearable(double seconds, double ageSeconds, double copies, boolean yielding) {
-    // Space that was only lent past a ceiling is not protected, unless the ceiling is new.
-    double lawful = yielding ? guaranteed : Math.max(rule.ceiling(), guaranteed);
-    double allowed = Math.max(0, lawful - copies);
-    double homes = allowed < held ? shrunk(allowed, seconds) : shrunk(held, seconds + ageSeconds);
+    // Space that was only lent past a ceiling is not protected. A new one starts from what is held.
+    double earned = Math.max(guaranteed, Math.min(allowed, held + copies));
+    double lawful = yielding ? guaranteed : Math.max(rule.ceiling(), earned);
+    double from = Math.max(0, lawful - copies);
+    boolean forced = from < held || lawful > rule.ceiling();
+    double homes = shrunk(Math.min(from, held), forced ? seconds : seconds + ageSeconds);
     return Math.max(granted(), Math.min(lawful, Math.max(least, homes) + copies));
   }
 
@@ -197,6 +202,9 @@ final class ShareBounds {
    * and changed keys. The miss curve can tell.
    */
   double most(double copies) {
+    if (model.homes().isBlank()) {
+      return rule.ceiling();
+    }
     double enough = fetchRatio(1) * (1 + NEGLIGIBLE_CUT);
     // The curve is the mean server's, and a smaller or busier one needs a larger part of its cache.
     double useful = smallestWith(enough, 0, 1) * Math.max(1, model.skew() / SKEW_WITHIN_SLACK);

@@ -39,6 +39,7 @@ public final class ToyFleet {
     public double filledPart = 1;
     public double peerHitRatio = -1;
     public double failing;
+    public boolean idle;
     public double copyPart;
     public double skew = 1;
     public double fetchesPerSecond;
@@ -141,6 +142,13 @@ public final class ToyFleet {
   private static BackendObservation observe(Backend backend, double part) {
     var seen = new BackendObservation();
     seen.heldBytes = part * backend.filledPart * CAPACITY_BYTES;
+    if (backend.idle) {
+      for (int rank = 0; rank < 16; rank++) {
+        seen.get(Series.HOME_BYTES)[20 - rank] = backend.dataBytes / (1 << (16 - rank));
+      }
+      backend.fetchesPerSecond = 0;
+      return seen;
+    }
     seen.get(Series.HOME_USES)[HeatScale.UNSEEN] = backend.incurable * PAGES_PER_SECOND;
     double fetches = backend.incurable * PAGES_PER_SECOND;
     double left = seen.heldBytes;

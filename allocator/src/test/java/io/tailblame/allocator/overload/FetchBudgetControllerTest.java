@@ -213,6 +213,17 @@ class FetchBudgetControllerTest {
     assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
   }
 
+  @ParameterizedTest
+  @FieldSource("io.tailblame.allocator.Allocators#NAMES")
+  void pacingThatIsTurnedOffEndsABudgetAtOnce(String policy) {
+    allocator = Allocators.create(policy, SETTINGS);
+    run(30).serviceSeconds = 0.025;
+    assertThat(run(10).last.allocation().fetchBudgets()).isNotEmpty();
+    allocator.configure(SETTINGS.withPacing(false));
+
+    assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
+  }
+
   @Test
   void oneBadSecondStartsNothing() {
     run(30).networkSeconds = 0.6;

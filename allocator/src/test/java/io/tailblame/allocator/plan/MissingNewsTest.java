@@ -26,6 +26,22 @@ class MissingNewsTest {
   void aBackendKeepsItsSpaceThroughAnOutageAndA(String event) {
     double before = fleet.run(60).held("stock");
     fleet.backend("stock").failing = 1;
+    undergo(event);
+
+    assertThat(fleet.run(60).held("stock")).isCloseTo(before, within(0.05));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"edit", "takeover", "start"})
+  void andThroughATimeWithNoLookupsAndA(String event) {
+    double before = fleet.run(60).held("stock");
+    fleet.backend("stock").idle = true;
+    undergo(event);
+
+    assertThat(fleet.run(60).held("stock")).isCloseTo(before, within(0.05));
+  }
+
+  private void undergo(String event) {
     byte[] learned = fleet.run(4).allocator.learned();
     if (event.equals("edit")) {
       fleet.allocator.configure(SETTINGS);
@@ -33,8 +49,6 @@ class MissingNewsTest {
       fleet.allocator = Allocators.create(Allocators.TAIL_BLAME, SETTINGS);
       fleet.allocator.restore(event.equals("takeover") ? learned : new byte[0]);
     }
-
-    assertThat(fleet.run(60).held("stock")).isCloseTo(before, within(0.05));
   }
 
   @Test
@@ -67,6 +81,20 @@ class MissingNewsTest {
 
     assertThat(before - step - next.shares().get("stock").terms().leastMillionths())
         .isLessThan(step / 4);
+  }
+
+  @Test
+  void aNewCeilingIsApproachedFromWhatIsHeldAtFivePercentASecond() {
+    fleet.backend("stock").incurable = 0.9;
+    fleet.run(5).backend("stock").incurable = 0.02;
+    double allowed = fleet.run(60).held("stock");
+    fleet.allocator.configure(CAPPED);
+
+    for (int second = 0; second < 3; second++) {
+      double next = fleet.run(1).terms("stock").mostMillionths() / 1e6;
+      assertThat(allowed - next).isBetween(0.04, 0.05);
+      allowed = next;
+    }
   }
 
   @Test

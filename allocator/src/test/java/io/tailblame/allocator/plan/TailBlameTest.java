@@ -214,8 +214,11 @@ class TailBlameTest {
     partlyHeard.backend("reviews").slowdown = 5;
     fleet.backend("reviews").slowdown = 5;
 
-    assertThat(partlyHeard.run(5).part("reviews") - before)
-        .isLessThan((fleet.run(5).part("reviews") - before) / 2);
+    // After the first step, the toy's own limit on trades slows the fleet that is heard in full.
+    assertThat(partlyHeard.run(1).part("reviews") - before)
+        .isLessThan((fleet.run(1).part("reviews") - before) / 4);
+    assertThat(partlyHeard.run(4).part("reviews") - before)
+        .isLessThan((fleet.run(4).part("reviews") - before) / 2);
     assertThat(fleet.allocator.step(new ReportMerger().observe(0), fleet.allocation).allocation())
         .isEqualTo(fleet.allocation);
   }

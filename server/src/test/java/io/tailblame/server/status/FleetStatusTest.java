@@ -56,7 +56,7 @@ class FleetStatusTest {
     assertThat(fleet.run(8).describe()).contains("no pages").doesNotContain("within", "ALARM");
   }
 
-  /** A share may stay as it was, or grow as it does in a twin fleet that has no outage. */
+  /** After only 60 s, shares are still settling in a twin fleet that has no outage. */
   @ParameterizedTest
   @ValueSource(ints = {60, 160, 300})
   void aBackendThatFailsAtOnceIsNamedAndAHealthyOneGetsNeitherBlameNorSpace(int calmSeconds) {
@@ -68,7 +68,7 @@ class FleetStatusTest {
     assertThat(status.backends().get("stock").blame()).isCloseTo(1, within(0.01));
     assertThat(status.backends().get("reviews").blame()).isZero();
     assertThat(status.backends().get("reviews").share())
-        .isLessThan(Math.max(before, withNoOutage) + 0.01);
+        .isLessThanOrEqualTo(calmSeconds == 60 ? withNoOutage : Math.min(before, withNoOutage));
     assertThat(status.describe())
         .contains("ALARM: stock is failing: 100.0% of its fetches fail")
         .containsPattern("\nstock .* no, failing")
