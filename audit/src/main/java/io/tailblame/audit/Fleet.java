@@ -80,7 +80,12 @@ final class Fleet {
   private volatile Access given;
 
   /** Below any ephemeral range, so that no connection takes a dead process's port. */
-  private int nextPort = 12_000 + (int) (ProcessHandle.current().pid() % 100) * 80;
+  private int nextPort =
+      Integer.parseInt(
+          System.getenv()
+              .getOrDefault(
+                  "AUDIT_FIRST_PORT",
+                  Long.toString(12_000 + ProcessHandle.current().pid() % 100 * 80)));
 
   Fleet(
       Path root,
