@@ -176,7 +176,8 @@ final class ShareBounds {
   double bearable(double seconds, double ageSeconds, double copies, boolean yielding) {
     // Space that was only lent past a ceiling is not protected. A new one starts from what is held.
     double earned = Math.max(guaranteed, Math.min(allowed, held + copies));
-    double lawful = yielding ? guaranteed : Math.max(rule.ceiling(), earned);
+    double lawful =
+        yielding && earned <= rule.ceiling() ? guaranteed : Math.max(rule.ceiling(), earned);
     double from = Math.max(0, lawful - copies);
     boolean forced = from < held || lawful > rule.ceiling();
     double homes = shrunk(Math.min(from, held), forced ? seconds : seconds + ageSeconds);
