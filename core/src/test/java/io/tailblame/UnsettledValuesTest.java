@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -98,16 +99,25 @@ class UnsettledValuesTest {
   @Test
   @ExpectedToFail("a value built from a cached one on another thread may be old for up to 4 s")
   void norIsItServedPastTheBound() throws InterruptedException {
-    AtomicReference<String> cachedPrice = new AtomicReference<>("old");
-    BackendCache<String> cards = backend("cards").build(key -> cachedPrice.get());
+    BackendCache<String> cards =
+        backend("cards")
+            .build(key -> CompletableFuture.supplyAsync(() -> prices.get(key)).get().orElseThrow());
     awaitFeeds();
+    prices.get("k");
+    committed.set("new");
     changes.appendCommitted(KEY);
-    MILLISECONDS.sleep(1900); // A lookup that began just in time may end with the old price now.
-    cards.get("k");
-    cachedPrice.set("new");
-    MILLISECONDS.sleep(150);
+    MILLISECONDS.sleep(1000);
+    long builtNanos = System.nanoTime();
+    Optional<String> built = cards.get("k");
+    MILLISECONDS.sleep(1050);
 
-    assertThat(cards.get("k")).contains("new");
+    Optional<String> served = cards.get("k");
+
+    assumeTrue(
+        built.equals(Optional.of("old"))
+            && System.nanoTime() - builtNanos < MILLISECONDS.toNanos(1400),
+        "the machine was too busy to set the case up");
+    assertThat(served).contains("new");
   }
 
   @Test

@@ -39,7 +39,7 @@ class DropNewsTest {
   @Test
   void noServerKeepsItsCopy() {
     writeAndDrop();
-    time.pass(1500 * MS);
+    time.pass(SECOND);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
@@ -48,7 +48,7 @@ class DropNewsTest {
   void theCellStillFetchesEachKeyOnce() {
     int before = fetches();
     writeAndDrop();
-    time.pass(1500 * MS);
+    time.pass(100 * MS);
 
     cell.servers.values().stream().filter(server -> server != dropper).forEach(this::read);
 
@@ -95,7 +95,7 @@ class DropNewsTest {
     time.pass(1400 * MS);
     assertThat(read(cell.servers.get("c"))).contains("v0");
     cell.peerWire("a", "b").heal();
-    time.pass(2 * SECOND);
+    time.pass(SECOND);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
@@ -181,7 +181,7 @@ class DropNewsTest {
     var policy = new Policy(new PolicyVersion(1, "c", 0), allocation);
     cell.servers.values().forEach(server -> server.engine.apply(policy));
     writeAndDrop();
-    time.pass(1500 * MS);
+    time.pass(SECOND);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }

@@ -53,9 +53,8 @@ class SpotCheckTest {
     Server server = start(1, settings -> settings);
     omittedShare = 1;
 
-    runUntil(() -> disbelieves(server), 60);
+    runUntil(() -> disbelieves(server) && isCaughtThrice(), 60);
 
-    assertThat(count(Counter.OMITTED_CHANGES)).isPositive();
     assertEveryKeyIsFreshFromNowOn();
     run(60);
     assertThat(count(Counter.OMITTED_CHANGES)).isGreaterThanOrEqualTo(3);
@@ -69,7 +68,7 @@ class SpotCheckTest {
     omittedShare = 1;
     missesAStep = 1;
 
-    runUntil(() -> disbelieves(server), 60);
+    runUntil(() -> disbelieves(server) && isCaughtThrice(), 60);
   }
 
   @Test
@@ -82,7 +81,7 @@ class SpotCheckTest {
     missesAStep = 0;
     omittedShare = 1;
 
-    runUntil(() -> disbelieves(server), 40);
+    runUntil(() -> disbelieves(server) && isCaughtThrice(), 40);
   }
 
   @Test
@@ -91,7 +90,7 @@ class SpotCheckTest {
     omittedShare = 0.01;
     missesAStep = 10;
 
-    runUntil(() -> disbelieves(server), 1200);
+    runUntil(() -> disbelieves(server) && isCaughtThrice(), 1200);
 
     assertEveryKeyIsFreshFromNowOn();
   }
@@ -107,7 +106,7 @@ class SpotCheckTest {
       origin.write("key" + key);
     }
 
-    runUntil(() -> servers.stream().allMatch(this::disbelieves), 45 + 8);
+    runUntil(() -> servers.stream().allMatch(this::disbelieves) && isCaughtThrice(), 45 + 8);
 
     assertEveryKeyIsFreshFromNowOn();
   }
@@ -119,7 +118,7 @@ class SpotCheckTest {
     start(3, settings -> settings.withRefresh(false));
     omittedShare = 1;
     missesAStep = misses;
-    runUntil(() -> disbelieves(checking), 60);
+    runUntil(() -> disbelieves(checking) && isCaughtThrice(), 60);
 
     run(2);
 
@@ -442,6 +441,10 @@ class SpotCheckTest {
     Round round = page.round();
     keys.forEach(key -> round.lookup(server.backend(origin), Key.of(key), new HeapSink()));
     round.send(page::close);
+  }
+
+  private boolean isCaughtThrice() {
+    return count(Counter.OMITTED_CHANGES) >= 3;
   }
 
   private boolean disbelieves(Server server) {

@@ -19,7 +19,8 @@ import org.slf4j.LoggerFactory;
  * Keeps asking one backend's feed for changes. Any thread may call it.
  *
  * <p>A request that goes unanswered is followed by another well within the lease, so one lost
- * message costs no hits. The earlier one stays open, so a feed that is merely slow still gets on.
+ * message costs no hits. The earlier one stays open, so a feed that is merely slow still gets on. A
+ * server that is behind waits longer, since each repeat would be one more full answer to read.
  */
 public final class FeedFollower {
   private static final Logger LOG = LoggerFactory.getLogger(FeedFollower.class);
@@ -32,6 +33,7 @@ public final class FeedFollower {
   private final Scheduler scheduler;
   private final Deque<CompletableFuture<Changes>> open = new ArrayDeque<>();
   private long lastSentNanos;
+  private boolean behind;
   private boolean justRestarted;
   private boolean silent;
   private boolean closed;
@@ -51,7 +53,9 @@ public final class FeedFollower {
     synchronized (this) {
       CompletableFuture<Changes> latest = open.peekLast();
       boolean waiting =
-          latest != null && !latest.isDone() && sentNanos - lastSentNanos < ASK_AGAIN_NANOS;
+          latest != null
+              && !latest.isDone()
+              && sentNanos - lastSentNanos < (behind ? Lease.NANOS : ASK_AGAIN_NANOS);
       if (closed || waiting) {
         return;
       }
@@ -88,6 +92,7 @@ public final class FeedFollower {
     synchronized (this) {
       // A feed that restarts again and again, or promises more and stands still, waits its turn.
       askAtOnce = restarted ? !justRestarted : changes.more() && !changes.to().equals(asked);
+      behind = changes.more();
       justRestarted = restarted;
       lastFailure = null;
     }
