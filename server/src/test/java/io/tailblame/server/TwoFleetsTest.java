@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** Staging has production's secret, cell and source, and takes over one of its addresses. */
@@ -103,6 +104,14 @@ class TwoFleetsTest {
     String cell = "\ncells: {default: [" + taken + "]}";
     server("staging", cell, taken);
     assertKeptApart(client(server("production", "fleet: production" + cell, 0)));
+  }
+
+  @Test
+  @ExpectedToFail("by all that their servers can see, they are one fleet")
+  void unnamedFleetsWhoseFilesListTheSameMachines() throws IOException {
+    String cell = "cells: {default: [" + taken + "]}";
+    server("staging", cell, taken);
+    assertKeptApart(client(server("production", cell, 0)));
   }
 
   @Test

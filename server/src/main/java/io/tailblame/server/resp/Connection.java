@@ -82,6 +82,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   /** Closes a client that takes too long over a batch, or over all the batches of one reply. */
   private @Nullable Future<?> readTimer;
 
+  private boolean admitted;
   private boolean refusing;
   private boolean closed;
   private int tasksUnderWay;
@@ -104,16 +105,18 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
   }
 
   void start() {
-    if (!sidecar.clients().admit(this)) {
-      refuse("ERR max number of clients reached");
-      guarded(this::pump);
-    } else if (channel.pipeline().get(SslHandler.class) == null) {
-      awaitAuthentication();
+    admitted = sidecar.clients().admit(this);
+    if (channel.pipeline().get(SslHandler.class) == null) {
+      begin();
     }
   }
 
-  private void awaitAuthentication() {
-    if (!session.authenticated()) {
+  /** Runs once the client can be spoken to, which is after any TLS handshake. */
+  private void begin() {
+    if (!admitted) {
+      refuse("ERR max number of clients reached");
+      guarded(this::pump);
+    } else if (!session.authenticated()) {
       Future<?> timer = afterPatience(this::dropIfUnauthenticated);
       channel.closeFuture().addListener(done -> timer.cancel(false));
     }
@@ -193,7 +196,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     } else if (event instanceof SslCloseCompletionEvent goodbye && goodbye.isSuccess()) {
       end();
     } else if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
-      awaitAuthentication();
+      begin();
     }
   }
 

@@ -17,6 +17,9 @@ final class Outbox {
   /** Small enough to be still in the processor's cache when the kernel copies it. */
   private static final int BATCH_BYTES = 256 << 10;
 
+  /** The rest of a longer reply goes in batches, or encrypting it would hold up other pages. */
+  private static final int WHOLE_REPLY_BYTES = 3 << 19;
+
   private final Channel channel;
   private final Sidecar sidecar;
   private final Encoder out;
@@ -92,7 +95,7 @@ final class Outbox {
   ChannelFuture send() {
     long nowNanos = sidecar.now();
     if (unfinished != null) {
-      sendSome(unfinished);
+      sendSome(unfinished, BATCH_BYTES);
     }
     while (unfinished == null && canSend() && sendingBytes < BATCH_BYTES) {
       Reply reply = replies.remove();
@@ -102,15 +105,15 @@ final class Outbox {
       if (lookups != null) {
         finish(reply, lookups, nowNanos);
       }
-      sendSome(reply);
+      sendSome(reply, WHOLE_REPLY_BYTES);
     }
     ByteBuf end = last;
     last = null;
     return channel.writeAndFlush(end);
   }
 
-  private void sendSome(Reply reply) {
-    unfinished = reply.send(writer) ? null : reply;
+  private void sendSome(Reply reply, int enoughBytes) {
+    unfinished = reply.send(writer, enoughBytes) ? null : reply;
   }
 
   void sent() {

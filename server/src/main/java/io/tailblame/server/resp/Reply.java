@@ -20,9 +20,6 @@ final class Reply {
    */
   private static final int MISS_BYTES = 400;
 
-  /** Copying or encrypting much more at once would hold up the loop's other pages. */
-  private static final int MAX_BATCH_BYTES = 3 << 19;
-
   /** Encoded bytes, and between them the gap of each miss. */
   private List<Object> parts = new ArrayList<>();
 
@@ -117,12 +114,12 @@ final class Reply {
   }
 
   /**
-   * Gives away the buffers of a reply that is no longer waiting, as far as they make one batch.
-   * Returns whether that was all.
+   * Gives away the buffers of a reply that is no longer waiting, until {@code enoughBytes} have
+   * gone. Returns whether that was all.
    */
-  boolean send(Consumer<ByteBuf> socket) {
+  boolean send(Consumer<ByteBuf> socket, int enoughBytes) {
     int sent = 0;
-    for (int bytes = 0; sent < parts.size() && bytes < MAX_BATCH_BYTES; sent++) {
+    for (int bytes = 0; sent < parts.size() && bytes < enoughBytes; sent++) {
       ByteBuf part = (ByteBuf) parts.get(sent);
       bytes += part.readableBytes();
       socket.accept(part);

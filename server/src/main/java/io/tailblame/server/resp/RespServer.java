@@ -15,6 +15,9 @@ import java.util.stream.StreamSupport;
 public final class RespServer implements AutoCloseable {
   private static final int LARGEST_READ_BYTES = 64 << 10;
 
+  /** Telling a client why it is refused can take a TLS handshake, so a crowd is not told. */
+  static final int MAX_BEING_REFUSED = 128;
+
   private final Sidecar sidecar;
   private final Port port;
 
@@ -47,7 +50,17 @@ public final class RespServer implements AutoCloseable {
         .map(loop -> loop.submit(RespServer::takeBuffers))
         .toList()
         .forEach(Future::syncUninterruptibly);
-    this.port = new Port(network, address, (channel, count) -> serve(sidecar, channel));
+    this.port = new Port(network, address, this::accept);
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored")
+  private void accept(Channel channel, int connections) {
+    if (connections > sidecar.limits().connections() + MAX_BEING_REFUSED) {
+      sidecar.clients().refused.increment();
+      channel.close();
+    } else {
+      serve(sidecar, channel);
+    }
   }
 
   /**

@@ -101,6 +101,32 @@ class ClosingTest {
   }
 
   @Test
+  void aTlsClientPastTheLimitIsToldSoHoweverLateItShakesHands() throws Exception {
+    Duration patience = Duration.ofMillis(50);
+    try (Rig rig = new Rig(tls(), new Limits(0, 1 << 20, 1 << 20, patience));
+        RawClient client = connectOverTls(rig)) {
+      await().until(() -> rig.server.clients().refused() == 1);
+      rig.afterTimersOf(patience.multipliedBy(4), () -> true);
+
+      assertThat(client.read()).isEqualTo("-ERR max number of clients reached");
+      assertThat(rig.server.clients().dropped()).isZero();
+    }
+  }
+
+  @Test
+  void aCrowdPastTheLimitDoesNotQueueForHandshakes() throws Exception {
+    try (Rig rig = new Rig(tls(), new Limits(0, 1 << 20, 1 << 20, Rig.LIMITS.patience()))) {
+      for (int i = 0; i < RespServer.MAX_BEING_REFUSED; i++) {
+        rig.connect();
+      }
+      RawClient last = rig.connect();
+      last.socket.setSoTimeout(5000); // A handshake is given twice that.
+
+      assertThat(last.atEnd()).isTrue();
+    }
+  }
+
+  @Test
   void aStoppingServerAnswersEveryRoundOfAPage() throws IOException {
     try (Rig rig = new Rig()) {
       rig.slow.hold();

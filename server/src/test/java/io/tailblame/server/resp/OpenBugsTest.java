@@ -1,15 +1,34 @@
 package io.tailblame.server.resp;
 
 import static io.tailblame.server.RawClient.frame;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.ChannelPromise;
+import io.tailblame.cluster.link.Address;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
+import io.tailblame.cluster.link.Tls;
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.server.Programs;
 import io.tailblame.server.RawClient;
+import io.tailblame.server.net.Port;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Phaser;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Promises that a sidecar does not yet keep. Each has a file in journal/bugs. */
@@ -67,6 +86,88 @@ class OpenBugsTest {
       core.arriveAndAwaitAdvance();
 
       assertThat(replyBytes).as("bytes of reply").isPositive();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a loop sends a batch to each client in turn, however many have large replies")
+  void aSmallReplyIsInTimeBehindAVolleyOfLargeOnes() throws IOException {
+    try (Rig rig = new Rig();
+        Network network = new Network(Security.NONE, 1)) {
+      rig.slow.put("large", "v".repeat(2 << 20));
+      rig.slow.hold();
+      rig.reviews.hold();
+      CompletableFuture<Long> smallSentNanos = new CompletableFuture<>();
+      Port port =
+          new Port(
+              network,
+              Address.loopback(0),
+              (channel, count) -> {
+                channel.pipeline().addLast(new SlowCipher(rig.time, smallSentNanos));
+                RespServer.serve(rig.sidecar, channel);
+              });
+      for (int i = 0; i < 64; i++) {
+        rig.connect(port.address().port()).send(frame("GET", "slow:large"));
+      }
+      await().until(() -> rig.server.clients().connections() == 64);
+      rig.connect(port.address().port()).send(frame("GET", "reviews:1"));
+      await().until(() -> rig.reviews.fetches.get() == 1);
+      long askedNanos = rig.time.nanos();
+
+      rig.slow.release();
+      rig.reviews.release();
+
+      assertThat(Duration.ofNanos(smallSentNanos.join() - askedNanos))
+          .isLessThan(Duration.ofMillis(500));
+    }
+  }
+
+  /** Moves the clock as TLS at 100 MB a second would, and notes when "one" is sent. */
+  private static final class SlowCipher extends ChannelOutboundHandlerAdapter {
+    private final Rig.Time time;
+    private final CompletableFuture<Long> sentNanos;
+
+    SlowCipher(Rig.Time time, CompletableFuture<Long> sentNanos) {
+      this.time = time;
+      this.sentNanos = sentNanos;
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+        throws Exception {
+      ByteBuf bytes = (ByteBuf) message;
+      time.pause(Duration.ofNanos(10L * bytes.readableBytes()));
+      if (bytes.toString(US_ASCII).contains("one")) {
+        sentNanos.complete(time.nanos());
+      }
+      super.write(context, message, promise);
+    }
+  }
+
+  @Test
+  @ExpectedToFail("handshakes take milliseconds each in the JDK, and queue for one thread")
+  void aNewTlsClientIsNotKeptWaitingByACrowd(@TempDir Path directory) throws Exception {
+    Programs.certify(directory);
+    Path certificate = directory.resolve("cert.pem");
+    Tls tls = Tls.fromPem(certificate, directory.resolve("key.pem"), certificate);
+    SSLEngine engine = SSLContext.getDefault().createSSLEngine();
+    engine.setUseClientMode(true);
+    ByteBuffer hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+    engine.wrap(ByteBuffer.allocate(0), hello);
+    Limits limits = new Limits(10_000, 1 << 20, 1 << 20, Rig.LIMITS.patience());
+    try (Rig rig = new Rig(Security.NONE.withTls(tls), limits)) {
+      List<RawClient> crowd = new ArrayList<>();
+      while (crowd.size() < 2000) {
+        crowd.add(rig.connect());
+      }
+
+      for (RawClient client : crowd) {
+        client.socket.getOutputStream().write(hello.array(), 0, hello.position());
+      }
+      Thread.sleep(250);
+
+      int answerBytes = crowd.get(crowd.size() - 1).socket.getInputStream().available();
+      assertThat(answerBytes).as("bytes of the last one's answer").isPositive();
     }
   }
 }

@@ -110,7 +110,11 @@ final class Rig implements AutoCloseable {
   }
 
   RawClient connect() throws IOException {
-    clients.add(new RawClient(port()));
+    return connect(port());
+  }
+
+  RawClient connect(int port) throws IOException {
+    clients.add(new RawClient(port));
     return clients.get(clients.size() - 1);
   }
 
