@@ -9,8 +9,10 @@ took up nearly all of it.
 
 **Fix.** A budget cuts only when the answers themselves come too late to use. That is what a queue does, and what a cut can mend. The same rule
 needs no bunched latencies once most answers are late: a queue that grew steadily had spread them, and went uncut for 7 s with every miss failing.
-A budget that is already in force ends if hung keys take up two thirds of it while the answers are in time.
+A budget that is already in force ends if hung keys take up two thirds of it while the answers are in time. And a cut that
+costs throughput is now undone whatever else fails: with a third of the keys refused, one had held back 97% of fetches for good.
 
 **Cost.** A backend that refuses its excess, and answers the rest past the goal but within the deadline, gets no budget. Only its excess fails.
 
 **Test.** `OverloadOrFaultTest`: `aHungShardFailsOnlyItsOwnKeys`, `orSoonDoesAfterAQueueOrAnOutage` and `aQueueSoonFailsOnlyItsExcess`.
+`FetchBudgetControllerTest.norDoTheyKeepUpABudgetThatHasBegun`.

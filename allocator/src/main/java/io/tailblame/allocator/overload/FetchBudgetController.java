@@ -319,13 +319,7 @@ final class FetchBudgetController {
     double noise = NOISE_DEVIATIONS / Math.sqrt(uncut.perSecond * heardSeconds);
     boolean lost = 1 - load.perSecond / uncut.perSecond > Math.max(LOST_THROUGHPUT, noise);
     boolean spent = cutting && ownNanos == 0 && MARGIN * goalRoom < 1 && RISEN * room > 1;
-    // Refusals that a cut does nothing to lessen, as from one lost shard, are not due to load.
-    boolean stillRefused =
-        MARGIN * load.failedPerAnswer > uncut.failedPerAnswer
-            && MARGIN * load.meanNanos > uncut.meanNanos
-            && load.failedPerAnswer < LOSING + MARGIN * uncut.failedPerAnswer;
-    boolean wasVain = load.isFailing() ? lost && stillRefused : lost || spent;
-    vainRounds = wasVain ? vainRounds + 1 : 0;
+    vainRounds = lost || spent ? vainRounds + 1 : 0;
   }
 
   private double steer(double budget, Load load, double room, double each) {

@@ -141,11 +141,22 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  void aDelayThatBuildsLikeAQueueIsSoonLeftAlone() {
+  void aDelayThatBuildsLikeAQueueIsLeftAlone() {
     run(30).networkSeconds = 0.06;
     run(1).networkSeconds = 0.18;
 
-    assertThat(run(10).heldPart).isLessThan(0.15);
+    assertThat(run(10).heldPart).isZero();
+    assertThat(last.allocation().fetchBudgets()).isEmpty();
+    assertThat(run(300).heldPart).isZero();
+  }
+
+  @Test
+  void oneThatGoesPastTheDeadlineIsCutAndSoonLeftAlone() {
+    run(30).networkSeconds = 0.06;
+    run(1).networkSeconds = 0.52;
+    run(1).networkSeconds = 0.18;
+
+    assertThat(run(10).heldPart).isPositive().isLessThan(0.15);
     assertThat(run(300).heldPart).isZero();
   }
 
@@ -158,9 +169,21 @@ class FetchBudgetControllerTest {
   }
 
   @Test
-  void refusalsThatNoCutLessensAreSoonLeftAlone() {
+  void refusalsThatNoCutWouldLessenStartNothing() {
     run(30).networkSeconds = 0.2;
     errorPart = 0.33;
+    errorsBlameLoad = true;
+
+    assertThat(run(320).heldPart).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.03, 0.15, 0.33, 0.6})
+  void norDoTheyKeepUpABudgetThatHasBegun(double refusedPart) {
+    run(30).networkSeconds = 0.6;
+    assertThat(run(2).last.allocation().fetchBudgets()).isNotEmpty();
+    networkSeconds = 0.2;
+    errorPart = refusedPart;
     errorsBlameLoad = true;
 
     assertThat(run(20).run(300).heldPart).isZero();
