@@ -69,7 +69,9 @@ final class Hosts {
         return new Reached(connection, rank);
       } catch (SQLException e) {
         Database.closeQuietly(connection);
-        silent = Clock.SYSTEM.nanos() - beganNanos > SLOW_NANOS;
+        if (Clock.SYSTEM.nanos() - beganNanos > SLOW_NANOS) {
+          silent = true; // Only a login clears it, since a dead host can also fail at once.
+        }
         throw e;
       }
     }

@@ -6,8 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.postgresql.Driver;
 
 /** A URL that lists a primary and its standby. */
 class HostsTest {
@@ -55,6 +60,35 @@ class HostsTest {
             .formatted(standby.port(), primary.port());
 
     assertThat(reachesTheStandby(new Database(url, ScratchPostgres.USER, null))).isFalse();
+  }
+
+  @Test
+  void aSilentHostStaysLastThoughItSometimesFailsAtOnce() throws SQLException {
+    Thread own = Thread.currentThread();
+    List<Integer> tried = new ArrayList<>();
+    AtomicInteger failures = new AtomicInteger();
+    Hosts.Login login =
+        host -> {
+          if (Thread.currentThread().equals(own)) {
+            tried.add(host.getPort());
+          }
+          if (host.getPort() == 2) {
+            return primary.connect();
+          }
+          LockSupport.parkNanos(failures.getAndIncrement() == 0 ? 600_000_000 : 0);
+          throw new SQLException("no route to host");
+        };
+    Hosts hosts = new Hosts(Driver.parseURL("jdbc:postgresql://off:1,on:2/shop", null), login);
+
+    eventually()
+        .pollInSameThread()
+        .until(
+            () -> {
+              hosts.connect(login).close();
+              return failures.get() > 2;
+            });
+
+    assertThat(tried).containsOnlyOnce(1);
   }
 
   private static int portReached(Database database) throws SQLException {
