@@ -6,10 +6,10 @@
 
 **Cause.** A connection that stays open cannot tell that a proxy or an address has moved.
 
-**Fix.** A relay logs in anew in each round, and each server once a second, to see which server a new connection reaches. A round
-vouches only up to the start of the last such look, and waits for it. So a relay that dies, or resumes from a pause, has vouched for nothing
-since the move. On a server, a fetch waits for a look if the last is over 1.5 s old. A hit that rests on its own fetch is a miss then too,
-and so is one that was fetched up to 1.5 s after a move was seen, since a peer may not have seen it yet.
+**Fix.** A relay logs in anew in each round, and each server once a second, to see which server a new connection reaches. A round vouches
+only up to the start of the last such look, [if that is quick](slow-login-loses-feed-hits.md). So a relay that dies, or resumes from a
+pause, has vouched for nothing since the move. On a server, a fetch waits for a look if the last is over 1.5 s old. A hit that rests on its
+own fetch is a miss then too, and so is one that was fetched up to 1.5 s after a move was seen, since a peer may not have seen it yet.
 
 **Open.** Three cases cannot be told from a healthy one. While the address leads to the old primary, that sends the same bytes as a primary
 that nobody writes to. While logins fail or hang, a full or slow primary looks the same as a successor that is; the cache goes on with its
@@ -20,8 +20,8 @@ for each one could tell. Hits in that second are within the bound, unless their 
 deadline](long-deadline-loses-feed-hits.md). Dating each value back to the last look was weighed and not built. An entry's evidence also
 orders its fetches, so an older value could have replaced a newer, and entries with no feed would have lasted a third less.
 
-**Cost.** Those logins, for each URL and user. A round takes a login longer. For 1.5 s after a failover or restart, only entries
-that a feed renews are hits.
+**Cost.** Those logins, for each URL and user. A round takes a login longer. For 1.5 s after a failover or restart, only entries that a feed
+renews are hits.
 
 **Test.** `FailoverTest` and `LookoutTest`. Expected to fail are `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` and
 `theVeryNextFetchWithNoFeedReadsTheNewPrimary`.

@@ -7,11 +7,11 @@
 **Cause.** The first [fix for an old primary](known-R6-old-primary.md) dated each round back to the last look. A hit must stay fresh until
 its deadline, which left too little time for that.
 
-**Fix.** Each round now has its own look, which a process's feeds share, and waits for it. One that fails counts as a look. Once they have gone unanswered
-for 500 ms, a round vouches for its own start.
+**Fix.** Each round now has its own look, which a process's feeds share, and [waits briefly](slow-login-loses-feed-hits.md) for it. One that
+fails counts as a look.
 
 **Tried and failed.** A look in every second round: 102 rows were fetched again.
 
-**Cost.** Ten logins a second. Where one takes 100 to 500 ms, a deadline near 1.5 s may still lose hits. That was not measured.
+**Cost.** Ten logins a second.
 
 **Test.** `FailoverTest.aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo`, and `LookoutTest`.

@@ -18,7 +18,6 @@ import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -80,15 +79,21 @@ class FailoverTest {
   }
 
   @Test
-  void aRelayThatDiesBeforeItSeesTheMoveHasVouchedForNothingSince() throws Exception {
-    try (SteppedRelay relay = new SteppedRelay(url())) {
-      Position before = relay.connect().log.head();
-      name.moveTo(promoted);
-      long movedNanos = Clock.SYSTEM.nanos();
-      eventually().pollDelay(Duration.ZERO).until(() -> catchThrowable(relay::round) != null);
+  @ExpectedToFail("a round does not wait for a login that takes over 50 ms")
+  void norDoesOneWhoseLoginsAreSlow() throws Exception {
+    for (int failover = 0; failover < 10; failover++) { // A look may happen to come between.
+      name.moveTo(old);
+      try (var tap = new TappedSockets.Tap();
+          SteppedRelay relay = new SteppedRelay(url() + "?sslmode=disable&" + tap.urlOptions())) {
+        Position before = relay.connect().log.head();
+        tap.beforeRead = bytes -> LockSupport.parkNanos(bytes == 0 ? 300_000_000 : 0);
+        name.moveTo(promoted);
+        long movedNanos = Clock.SYSTEM.nanos();
+        eventually().until(() -> catchThrowable(relay::round) != null);
 
-      long sinceTheMoveNanos = Clock.SYSTEM.nanos() - movedNanos;
-      assertThat(relay.log.read(before).ageNanos()).isGreaterThan(sinceTheMoveNanos);
+        long sinceTheMoveNanos = Clock.SYSTEM.nanos() - movedNanos;
+        assertThat(relay.log.read(before).ageNanos()).isGreaterThan(sinceTheMoveNanos);
+      }
     }
   }
 

@@ -63,9 +63,9 @@ final class Primary {
     return id;
   }
 
-  /** Waits for the look that goes with a feed's round. See {@link Lookout#checkSince}. */
+  /** Waits for the look that goes with a feed's round. See {@link Lookout#checkRound}. */
   long checkRound(long beganNanos) throws InterruptedException {
-    return forFeeds.checkSince(beganNanos - FEEDS_LOOK_EVERY_NANOS);
+    return forFeeds.checkRound(beganNanos);
   }
 
   /** Returns, at once, whether a feed's connection has been left behind. */

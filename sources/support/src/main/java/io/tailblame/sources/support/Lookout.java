@@ -31,6 +31,9 @@ public final class Lookout<T> {
   /** How long looks are waited for. After that they also start no oftener than this. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 
+  /** A feed's evidence can be this much older, and still leave hits at the longest deadline. */
+  private static final long ROUND_WAIT_NANOS = MILLISECONDS.toNanos(50);
+
   /** If nobody has asked for this long, the process may have stood still, and its looks with it. */
   private static final long PAUSE_NANOS = SECONDS.toNanos(1);
 
@@ -105,6 +108,24 @@ public final class Lookout<T> {
         return nowNanos;
       }
       NANOSECONDS.timedWait(this, waitingSinceNanos + PATIENCE_NANOS - nowNanos);
+    }
+    return checkedNanos;
+  }
+
+  /**
+   * Does the same for a feed's round, which takes a look from within the last period. It waits only
+   * briefly for that. If looks are slower, it vouches for the present on one that is recent.
+   */
+  public synchronized long checkRound(long beganNanos) throws InterruptedException {
+    long sinceNanos = beganNanos - periodNanos;
+    lookUnlessTriedSince(sinceNanos);
+    while (checkedNanos < sinceNanos) {
+      long leftNanos = beganNanos + ROUND_WAIT_NANOS - clock.nanos();
+      if (leftNanos <= 0) {
+        checkSince(sinceNanos - PATIENCE_NANOS);
+        return clock.nanos();
+      }
+      NANOSECONDS.timedWait(this, leftNanos);
     }
     return checkedNanos;
   }

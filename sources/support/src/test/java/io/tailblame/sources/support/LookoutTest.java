@@ -86,6 +86,23 @@ class LookoutTest {
     assertThat(lookout.latest()).isEqualTo("old");
   }
 
+  @Test
+  void aRoundVouchesOnlyUpToItsLook() throws InterruptedException {
+    var lookout = new Lookout<>(clock::get, 60 * MILLI, () -> "at " + clock.addAndGet(20 * MILLI));
+
+    assertThat(lookout.checkRound(0)).isZero();
+    assertThat(lookout.latest()).isNotNull();
+  }
+
+  @Test
+  void aSlowLookDoesNotAgeARoundsEvidence() throws InterruptedException {
+    var lookout = new Lookout<>(clock::get, 60 * MILLI, hung::get);
+    lookout.saw("old", 0);
+    clock.set(350 * MILLI);
+
+    assertThat(lookout.checkRound(300 * MILLI)).isEqualTo(350 * MILLI);
+  }
+
   private @Nullable String askAfter(long millis, Lookout<String> lookout) {
     clock.addAndGet(millis * MILLI);
     return lookout.latest();
