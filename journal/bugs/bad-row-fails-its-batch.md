@@ -9,6 +9,6 @@
 **Fix.** The class no longer decides. If [some keys work](bad-rows-time-out-good-keys.md), or the query does with no keys, a row is at
 fault. A timeout or a lack of resources fails the batch, as an overload.
 
-**Cost.** A few short transactions for a batch with a bad row.
+**Cost.** Two more transactions for a batch with a bad row.
 
 **Test.** `MigrationTest.anErrorOverOneRowFailsItAlone`.

@@ -6,9 +6,12 @@
 
 **Cause.** A failed batch was halved again and again on one connection, at two round trips a step.
 
-**Fix.** `BadRows` does the halving inside the database, in one PL/pgSQL block, and the other keys are then fetched together. Keys with
-several rows are named by the first result. Halving remains for a user who may not use PL/pgSQL.
+**Fix.** `KeyByKey` runs the query for each key inside one PL/pgSQL block, and returns the values and the errors together. Keys with several
+rows are named by the first result. Halving remains for a user who may not use PL/pgSQL.
 
-**Cost.** A batch with bad rows takes four round trips, and its rows are worked out a few times. A pooler's session loads PL/pgSQL.
+**Tried and failed.** A block that only searched for the bad keys, which [was too slow for a slow
+query](bad-row-search-times-out-slow-query.md).
+
+**Cost.** A batch with bad rows takes three round trips, and a plan for each key. A pooler's session loads PL/pgSQL.
 
 **Test.** `MigrationTest.severalBadRowsCostTheirBatchFewRoundTrips`.

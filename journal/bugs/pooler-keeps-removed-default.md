@@ -8,15 +8,16 @@ pooler kept its session.
 **Cause.** The check for [removed defaults](changed-role-default-serves-old-schema.md) left out the text search configuration. It cannot
 cover an app's own settings, which PostgreSQL does not list.
 
-**Fix.** It covers the text search configuration. For an app's own settings, `AppSettings` gathers names from the defaults that it has seen,
-and from calls of `current_setting` in the query, policies, functions and the views of the schemas in reach. A pooled session with a value
-that no default accounts for is ended, until one that began later shows the same value to be the server's own.
+**Fix.** It covers the text search configuration. A source that sees an app's own default go ends each pooled session that began before.
 
-**Open.** A name that is worked out at run time, and whose default went before the server started. PostgreSQL has no way to list such
-settings, and only ending every older session at each start would clear them.
+**Open.** A removal that this source did not see, since it started later or made no fetch while the default stood. To an ordinary user, the
+value that is left looks the same as one from `postgresql.conf`. PgBouncer's `RECONNECT` clears it.
 
-**Cost.** One scan of those catalogs when a pooled source starts, or the defaults change. Where `postgresql.conf` sets such a name, a
-starting server ends the older sessions that it meets.
+**Tried and failed.** Finding the names in the catalog's calls of `current_setting`, and ending sessions until a new one showed the same
+value. The scan [failed every fetch](many-views-fail-pooled-fetches.md) in a large database. The guess [ended healthy
+sessions](pooler-sessions-killed-for-unused-setting.md), and [could still be fooled](twice-removed-default-kept.md). Both are deleted.
 
-**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps` and the tests after it. `norOneWhoseNameIsWorkedOut` is expected to
-fail.
+**Cost.** After such a removal each source replaces the pooler's older sessions once, and its fetches read their session's start time.
+
+**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps` and `soDoesOneThatWasOnlyAssignedIt`.
+`soDoesOneThatIsOlderThanTheSource` is expected to fail.

@@ -37,27 +37,21 @@ final class FetchConnection {
   private static final String WHOLE_STATE =
       Session.STATE + " || current_setting('" + Session.TEXT_SEARCH + "')";
 
-  /** These two take the expression for a session's {@link AppSettings}. */
-  private static final String DEFAULTS =
-      """
-      SELECT %s, %s, %%s, extract(epoch FROM backend_start), extract(epoch FROM clock_timestamp())
-      FROM pg_stat_get_activity(pg_backend_pid());
-      """
-          .formatted(Session.ROLE_DEFAULTS, Settings.HAS_REMOVED_DEFAULT);
+  private static final String DEFAULTS = "SELECT " + Session.ROLE_DEFAULTS + ", %s;";
 
   private static final String SERVER =
       """
       SELECT %s, %s, pg_is_in_recovery(),
         (SELECT string_agg(slot_name, ' ') FROM pg_get_replication_slots() WHERE active),
-        pg_conf_load_time(), %%s
+        pg_conf_load_time()
       """
           .formatted(Session.ROLE_DEFAULTS, WHOLE_STATE);
 
   /**
-   * These take the settings, the check of the server, the sum or nothing, the caller's statements,
-   * and the sum.
+   * These take the settings, the sum or nothing, the caller's statements, and the sum. A pooled one
+   * also takes the test of its {@link AppSettings}.
    */
-  private static final String DIRECT = BEGIN + "%s; %s; %s %s\n; %s COMMIT";
+  private static final String DIRECT = BEGIN + "%s; EXECUTE tailblame_server; %s %s\n; %s COMMIT";
 
   /**
    * Another client's temporary table would hide a real one, unless its schema comes last. The sum
@@ -65,19 +59,18 @@ final class FetchConnection {
    */
   private static final String POOLED =
       RESET
-          + "%s; %s; %s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
-          + " %s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
-          + " %s ROLLBACK";
+          + "SELECT %5$s; %1$s;"
+          + SERVER
+          + "; %2$s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
+          + " %3$s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
+          + " %4$s ROLLBACK";
 
   /** On a busy connection, the sum after one transaction serves as the sum before the next. */
   private static final long SUM_LASTS_NANOS = MILLISECONDS.toNanos(10);
 
   /** A pooler then opens another session in its place. */
   private static final String END_OUTDATED_SESSION =
-      RESET
-          + "SELECT pg_terminate_backend(pg_backend_pid()) WHERE "
-          + Settings.HAS_REMOVED_DEFAULT
-          + " OR %s <> ''; ROLLBACK";
+      RESET + "SELECT pg_terminate_backend(pg_backend_pid()) WHERE %s; ROLLBACK";
 
   /** A new connection would be in another state, so nothing that this one has read counts. */
   static final class Outdated extends Exception {
@@ -90,11 +83,9 @@ final class FetchConnection {
   private final boolean pooled;
   private final String defaults;
   private final Settings settings;
-  private final AppSettings appSettings;
-  private final String unexplained;
+  private final String keptAppSetting;
   private final String state;
   private final String wholeState;
-  private final String serverStatement;
   private final String sumStatement;
 
   /** The {@link CatalogSum} that the last transaction ended with, if it also began with it. */
@@ -106,7 +97,6 @@ final class FetchConnection {
 
   FetchConnection(Connection connection, Session session, AppSettings appSettings)
       throws SQLException, Outdated {
-    this.appSettings = appSettings;
     this.connection = connection;
     pooled = !Database.isDirect(connection);
     String sum = "SELECT " + session.catalogSum() + ";";
@@ -116,9 +106,7 @@ final class FetchConnection {
             .get(0);
     loadTime = first.get(0);
     defaults = first.get(2);
-    unexplained = pooled ? appSettings.unexplained(connection, defaults) : AppSettings.NONE;
-    String server = SERVER.formatted(unexplained);
-    serverStatement = pooled ? server : "EXECUTE tailblame_server";
+    keptAppSetting = pooled ? appSettings.test(connection) : AppSettings.NONE_KEPT;
     // Some platforms refuse any value but 0.
     int checkMillis = first.get(1).contains("linux") ? GRACE_MILLIS : 0;
     settings =
@@ -131,7 +119,7 @@ final class FetchConnection {
       settings.pin(connection);
       Database.execute(
           connection,
-          "PREPARE tailblame_server AS " + server + "; PREPARE tailblame_sum AS " + sum);
+          "PREPARE tailblame_server AS " + SERVER + "; PREPARE tailblame_sum AS " + sum);
     }
   }
 
@@ -140,7 +128,7 @@ final class FetchConnection {
     String sql =
         first
             + RESET
-            + DEFAULTS.formatted(unexplained)
+            + DEFAULTS.formatted(keptDefault())
             + settings.statement(true)
             + ";SELECT %s, %s;ROLLBACK".formatted(Session.STATE, WHOLE_STATE);
     try (Results results = Results.of(connection, sql, settings.parameters())) {
@@ -175,16 +163,20 @@ final class FetchConnection {
               (pooled ? POOLED : DIRECT)
                   .formatted(
                       local.statement(true),
-                      serverStatement,
                       before == null ? sumStatement : "",
                       statements,
-                      sumStatement),
+                      sumStatement,
+                      keptAppSetting),
               all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         rollBack();
       }
       throw e;
+    }
+    if (pooled && results.nextRow().getBoolean(1)) {
+      endSession();
+      throw new Outdated();
     }
     results.next();
     List<Slot> slots = activeSlots(results.nextRow());
@@ -205,9 +197,7 @@ final class FetchConnection {
       close(); // The next may find the primary.
       throw new Refusal(Database.STANDBY);
     }
-    if (!hasSameDefaults(row)
-        || !wholeState.equals(row.getString(2))
-        || !appSettings.areServersOwn(row.getString(6))) {
+    if (!hasSameDefaults(row) || !wholeState.equals(row.getString(2))) {
       throw new Outdated();
     }
     sawReload = !pooled && !loadTime.equals(row.getString(5));
@@ -233,13 +223,16 @@ final class FetchConnection {
     if (!hasSameDefaults(row)) {
       throw new Outdated();
     }
-    appSettings.meet(row.getString(3), row.getDouble(4), row.getDouble(5));
-    if (row.getBoolean(2) || !appSettings.areServersOwn(row.getString(3))) {
+    if (row.getBoolean(2)) {
       if (pooled) {
         endSession();
       }
       throw new Outdated();
     }
+  }
+
+  private String keptDefault() {
+    return Settings.HAS_REMOVED_DEFAULT + " OR " + keptAppSetting;
   }
 
   private boolean hasSameDefaults(ResultSet row) throws SQLException {
@@ -248,7 +241,7 @@ final class FetchConnection {
 
   private void endSession() throws SQLException {
     try {
-      Database.execute(connection, END_OUTDATED_SESSION.formatted(unexplained));
+      Database.execute(connection, END_OUTDATED_SESSION.formatted(keptDefault()));
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         throw e;

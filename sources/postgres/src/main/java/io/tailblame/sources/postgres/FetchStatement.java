@@ -31,7 +31,7 @@ final class FetchStatement {
   /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
   private static final String QUERY =
       """
-      SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw FROM (
+      SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END v, octet_length(v) size, raw FROM (
         SELECT asked::text, asked::text = k::text COLLATE "C", v%s,
           pg_typeof(coalesce(v, NULL)) = 'bytea'::regtype
         FROM (%s) q(asked, k, v) LIMIT ?) r(k, matches, v, raw)
@@ -50,12 +50,6 @@ final class FetchStatement {
   /** A plan for one key. The planner sees the key, so it leaves other partitions unlocked. */
   private static final String APART = "SELECT ?::%s, * FROM (%s\n) q";
 
-  /** The same, for the first key of an array. */
-  private static final String FIRST = "SELECT NULL, * FROM (%s\n) q";
-
-  /** Works out the values, and keeps none. */
-  private static final String EVALUATE = "SELECT sum(octet_length(v%s)) FROM (%s) q(asked, k, v)";
-
   /** Too dear to ask in every fetch. A subscription may list a relative of the table it fills. */
   private static final String SUBSCRIBED =
       """
@@ -69,7 +63,8 @@ final class FetchStatement {
   /** A key's row. Its value is null if it was withheld for its size. */
   record Row(@Nullable Value value, int sizeBytes) {}
 
-  record Result(Map<String, Row> rows, Transactions.Server server) {}
+  /** The failures are the reasons of keys whose rows raised errors. */
+  record Result(Map<String, Row> rows, Map<String, String> failures, Transactions.Server server) {}
 
   /** The statement gave nothing of use, because of one of its keys or a change of shape. */
   static final class Unanswered extends Exception {
@@ -94,7 +89,6 @@ final class FetchStatement {
   private final QueryShape shape;
   private final String together;
   private final String apart;
-  private final String first;
   private final long madeNanos = Clock.SYSTEM.nanos();
   private long nextCheckNanos = madeNanos;
 
@@ -110,7 +104,6 @@ final class FetchStatement {
     String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
     together = TOGETHER.formatted(type, QueryShape.replaceParameter(query, lateralKey));
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
-    first = FIRST.formatted(QueryShape.forOneKey(query, "(?::text[])[1]::" + type));
   }
 
   QueryShape shape() {
@@ -143,33 +136,49 @@ final class FetchStatement {
     parameters.add(keys.size() + 1);
     long nowNanos = Clock.SYSTEM.nanos();
     boolean check = nowNanos - nextCheckNanos >= 0;
-    String sql = QUERY.formatted(shape.binaryValues() ? "" : "::text", rows);
+    String sql = queryOver(rows);
     try (Transaction fetch = transactions.run(check ? sql + SUBSCRIBED : sql, parameters, limit)) {
-      Result result = new Result(read(fetch.results().next(), keys), fetch.server());
+      Result result = new Result(read(fetch.results().next(), keys), Map.of(), fetch.server());
       if (check) {
         refuseSubscribed(fetch.results().nextRow().getString(1));
         nextCheckNanos = nowNanos + CHECK_EVERY_NANOS;
       }
       return result;
     } catch (SQLException e) {
-      if (transactions.blamesStatement(e)) {
-        throw new Unanswered(Database.reasonFor(e), badKeys(keys, limit));
+      if (!transactions.blamesStatement(e)) {
+        throw e;
+      }
+      return runKeyByKey(keys, maxValueBytes, limit, Database.reasonFor(e));
+    }
+  }
+
+  private Result runKeyByKey(Set<String> keys, int maxValueBytes, TimeLimit limit, String reason)
+      throws SQLException, Refusal, Unanswered {
+    if (keys.size() == 1) {
+      throw new Unanswered(reason);
+    }
+    List<String> order = List.copyOf(keys);
+    String sql = KeyByKey.statements(shape.binaryValues()) + SUBSCRIBED;
+    List<Object> parameters = KeyByKey.parameters(queryOver(apart), maxValueBytes, order);
+    try (Transaction fetch = transactions.run(sql, parameters, limit)) {
+      Map<String, String> failures = KeyByKey.failures(fetch.results(), order);
+      if (failures.size() == keys.size()) {
+        throw new Unanswered(reason, failures);
+      }
+      fetch.results().next();
+      Map<String, Row> rows = read(fetch.results().next(), keys);
+      refuseSubscribed(fetch.results().nextRow().getString(1));
+      return new Result(rows, failures, fetch.server());
+    } catch (SQLException e) {
+      if (transactions.blamesStatement(e)) { // The user may not use PL/pgSQL.
+        throw new Unanswered(reason);
       }
       throw e;
     }
   }
 
-  /** If every key fails, the query may be at fault. */
-  private Map<String, String> badKeys(Set<String> keys, TimeLimit limit)
-      throws SQLException, Refusal {
-    if (keys.size() == 1) {
-      return Map.of();
-    }
-    boolean asOne = keys.size() > mostKeysApart;
-    String sql = EVALUATE.formatted(shape.binaryValues() ? "" : "::text", asOne ? together : first);
-    Map<String, String> bad =
-        BadRows.find(transactions, sql, asOne ? keys.size() : 1, List.copyOf(keys), limit);
-    return bad.size() < keys.size() ? bad : Map.of();
+  private String queryOver(String rows) {
+    return QUERY.formatted(shape.binaryValues() ? "" : "::text", rows);
   }
 
   private Map<String, Row> read(ResultSet result, Set<String> keys)

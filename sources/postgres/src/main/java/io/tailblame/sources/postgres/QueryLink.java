@@ -64,7 +64,7 @@ final class QueryLink implements FetchThreads.Link {
     private final Database database;
     private final Session session;
     private final String query;
-    private final AppSettings appSettings;
+    private final AppSettings appSettings = new AppSettings();
     private final Allowance allowance;
     private volatile boolean warned;
 
@@ -72,7 +72,6 @@ final class QueryLink implements FetchThreads.Link {
       this.database = database;
       this.session = session;
       this.query = query;
-      this.appSettings = new AppSettings(query);
       this.allowance = allowance;
     }
 
@@ -96,6 +95,9 @@ final class QueryLink implements FetchThreads.Link {
   private @Nullable Position unvouchedAt;
 
   private long warnAfterNanos;
+
+  /** When the job in hand began. */
+  private long beganNanos;
 
   private QueryLink(Opener opener, Transactions transactions) throws SQLException, Refusal {
     this.opener = opener;
@@ -131,7 +133,7 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   private void fetchInParts(Job job) throws SQLException, Refusal {
-    long beganNanos = Clock.SYSTEM.nanos();
+    beganNanos = Clock.SYSTEM.nanos();
     for (Item item : job.items()) {
       Position feed = item.batch().notBefore();
       if (feed != null && Slot.issued(feed)) {
@@ -153,13 +155,16 @@ final class QueryLink implements FetchThreads.Link {
                 ? isolate(part, Allowance.NO_ROOM)
                 : fetch(current, part, roomBytes, job));
       } catch (Unanswered e) {
-        // This throws if the query itself is broken. If it is not, some row is at fault.
-        boolean reshaped = !statementSince(beganNanos, job).shape().equals(current.shape());
-        parts.addAll(reshaped ? List.of(part) : isolate(part, e.reason));
+        parts.addAll(isReshaped(current, job) ? List.of(part) : isolate(part, e.reason));
       } finally {
         allowance.giveBack(roomBytes);
       }
     }
+  }
+
+  /** This throws if the query itself is broken. If neither is so, some row is at fault. */
+  private boolean isReshaped(FetchStatement used, Job job) throws SQLException, Refusal {
+    return !statementSince(beganNanos, job).shape().equals(used.shape());
   }
 
   /** Returns a statement for the shape that the query had at this time, or later. */
@@ -201,7 +206,9 @@ final class QueryLink implements FetchThreads.Link {
     try {
       left = answer(keys, current.run(distinct, (int) valueBytes, job::remainingMillis));
     } catch (Unanswered e) {
-      if (e.badKeys.isEmpty()) {
+      // If every key has failed, the query may be at fault, or have a new shape.
+      if (e.badKeys.isEmpty()
+          || (e.badKeys.size() == distinct.size() && isReshaped(current, job))) {
         throw e;
       }
       left = failBad(keys, e.badKeys);
@@ -243,7 +250,10 @@ final class QueryLink implements FetchThreads.Link {
     for (Wanted each : keys.keySet()) {
       Row row = result.rows().get(keys.get(each));
       boolean renewable = renewable(each.item().batch().notBefore(), result.server());
-      if (row == null) {
+      String failure = result.failures().get(keys.get(each));
+      if (failure != null) {
+        each.item().fail(failure);
+      } else if (row == null) {
         each.item().answer(Value.NOT_FOUND, renewable);
       } else if (row.value() != null) {
         each.item().answer(row.value(), renewable);

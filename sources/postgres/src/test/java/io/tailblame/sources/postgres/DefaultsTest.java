@@ -13,13 +13,14 @@ import io.tailblame.sources.testkit.ScratchPgBouncer;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fetch gives what a new session of the user would, however old its own session is. */
@@ -125,24 +126,6 @@ class DefaultsTest extends EachVersion {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "CREATE VIEW sale AS SELECT current_setting('Shop.Sale', true)",
-        "CREATE FUNCTION sale() RETURNS text RETURN current_setting('shop.sale', true); CREATE VIEW sale AS SELECT sale()",
-        "CREATE FUNCTION sale() RETURNS text LANGUAGE sql AS $$SELECT current_setting('shop.sale', true)$$; CREATE VIEW sale AS SELECT sale()",
-        "ALTER TABLE cats ENABLE ROW LEVEL SECURITY; CREATE POLICY sale ON cats USING (current_setting('shop.sale', true) = 'yes'); CREATE VIEW sale AS SELECT 'yes' FROM cats; ALTER VIEW sale OWNER TO reader"
-      })
-  void soDoesOneThatIsOlderThanTheSourceWhereverTheSettingIsRead(String view) throws IOException {
-    db.sql(view + "; ALTER ROLE postgres SET shop.sale = yes");
-    String query = "SELECT id, (TABLE sale) FROM p WHERE id = ANY(?)";
-    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {
-      assertThat(fetch(at(pooler.url(), query))).isEqualTo("yes");
-      db.sql("ALTER ROLE postgres RESET ALL");
-      assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
-    }
-  }
-
   /** An assignment that is rolled back leaves an empty string, where a new session has null. */
   @Test
   void soDoesOneThatWasOnlyAssignedIt() throws IOException {
@@ -160,10 +143,10 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("PostgreSQL does not list an app's own settings, so this name is never learned")
-  void norOneWhoseNameIsWorkedOut() throws IOException {
-    db.sql("ALTER ROLE postgres SET shop.sale1 = yes");
-    String query = "SELECT id, current_setting('shop.sale' || id, true) FROM p WHERE id = ANY(?)";
+  @ExpectedToFail("PostgreSQL does not list an app's own settings, so a removal must be witnessed")
+  void soDoesOneThatIsOlderThanTheSource() throws IOException {
+    db.sql("ALTER ROLE postgres SET shop.sale = yes");
+    String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db)) {
       fetch(at(pooler.url(), query));
       db.sql("ALTER ROLE postgres RESET ALL");
@@ -172,7 +155,18 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  void aSettingOfTheAppsInTheServersOwnFileCostsAPoolerOneSession() throws IOException {
+  @ExpectedToFail("a session that was ever assigned an app's setting has an empty string for it")
+  void anotherClientsSettingOfTheAppsLeavesNoTrace() throws IOException, SQLException {
+    String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
+      Database.execute(app, "BEGIN; SET LOCAL shop.sale = yes; COMMIT");
+      assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
+    }
+  }
+
+  @Test
+  void noPooledSessionIsEndedUnlessADefaultIsRemoved() throws IOException, SQLException {
     assumeTrue(version() >= 17); // ALTER SYSTEM takes such a name from then on.
     db.sql("ALTER SYSTEM SET shop.region = eu");
     db.sql("SELECT pg_reload_conf()");
@@ -181,8 +175,13 @@ class DefaultsTest extends EachVersion {
     String query =
         "SELECT id, current_setting('shop.region') || pg_backend_pid() FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
-        OpenSource pooled = at(pooler.url(), query).openSource()) {
-      assertThat(fetch(pooled)).startsWith("eu").isEqualTo(fetch(pooled));
+        Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
+      String session = Database.ask(app, "SELECT pg_backend_pid()");
+      try (OpenSource pooled = at(pooler.url(), query).openSource()) {
+        fetch(pooled);
+        db.sql("ALTER ROLE postgres SET work_mem = '8MB'");
+        assertThat(fetch(pooled)).isEqualTo("eu" + session);
+      }
     }
   }
 

@@ -116,6 +116,27 @@ class MigrationTest extends EachVersion {
   }
 
   @Test
+  void afterABadRowEachKeyIsWorkedOutOnceMore() throws Exception {
+    db.sql(
+        """
+        INSERT INTO p SELECT i, 'old' FROM generate_series(4, 20) i;
+        CREATE FUNCTION counted(id int) RETURNS bytea LANGUAGE plpgsql AS $$BEGIN
+          PERFORM pg_advisory_lock(id, (SELECT count(*)::int FROM pg_locks WHERE locktype = 'advisory'));
+          RETURN repeat('\\134"', 1 + 0 / (id - 7))::bytea;
+        END$$
+        """);
+    open("SELECT id, counted(id) FROM p WHERE id = ANY(?)");
+
+    List<String> outcomes =
+        fetch(IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).toArray(String[]::new));
+
+    assertThat(outcomes).filteredOn("\\\""::equals).hasSize(19);
+    String mostRuns =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' GROUP BY classid ORDER BY 1 DESC";
+    assertThat(db.sql(mostRuns)).isEqualTo("2");
+  }
+
+  @Test
   void aBadRowFailsAloneForAUserWhoMayNotUsePlpgsql() {
     db.sql(
         """
@@ -152,7 +173,7 @@ class MigrationTest extends EachVersion {
     assertThatThrownBy(
             () -> {
               try (Transactions transactions =
-                  new Transactions(database, Shop.SESSION, new AppSettings(Shop.QUERY))) {
+                  new Transactions(database, Shop.SESSION, new AppSettings())) {
                 QueryShape.of(transactions, Shop.QUERY, () -> 10_000);
               }
             })
