@@ -12,6 +12,6 @@
 
 **Tried and failed.** A look in every other round. Under a deadline of 1.5 s, 100 unchanged keys were then fetched 3,000 times in 30 s. And taking any refusal of `INFO` for another process, which dropped every entry at each long script (`RunIdTest`).
 
-**Cost.** For each URL and login, ten connections a second from a process that follows the feed, and one from any other. Without `+info`, a miss may wait for a connection. There is also and a DNS query a second for each name.
+**Cost.** For each URL and login, ten connections a second from a process that follows the feed, and one from any other. There is also and a DNS query a second for each name.
 
 **Test.** `NameWatchTest`, and Redis's `FailoverTest`, where `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` is expected to fail.

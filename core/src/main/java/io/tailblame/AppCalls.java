@@ -15,12 +15,6 @@ import org.jspecify.annotations.Nullable;
  * on the thread that starts or cancels a call, so the engine may do both. Any thread may call it.
  */
 final class AppCalls {
-  /** Cancels a call when it is run. */
-  interface Cancel extends Runnable {
-    /** Completes once the app's code has heeded that, or has ended by itself. */
-    CompletableFuture<?> stopped();
-  }
-
   private final Lane lane;
   private final Set<Call<?>> open = ConcurrentHashMap.newKeySet();
   private volatile boolean closed;
@@ -34,7 +28,7 @@ final class AppCalls {
    *
    * @param onAnswer takes the future's value. If it throws, the call has failed.
    */
-  <T> Cancel start(
+  <T> Runnable start(
       Callable<? extends CompletableFuture<? extends T>> body,
       Consumer<T> onAnswer,
       Consumer<Throwable> onFailure) {
@@ -45,17 +39,7 @@ final class AppCalls {
     } else {
       lane.execute(call);
     }
-    return new Cancel() {
-      @Override
-      public void run() {
-        call.cancel();
-      }
-
-      @Override
-      public CompletableFuture<?> stopped() {
-        return call.stopped;
-      }
-    };
+    return call::cancel;
   }
 
   /** Runs a task that has no answer, and is not cancelled. */
@@ -74,7 +58,6 @@ final class AppCalls {
     private final Callable<? extends CompletableFuture<? extends T>> body;
     private final Consumer<T> onAnswer;
     private final Consumer<Throwable> onFailure;
-    private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();
 
     // Guarded by this.
     private @Nullable Thread runner;
@@ -109,9 +92,8 @@ final class AppCalls {
       }
       if (incomplete == null) {
         open.remove(this);
-        stopped.complete(true);
       } else if (abandoned) {
-        abandon(incomplete);
+        incomplete.cancel(true);
       } else {
         var unused = incomplete.whenComplete((value, failure) -> lane.execute(this));
       }
@@ -150,28 +132,16 @@ final class AppCalls {
         return;
       }
       CompletableFuture<? extends T> future;
-      boolean running;
       synchronized (this) {
         cancelled = true;
         future = pending;
-        running = runner != null;
         if (runner != null) {
           runner.interrupt();
         }
       }
       lane.remove(this);
       if (future != null) {
-        lane.execute(() -> abandon(future)); // That runs the app's callbacks.
-      } else if (!running) {
-        stopped.complete(true);
-      }
-    }
-
-    private void abandon(CompletableFuture<?> future) {
-      try {
-        future.cancel(true);
-      } finally {
-        stopped.complete(true);
+        lane.execute(() -> future.cancel(true)); // That runs the app's callbacks.
       }
     }
   }

@@ -1,14 +1,11 @@
 package io.tailblame;
 
 import io.tailblame.LoaderThread.NestedLookupException;
-import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.internal.source.Stragglers;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
-import io.tailblame.time.Clock;
 import java.net.ConnectException;
 import java.net.NoRouteToHostException;
 import java.net.SocketTimeoutException;
@@ -33,7 +30,7 @@ final class LoaderSource<V> implements Source {
   }
 
   /** One key of a batch. */
-  private record Item(int index, Key key, String text) {}
+  private record Item(int index, String text) {}
 
   /** A chain of causes may be a loop. */
   private static final int MAX_CAUSES = 16;
@@ -42,7 +39,6 @@ final class LoaderSource<V> implements Source {
   private final Load<V> load;
   private final Codec<V> codec;
   private final Concurrency concurrency;
-  private final Stragglers stragglers = new Stragglers(Clock.SYSTEM);
 
   LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, Concurrency concurrency) {
     this.calls = calls;
@@ -60,39 +56,25 @@ final class LoaderSource<V> implements Source {
   public void fetch(Batch batch) {
     List<Item> items = new ArrayList<>();
     for (int index = 0; index < batch.keys().size(); index++) {
-      Key key = batch.keys().get(index);
-      String text = TextKeys.toText(key);
+      String text = TextKeys.toText(batch.keys().get(index));
       if (text == null) {
         batch.fail(index, "the key is not UTF-8");
       } else {
-        items.add(new Item(index, key, text));
+        items.add(new Item(index, text));
       }
     }
     if (!items.isEmpty()) {
-      CompletableFuture<Boolean> expired = new CompletableFuture<>();
-      batch.onExpiry(() -> expired.complete(true));
-      stragglers.whenFree(items, Item::key, free -> start(batch, free, expired));
+      batch.onExpiry(start(batch, items));
     }
   }
 
-  private void start(Batch batch, List<Item> items, CompletableFuture<Boolean> expired) {
-    if (expired.isDone()) {
-      return;
-    }
+  private Runnable start(Batch batch, List<Item> items) {
     Set<String> texts = new LinkedHashSet<>();
     items.forEach(item -> texts.add(item.text()));
-    AppCalls.Cancel cancel =
-        calls.<Map<String, ? extends V>>start(
-            () -> load.start(Collections.unmodifiableSet(texts)),
-            values -> items.forEach(item -> answer(batch, item, values)),
-            cause -> items.forEach(item -> fail(batch, item.index(), "the loader failed", cause)));
-    var unused =
-        expired.thenRun(
-            () -> {
-              cancel.run();
-              List<Key> keys = items.stream().map(Item::key).toList();
-              stragglers.add(keys, batch.lifetimeNanos(), cancel.stopped());
-            });
+    return calls.<Map<String, ? extends V>>start(
+        () -> load.start(Collections.unmodifiableSet(texts)),
+        values -> items.forEach(item -> answer(batch, item, values)),
+        cause -> items.forEach(item -> fail(batch, item.index(), "the loader failed", cause)));
   }
 
   private void answer(Batch batch, Item item, Map<String, ? extends V> values) {

@@ -1,7 +1,6 @@
 package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,30 +87,6 @@ class LoaderLoadTest {
     startLoads(reviews, 64);
 
     assertThat(reviews.get("later")).contains("later");
-  }
-
-  @Test
-  void aKeyIsNotLoadedAgainUntilALoadThatIgnoresItsInterruptHasReturned() throws Exception {
-    CountDownLatch interrupted = new CountDownLatch(1);
-    BackendCache<String> reviews =
-        backend
-            .fetchLifetime(Duration.ofSeconds(2))
-            .buildBulk(
-                keys -> {
-                  try {
-                    new CountDownLatch((int) interrupted.getCount()).await();
-                  } catch (InterruptedException e) {
-                    interrupted.countDown();
-                  }
-                  return load(keys);
-                });
-    var unused = reviews.getAsync("a");
-    assertThat(started.take()).containsExactly("a");
-
-    unused = reviews.getAsync("a");
-    assertThat(started.poll(500, MILLISECONDS)).isNull();
-    answers.release();
-    assertThat(started.poll(20, SECONDS)).containsExactly("a");
   }
 
   @Test

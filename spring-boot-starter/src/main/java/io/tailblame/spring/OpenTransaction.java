@@ -8,8 +8,10 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
+import org.springframework.transaction.support.DefaultTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
 
 /**
@@ -26,40 +28,59 @@ final class OpenTransaction implements TransactionSynchronization {
         @Override
         public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
           if (failure == null) {
-            hookCurrent(/* atItsStart= */ true);
+            hookCurrent(/* atItsStart= */ true, hasSuspendedAnother(transaction));
           }
         }
       };
 
+  private static final String WAS_ACTIVE = "wasActive";
   private static final ThreadLocal<@Nullable OpenTransaction> INNERMOST = new ThreadLocal<>();
 
   private final @Nullable OpenTransaction outer;
   private final boolean hookedAtItsStart;
+  private final boolean maybeNested;
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   /** JTA may end it on another thread. */
   private volatile boolean ended;
 
-  private OpenTransaction(@Nullable OpenTransaction outer, boolean hookedAtItsStart) {
+  private OpenTransaction(
+      @Nullable OpenTransaction outer, boolean hookedAtItsStart, boolean maybeNested) {
+    this.maybeNested = maybeNested;
     this.outer = outer;
     this.hookedAtItsStart = hookedAtItsStart;
   }
 
   /** Runs the task at the end of every transaction that the calling thread is in. */
   static void afterEach(Runnable task) {
-    hookCurrent(/* atItsStart= */ false);
+    hookCurrent(/* atItsStart= */ false, /* maybeNested= */ true);
     for (OpenTransaction each = innermost(); each != null; each = each.outer) {
       each.tasks.add(task);
     }
   }
 
-  private static void hookCurrent(boolean atItsStart) {
+  private static void hookCurrent(boolean atItsStart, boolean maybeNested) {
     OpenTransaction known = innermost();
     if (isSynchronizationActive() && (known == null || !getSynchronizations().contains(known))) {
-      OpenTransaction hooked = new OpenTransaction(known, atItsStart);
+      OpenTransaction hooked = new OpenTransaction(known, atItsStart, maybeNested);
       registerSynchronization(hooked);
       INNERMOST.set(hooked);
     }
+  }
+
+  /**
+   * Returns whether it began inside a real transaction, and not just a scope such as {@code
+   * NOT_SUPPORTED}. Spring notes that in a field with no getter.
+   */
+  private static boolean hasSuspendedAnother(TransactionExecution transaction) {
+    Object suspended =
+        transaction instanceof DefaultTransactionStatus status
+            ? status.getSuspendedResources()
+            : null;
+    DirectFieldAccessor fields = suspended == null ? null : new DirectFieldAccessor(suspended);
+    return fields != null
+        && fields.isReadableProperty(WAS_ACTIVE)
+        && Boolean.TRUE.equals(fields.getPropertyValue(WAS_ACTIVE));
   }
 
   /** Forgets those that have ended, and returns the next. */
@@ -100,7 +121,7 @@ final class OpenTransaction implements TransactionSynchronization {
 
   /** Lets go of the tasks. An outer transaction that has no hook may still need them. */
   private void passOn() {
-    if (!tasks.isEmpty() && (outer == null || !hookedAtItsStart)) {
+    if (!tasks.isEmpty() && maybeNested && (outer == null || !hookedAtItsStart)) {
       UnseenTransactions.repeatIfInMoreThan(outerCount(), List.copyOf(tasks));
     }
     tasks.clear();

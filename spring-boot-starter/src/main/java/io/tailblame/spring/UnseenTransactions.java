@@ -6,7 +6,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,11 +32,13 @@ final class UnseenTransactions {
           TransactionTemplate.class.getName() + ".execute",
           TransactionAspectSupport.class.getName() + ".invokeWithinTransaction");
 
-  /** Each of these on the stack shows that one of those is past its commit. */
+  /** One of those is past its commit if it has called one of these through Spring's code alone. */
   private static final Set<String> ENDS =
       Set.of(
           AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCommit",
           AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCompletion");
+
+  private static final String SPRINGS_OWN = "org.springframework.transaction.";
 
   private record Repeat(List<Runnable> tasks, long sinceNanos) {}
 
@@ -68,7 +69,7 @@ final class UnseenTransactions {
     for (boolean more = true; more; ) {
       LockSupport.parkNanos(PAUSE_NANOS);
       long nowNanos = Clock.SYSTEM.nanos();
-      long endedBeforeNanos = transactionsOf(writer) <= 0 ? nowNanos : nowNanos - LONGEST_NANOS;
+      long endedBeforeNanos = transactionsOf(writer) == 0 ? nowNanos : nowNanos - LONGEST_NANOS;
       List<Repeat> due;
       synchronized (WATCHED) {
         List<Repeat> repeats = WATCHED.getOrDefault(writer, new ArrayList<>());
@@ -84,9 +85,17 @@ final class UnseenTransactions {
   }
 
   private static long transactionsOf(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
-        .map(frame -> frame.getClassName() + '.' + frame.getMethodName())
-        .mapToLong(method -> SCOPES.contains(method) ? 1 : ENDS.contains(method) ? -1 : 0)
-        .sum();
+    long open = 0;
+    boolean ending = false;
+    for (StackTraceElement frame : thread.getStackTrace()) {
+      String method = frame.getClassName() + '.' + frame.getMethodName();
+      if (SCOPES.contains(method)) {
+        open += ending ? 0 : 1;
+        ending = false;
+      } else {
+        ending = ENDS.contains(method) || (ending && method.startsWith(SPRINGS_OWN));
+      }
+    }
+    return open;
   }
 }

@@ -96,6 +96,34 @@ class NestedTransactionsTest {
   }
 
   @Test
+  void andAroundOneThatIsRunByHand() throws InterruptedException {
+    orders.addListener(OpenTransaction.LISTENER);
+    new TransactionTemplate(catalog)
+        .executeWithoutResult(
+            outer -> {
+              TransactionStatus inner = orders.getTransaction(null);
+              announce();
+              orders.commit(inner);
+            });
+
+    assertThat(announcedAfterCommit.await(20, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aScopeWithNoTransactionIsNotWatched() throws InterruptedException {
+    catalog.addListener(OpenTransaction.LISTENER);
+    Semaphore runs = new Semaphore(0);
+    TransactionTemplate job = new TransactionTemplate(catalog);
+    job.setPropagationBehavior(PROPAGATION_NOT_SUPPORTED);
+    job.executeWithoutResult(
+        none ->
+            new TransactionTemplate(catalog)
+                .executeWithoutResult(chunk -> Transactions.afterAny(runs::release)));
+
+    assertThat(runs.tryAcquire(2, 1, SECONDS)).isFalse();
+  }
+
+  @Test
   void aTransactionThatHasCommittedIsNotWatched() throws InterruptedException {
     catalog.addListener(OpenTransaction.LISTENER);
     orders.addListener(OpenTransaction.LISTENER);

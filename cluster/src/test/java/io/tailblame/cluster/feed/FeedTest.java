@@ -122,8 +122,11 @@ class FeedTest {
 
     assertThat(answer.cutToFit(1))
         .singleElement()
-        .matches(
-            reset -> reset.changes().from() == null && reset.changes().to().equals(large.to()));
+        .extracting(Answer::changes)
+        .isEqualTo(
+            Changes.startAt(
+                large.to(),
+                "20000 keys changed at once, too many for this server's release; upgrade it"));
   }
 
   @Test

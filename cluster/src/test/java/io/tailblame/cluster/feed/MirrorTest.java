@@ -262,6 +262,16 @@ class MirrorTest {
       if (poll == null) {
         continue;
       }
+      for (Asked each : asked) {
+        Changes answer = each.answer().getNow(null);
+        if (answer != null
+            && answer.ageNanos() != Changes.NO_EVIDENCE
+            && answer.to().offset() < writtenNanos.size()) {
+          assertThat(answer.from()).isEqualTo(at);
+          assertThat(writtenNanos.get((int) answer.to().offset()))
+              .isGreaterThanOrEqualTo(each.nanos() - answer.ageNanos());
+        }
+      }
       asked.clear();
       Changes changes = poll.answer().join();
       assertThat(changes.from()).isEqualTo(at);

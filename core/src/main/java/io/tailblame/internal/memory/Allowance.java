@@ -27,6 +27,11 @@ public final class Allowance {
     this.budget = budget;
   }
 
+  /** Returns a separate claim on the same budget. */
+  public Allowance another() {
+    return new Allowance(budget);
+  }
+
   /** Asks for room for one buffer. If it is granted, {@link #giveBack} the same number later. */
   public boolean tryTake(long bytes) {
     return tryTake(bytes, 0);

@@ -17,14 +17,16 @@ import java.util.Arrays;
 final class Body {
   private static final byte[] EMPTY = {};
 
-  private final Tally room;
+  private final Allowance large;
+  private final Tally small;
   private byte[] bytes = EMPTY;
   private int length;
   private long headBytes;
 
-  /** Takes what counts all its backend's bodies. */
-  Body(Tally room) {
-    this.room = room;
+  /** Takes what counts all its backend's large buffers, and what counts the small ones. */
+  Body(Allowance large, Tally small) {
+    this.large = large;
+    this.small = small;
   }
 
   /** Makes room for this many bytes in all. A negative number, for "unknown", does nothing. */
@@ -34,23 +36,45 @@ final class Body {
     }
     if (sizeBytes > bytes.length) {
       int capacity = (int) Math.min(Value.MAX_BYTES, Math.max(sizeBytes, 2L * length));
-      charge(capacity, bytes.length);
+      take(capacity);
+      giveBack(bytes.length);
       bytes = Arrays.copyOf(bytes, capacity);
     }
   }
 
   /** Counts part of a response's head, which its connection has to keep until the rest comes. */
   void addHead(int moreBytes) throws Refusal {
-    charge(moreBytes, 0);
+    takeSmall(moreBytes);
     headBytes += moreBytes;
   }
 
-  private void charge(long moreBytes, long fewerBytes) throws Refusal {
-    synchronized (room) {
-      if (!room.tryAdd(moreBytes)) {
+  private void take(int capacity) throws Refusal {
+    if (capacity <= Allowance.SMALL_BYTES) {
+      takeSmall(capacity);
+    } else if (!large.tryTake(capacity)) {
+      throw new Refusal(Allowance.NO_ROOM);
+    }
+  }
+
+  private void takeSmall(int moreBytes) throws Refusal {
+    synchronized (small) {
+      if (!small.tryAdd(moreBytes)) {
         throw new Refusal(Allowance.NO_ROOM);
       }
-      room.remove(fewerBytes);
+    }
+  }
+
+  private void giveBack(int capacity) {
+    if (capacity <= Allowance.SMALL_BYTES) {
+      giveBackSmall(capacity);
+    } else {
+      large.giveBack(capacity);
+    }
+  }
+
+  private void giveBackSmall(long fewerBytes) {
+    synchronized (small) {
+      small.remove(fewerBytes);
     }
   }
 
@@ -67,9 +91,8 @@ final class Body {
   }
 
   void clear() {
-    synchronized (room) {
-      room.remove(bytes.length + headBytes);
-    }
+    giveBack(bytes.length);
+    giveBackSmall(headBytes);
     headBytes = 0;
     bytes = EMPTY;
     length = 0;

@@ -5,7 +5,7 @@ package io.tailblame.sources.http;
  * Some caches, nginx among them, ignore {@code Cache-Control: no-cache}.
  */
 public enum CacheBuster {
-  /** From the first answer whose headers show that it may have been cached. This is the default. */
+  /** From the first answer whose headers show a proxy that can cache. This is the default. */
   AUTO,
 
   /** For a cache that leaves no trace in the headers. */

@@ -15,7 +15,7 @@ final class Client implements AutoCloseable {
   private final int connections;
   private final Pool.Lifetime lifetime;
   private final Allowance allowance;
-  private final Tally bodies;
+  private final Tally smallBuffers;
   private final Map<Origin, Pool> pools = new ConcurrentHashMap<>();
   private final List<Client> siblings = new CopyOnWriteArrayList<>();
 
@@ -27,7 +27,7 @@ final class Client implements AutoCloseable {
       Allowance allowance) {
     this.lifetime = lifetime;
     this.allowance = allowance;
-    this.bodies = new Tally(allowance);
+    this.smallBuffers = new Tally(allowance.another());
     this.dialer = dialer;
     this.headers = Map.copyOf(headers);
     this.connections = connections;
@@ -48,9 +48,12 @@ final class Client implements AutoCloseable {
     return allowance;
   }
 
-  /** Returns what counts the values that are arriving. Lock it to use it. */
-  Tally bodies() {
-    return bodies;
+  /**
+   * Returns what counts small buffers, apart from large ones that could crowd them out. Lock it to
+   * use it.
+   */
+  Tally smallBuffers() {
+    return smallBuffers;
   }
 
   /** Returns a client with connections of its own, which is closed with this one. */

@@ -8,7 +8,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
@@ -25,7 +24,6 @@ import io.tailblame.time.Clock;
 import java.net.ProtocolException;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.regex.Pattern;
@@ -37,10 +35,6 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is reused only after everything that arrived with a response has been read. Anything beyond
  * that response closes it, or it could be taken for the value of the next key.
- *
- * <p>An exchange that outlives its deadline is cancelled by closing our half of the connection. A
- * service that heeds that closes the other, and one that does not answers in the end. Either shows
- * that it has stopped work.
  *
  * <p>It has one timer, for an exchange's lifetime, its own idleness, and a look at its host's name.
  * A deadline that moves later leaves the timer alone, so it is set about four times a second.
@@ -227,26 +221,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void ring() {
     timer = null;
-    boolean due = Clock.SYSTEM.nanos() >= deadlineNanos;
-    if (due && exchange != null && stage == Stage.AWAITED) {
-      cancel(exchange);
-    } else if (due || (isLeftBehind() && exchange == null)) {
+    if ((isLeftBehind() && exchange == null) || Clock.SYSTEM.nanos() >= deadlineNanos) {
       end(new TimeoutException());
     } else {
       expireAt(deadlineNanos);
     }
-  }
-
-  /** Leaves the pool, and stays half open until anything comes from the service. */
-  private void cancel(Exchange late) {
-    CompletableFuture<Boolean> stopped = new CompletableFuture<>();
-    channel.closeFuture().addListener(closed -> stopped.complete(true));
-    exchange = null;
-    stage = Stage.READ;
-    expireAt(Clock.SYSTEM.nanos() + late.onCancel(stopped));
-    ((DuplexChannel) channel).shutdownOutput();
-    pool.forget(this);
-    late.fail(new TimeoutException());
   }
 
   /** Closes for good. An exchange that is still under way fails with the cause. */

@@ -21,7 +21,6 @@ import io.tailblame.time.Clock;
 import java.net.ConnectException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
@@ -36,8 +35,6 @@ abstract class Exchange {
   /** The backend's headers were checked when they were set, and ours hold only numbers. */
   private static final HttpHeadersFactory UNCHECKED =
       DefaultHttpHeadersFactory.headersFactory().withValidation(false);
-
-  static final String TOO_LATE = "the service did not answer in time";
 
   /** When it is abandoned, however far it has got. */
   final long deadlineNanos;
@@ -69,14 +66,6 @@ abstract class Exchange {
   abstract void onEnd() throws Refusal;
 
   abstract void onFailure(Refusal refusal, boolean lost);
-
-  /**
-   * Runs if its deadline comes before any response. Returns how long to watch for the service to
-   * stop work on it, which completes {@code stopped}.
-   */
-  long onCancel(CompletableFuture<?> stopped) {
-    return 0;
-  }
 
   /** Gives back the memory that the response took. It may be called more than once. */
   abstract void release();
@@ -168,7 +157,7 @@ abstract class Exchange {
       return Refusal.reasonFor(failure);
     }
     if (failure instanceof TimeoutException) {
-      return TOO_LATE;
+      return "the service did not answer in time";
     }
     if (failure instanceof ConnectException) {
       return "cannot connect to the service";

@@ -2,17 +2,14 @@ package io.tailblame.sources.http;
 
 import static java.util.Objects.requireNonNull;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.internal.source.Stragglers;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
-import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
@@ -26,7 +23,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
@@ -42,8 +38,7 @@ import org.jspecify.annotations.Nullable;
  * service can restart while its feed is out of reach. One from the epoch before is behind the feed.
  *
  * <p>The first answer that shows a proxy is thrown away, and asked for again with a nonce. Once the
- * service has given a value despite the nonce, every request to that endpoint has one. An answer
- * that only could have been cached is asked for again too, but a service may then reject the nonce.
+ * service has given a value despite the nonce, every request to that endpoint has one.
  */
 final class HttpSource implements OpenSource {
   /**
@@ -67,9 +62,7 @@ final class HttpSource implements OpenSource {
     PLAIN,
     WITH_NONCE,
     /** With a nonce, just after a plain request through a proxy had succeeded. */
-    CONFIRMING,
-    /** With a nonce, just after a plain request had a value that may have been cached. */
-    TRYING
+    CONFIRMING
   }
 
   private final Client client;
@@ -79,9 +72,6 @@ final class HttpSource implements OpenSource {
   private final @Nullable Endpoint batches;
   private final boolean hasFeed;
   private final ServiceLog log;
-  private final Stragglers stragglers = new Stragglers(Clock.SYSTEM);
-  private final RepeatedDates dates = new RepeatedDates();
-  private volatile boolean rejectsNonce;
   private volatile Attempt firstAttempt;
   private volatile Attempt firstBatchAttempt;
 
@@ -104,20 +94,11 @@ final class HttpSource implements OpenSource {
   @Override
   public void fetch(Batch batch) {
     Fetch fetch = new Fetch(batch);
-    stragglers.whenFree(fetch.job.items(), Item::key, items -> send(fetch, items));
-  }
-
-  private void send(Fetch fetch, List<Item> items) {
-    if (Clock.SYSTEM.nanos() >= fetch.deadlineNanos) {
-      items.forEach(item -> item.fail(new Refusal(Fault.OVERLOAD, Exchange.TOO_LATE)));
-      return;
-    }
-    fetch.open.incrementAndGet();
     Map<String, Item> together = new LinkedHashMap<>();
-    for (Item item : items) {
+    for (Item item : fetch.job.items()) {
       try {
         String key = template.check(item.key());
-        if (batches == null || items.size() == 1) {
+        if (batches == null || batch.keys().size() == 1) {
           fetch.send(pool, new Get(fetch, item, key, firstAttempt));
         } else {
           together.put(key, item);
@@ -191,7 +172,7 @@ final class HttpSource implements OpenSource {
     private final long deadlineNanos;
     private final @Nullable Position feed;
     private final Positions.Floor floor;
-    private final AtomicInteger open = new AtomicInteger();
+    private final AtomicInteger open = new AtomicInteger(1);
     private volatile @Nullable String loss;
 
     Fetch(Batch batch) {
@@ -217,7 +198,7 @@ final class HttpSource implements OpenSource {
   private abstract class Part extends Exchange {
     final Fetch fetch;
     final Attempt attempt;
-    final Body body = new Body(client.bodies());
+    final Body body = new Body(client.allowance(), client.smallBuffers());
     final List<Item> items;
 
     /** The indexes, in the batch, of the keys whose values no feed may renew. */
@@ -263,12 +244,6 @@ final class HttpSource implements OpenSource {
     @Override
     void onPartOfHead(int bytes) throws Refusal {
       body.addHead(bytes);
-    }
-
-    @Override
-    long onCancel(CompletableFuture<?> stopped) {
-      stragglers.add(keys(), fetch.batch.lifetimeNanos(), stopped);
-      return Stragglers.patienceNanos(fetch.batch.lifetimeNanos());
     }
 
     @Override
@@ -328,11 +303,6 @@ final class HttpSource implements OpenSource {
     void onHeaders(HttpResponse response) throws Refusal {
       int status = response.status().code();
       boolean hasValue = status == 200 || status == 204;
-      if (attempt == Attempt.TRYING && isRejection(status)) {
-        rejectsNonce = true;
-        next = Attempt.PLAIN;
-        return;
-      }
       requireNonceTaken(status);
       if (!hasValue && status != 404) {
         throw unexpected(response.status().code());
@@ -340,17 +310,6 @@ final class HttpSource implements OpenSource {
       if (needsNonce(response)) {
         next = hasValue ? Attempt.CONFIRMING : Attempt.WITH_NONCE;
         return;
-      }
-      boolean repeated = repeatsItsDate(response);
-      if (attempt == Attempt.PLAIN
-          && settings.buster() == CacheBuster.AUTO
-          && !rejectsNonce
-          && (repeated || (hasValue && Proxies.invitesCaching(response.headers())))) {
-        next = hasValue ? Attempt.TRYING : Attempt.WITH_NONCE;
-        return;
-      }
-      if (repeated) {
-        throw Proxies.oldAnswer();
       }
       requireUncached(response);
       if (hasValue) {
@@ -365,14 +324,6 @@ final class HttpSource implements OpenSource {
           throw new Refusal("the service spells this key another way; use its spelling");
         }
       }
-    }
-
-    /** Where there is a feed, an answer's position says more. */
-    private boolean repeatsItsDate(HttpResponse response) {
-      String date = response.headers().get(HttpHeaderNames.DATE);
-      return !hasFeed
-          && settings.buster() != CacheBuster.NEVER
-          && dates.isRepeat(item.key(), date, sentNanos(), Clock.SYSTEM.nanos());
     }
 
     private void expectValue(HttpResponse response) throws Refusal {

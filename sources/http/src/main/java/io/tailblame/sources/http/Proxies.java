@@ -2,23 +2,22 @@ package io.tailblame.sources.http;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.tailblame.sources.support.Refusal;
-import java.util.ArrayList;
-import java.util.Date;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** What a response's headers tell of the proxies that it came through. */
 final class Proxies {
-  /** Where caches say whether they answered by themselves, as in RFC 9211's Cache-Status. */
-  private static final Pattern VERDICT = Pattern.compile("(?i)(.*-)?cache(-status|-result)?");
-
-  private static final Pattern LIFETIME = Pattern.compile("(?i)\\b(max-age|s-maxage)=\"?0*[1-9]");
+  /** Where caches say whether they answered by themselves. The first is RFC 9211's. */
+  private static final List<AsciiString> VERDICTS =
+      Stream.of("cache-status", "x-cache", "x-cache-status", "cf-cache-status")
+          .map(AsciiString::cached)
+          .toList();
 
   private static final Pattern HIT = Pattern.compile("(?i)(?<![a-z])(hit|stale|updating)(?![a-z])");
 
@@ -41,39 +40,11 @@ final class Proxies {
   static boolean mayCache(HttpHeaders headers) {
     return headers.contains(HttpHeaderNames.AGE)
         || headers.contains(HttpHeaderNames.VIA)
-        || !verdicts(headers).isEmpty()
+        || VERDICTS.stream().anyMatch(headers::contains)
         || headers.getAll(HttpHeaderNames.SERVER).stream()
             .anyMatch(server -> SILENT_CACHES.matcher(server).lookingAt())
         || (headers.contains(HttpHeaderNames.CONNECTION)
             && NGINX_ORDER.matcher(namesInOrder(headers)).lookingAt());
-  }
-
-  /** Returns whether a cache that shows no sign of itself, as in a framework, may keep this. */
-  static boolean invitesCaching(HttpHeaders headers) {
-    return headers.getAll(HttpHeaderNames.CACHE_CONTROL).stream()
-            .anyMatch(directives -> LIFETIME.matcher(directives).find())
-        || (headers.contains(HttpHeaderNames.EXPIRES)
-            && millis(headers, HttpHeaderNames.EXPIRES) > millis(headers, HttpHeaderNames.DATE));
-  }
-
-  /** Returns a header's date, or 0 if it is missing or is no date. */
-  private static long millis(HttpHeaders headers, AsciiString name) {
-    Date date = DateFormatter.parseHttpDate(headers.get(name, ""));
-    return date == null ? 0 : date.toInstant().toEpochMilli();
-  }
-
-  private static List<String> verdicts(HttpHeaders headers) {
-    List<String> verdicts = new ArrayList<>(0);
-    headers
-        .iteratorCharSequence()
-        .forEachRemaining(
-            header -> {
-              if (AsciiString.containsIgnoreCase(header.getKey(), "cache")
-                  && VERDICT.matcher(header.getKey()).matches()) {
-                verdicts.add(header.getValue().toString());
-              }
-            });
-    return verdicts;
   }
 
   private static CharSequence namesInOrder(HttpHeaders headers) {
@@ -94,19 +65,17 @@ final class Proxies {
       cached |=
           !age.matches("\\d{1,9}") || Long.parseLong(age) > NANOSECONDS.toSeconds(waitedNanos);
     }
-    for (String verdict : verdicts(headers)) {
-      // "fwd=" says that the request was passed on, as in "fwd=stale".
-      cached |= HIT.matcher(verdict.replaceAll("fwd=\\w+", "")).find();
+    for (AsciiString name : VERDICTS) {
+      for (String verdict : headers.getAll(name)) {
+        // "fwd=" says that the request was passed on, as in "fwd=stale".
+        cached |= HIT.matcher(verdict.replaceAll("fwd=\\w+", "")).find();
+      }
     }
     if (cached) {
-      throw oldAnswer();
+      throw new Refusal(
+          "a cache on the way to the service gave an old answer; turn it off for this path, or"
+              + " make the query part of its key");
     }
-  }
-
-  static Refusal oldAnswer() {
-    return new Refusal(
-        "a cache on the way to the service gave an old answer; turn it off for this path, or"
-            + " make the query part of its key");
   }
 
   /** Returns the path and query with one more parameter, whose value is never repeated. */

@@ -92,7 +92,7 @@ class HttpFuzzTest {
     Map<String, Job.Item> items = new HashMap<>();
     Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
     MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
-    Body body = new Body(new Tally(new Allowance(budget)));
+    Body body = new Body(new Allowance(budget), new Tally(new Allowance(budget)));
     BatchReader reader = new BatchReader(items, body);
     try {
       for (int at = 0; at < reply.length; at += pieceBytes) {

@@ -239,7 +239,8 @@ class HttpSourceTest {
       Outcomes batch = Outcomes.of("a", "b", "c");
       Map<String, Job.Item> items = new HashMap<>();
       Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
-      BatchReader reader = new BatchReader(items, new Body(new Tally(new Allowance())));
+      BatchReader reader =
+          new BatchReader(items, new Body(new Allowance(), new Tally(new Allowance())));
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }

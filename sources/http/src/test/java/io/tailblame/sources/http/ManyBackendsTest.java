@@ -4,6 +4,7 @@ import static io.tailblame.sources.http.Service.reply;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -12,12 +13,14 @@ import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Outcomes;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -48,7 +51,21 @@ class ManyBackendsTest {
   }
 
   @Test
-  void soAreHeadsThatStall() throws IOException {
+  void aBackendsLargeValuesLeaveRoomForItsSmallOnes() throws Refusal {
+    Allowance allowance = new Allowance(new MemoryBudget(8 << 20, 0));
+    try (Client client =
+        new Client(Dialer.onItsOwnLoop(), Map.of(), 1, Pool.Lifetime.FULL, allowance)) {
+      new Body(client.allowance(), client.smallBuffers()).expect(4 << 20);
+
+      for (int i = 0; i < 16; i++) {
+        Body small = new Body(client.allowance(), client.smallBuffers());
+        assertThatCode(() -> small.expect(30_000)).doesNotThrowAnyException();
+      }
+    }
+  }
+
+  @Test
+  void headsThatStallAreCharged() throws IOException {
     Allowance allowance = new Allowance(new MemoryBudget(0, 0));
     byte[] half = ("HTTP/1.1 200 OK\r\nSet-Cookie: " + "x".repeat(40_000)).getBytes(US_ASCII);
     try (ServerSocket stalling = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());

@@ -165,38 +165,18 @@ class ProxyTest {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"Cache-Control: public, max-age=600", "Expires: Fri, 01 Jan 2100 00:00:00 GMT"})
-  void aFrameworksCacheIsPassedAndAServiceThatRejectsTheNonceIsStillServed(String header) {
-    String[] parts = header.split(": ", 2);
-    Map<URI, String> cached = new ConcurrentHashMap<>();
+  @Test
+  void aServiceWithNoProxyIsAskedAsWrittenWhateverItSaysOfCaching() {
     String url =
         one.service.on(
-            "/framework/",
+            "/direct/",
             x -> {
-              x.getResponseHeaders().set(parts[0], parts[1]);
-              boolean rejected = key(x).equals("strict") && x.getRequestURI().getQuery() != null;
-              String value = cached.computeIfAbsent(x.getRequestURI(), uri -> values.get("a"));
-              reply(x, rejected ? 400 : 200, value);
+              x.getResponseHeaders().set("Cache-Control", "private, max-age=60");
+              x.getResponseHeaders().set("X-Redis-Cache", "HIT");
+              reply(x, 200, x.getRequestURI().getQuery() == null ? "v" : "[]");
             });
-    try (OpenSource source = HttpBackend.at(url + "{key}").openSource();
-        OpenSource strict = HttpBackend.at(url + "{key}").openSource()) {
-      assertThat(Outcomes.of("a").from(source)).containsExactly("old");
-      one.write("a", "new");
-      assertThat(Outcomes.of("a").from(source)).containsExactly("new");
-      assertThat(Outcomes.of("strict").from(strict)).containsExactly("new");
-    }
-  }
-
-  @Test
-  void aCacheThatHidesItsHitsAndIgnoresTheQueryIsFoundOutByItsDates() throws IOException {
-    String location = "proxy_cache_key $uri; proxy_pass_header Date;";
-    try (ScratchNginx nginx = new ScratchNginx(one.upstream(), CACHING + location);
-        OpenSource source = HttpBackend.at(nginx.url() + "/v/{key}").openSource()) {
-      assertThat(Outcomes.of("a").from(source)).containsExactly("old");
-      letTheBoundPass();
-      assertThat(Outcomes.of("a").from(source).get(0)).startsWith("failed: a cache on the way");
+    try (OpenSource source = HttpBackend.at(url + "{key}").openSource()) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly("v");
     }
   }
 
@@ -213,14 +193,7 @@ class ProxyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Age: 13",
-        "Age: soon",
-        "X-Cache: TCP_HIT",
-        "X-Proxy-Cache: HIT",
-        "Cache-Status: edge; hit"
-      })
+  @ValueSource(strings = {"Age: 13", "Age: soon", "X-Cache: TCP_HIT", "Cache-Status: edge; hit"})
   void anAnswerThatACacheAdmitsToIsRefused(String header) {
     assertThat(fetchWith(header))
         .allMatch(outcome -> outcome.startsWith("failed: a cache on the way"));

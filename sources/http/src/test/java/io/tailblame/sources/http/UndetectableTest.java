@@ -37,7 +37,10 @@ class UndetectableTest {
             });
     try (OpenSource source = HttpBackend.at(url + "{key}").feedUrl(url).openSource()) {
       primary.committed("a");
-      assertThat(Outcomes.of("a").from(source)).doesNotContain("old");
+      assertThat(Outcomes.of("a").from(source))
+          .singleElement()
+          .asString()
+          .matches("failed: .*(does not cover|lags).*");
     }
   }
 
@@ -52,7 +55,10 @@ class UndetectableTest {
         OpenSource source = HttpBackend.at(nginx.url() + "/v/{key}").openSource()) {
       Outcomes.of("a").from(source);
       value.set("new");
-      assertThat(Outcomes.of("a").from(source)).doesNotContain("old");
+      assertThat(Outcomes.of("a").from(source))
+          .singleElement()
+          .asString()
+          .matches("new|failed: a cache on the way.*");
     }
   }
 

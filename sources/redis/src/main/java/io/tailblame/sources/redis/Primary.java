@@ -21,8 +21,8 @@ import redis.clients.jedis.exceptions.JedisException;
  * one, which cannot tell. So while any is open, a new connection keeps asking which process it has
  * reached. The backends of one address and login share those connections.
  *
- * <p>A user that may not ask can follow a move only by reconnecting. Its connections are replaced
- * twice a second, for as long as Redis takes new ones.
+ * <p>A user that may not ask can follow a move only by reconnecting, so its links are {@linkplain
+ * io.tailblame.sources.support.FetchThreads.Link#isBlind blind}.
  */
 final class Primary {
   /** Less than a round, whose evidence would otherwise be too old for the longest deadline. */
@@ -37,7 +37,7 @@ final class Primary {
   private final Lookout<RunId> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
   private final Lookout<RunId> forFetches = new Lookout<>(FETCHES_LOOK_EVERY_NANOS, this::look);
 
-  /** Whether the last look got through, and was not told the process. */
+  /** Whether the last connection was not told the process. */
   private volatile boolean blind;
 
   Primary(HostAndPort address, JedisClientConfig config) {
@@ -73,18 +73,14 @@ final class Primary {
     return !own.equals(forFeeds.latest());
   }
 
-  /** Returns, at once, whether a connection that fetches is to be replaced. */
-  boolean hasLeft(RunId own, long openedNanos) {
-    return hasMovedFrom(own) || (blind && Clock.SYSTEM.nanos() - openedNanos > BLIND_LINK_NANOS);
-  }
-
   /** Returns whether a look that is recent enough for a fetch has reached another process. */
   boolean checkMovedFrom(RunId own) throws InterruptedException {
     forFetches.checkSince(Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
     return hasMovedFrom(own);
   }
 
-  private boolean hasMovedFrom(RunId own) {
+  /** Returns the same at once, by the latest look. */
+  boolean hasMovedFrom(RunId own) {
     return !own.equals(forFetches.latest());
   }
 
@@ -106,17 +102,11 @@ final class Primary {
 
   private RunId look() throws Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
-    Connection connection = null;
+    Connection connection = new Connection(address, config);
     try {
-      connection = new Connection(address, config);
       return identify(connection, beganNanos);
-    } catch (Refusal | JedisException e) {
-      blind = false; // An open connection is then better than none.
-      throw e;
     } finally {
-      if (connection != null) {
-        closeQuietly(connection);
-      }
+      closeQuietly(connection);
     }
   }
 

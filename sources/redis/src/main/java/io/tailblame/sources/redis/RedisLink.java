@@ -51,7 +51,6 @@ final class RedisLink extends Connection implements FetchThreads.Link {
   private final byte[] prefix;
   private final Allowance allowance;
   private final Suspects suspects;
-  private final long openedNanos;
   private final RunId id;
   private final ServerRun run;
   private boolean expectingValues;
@@ -64,7 +63,6 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     this.prefix = prefix;
     this.allowance = allowance;
     this.suspects = suspects;
-    this.openedNanos = beganNanos;
     try {
       id = primary.identify(this, beganNanos);
     } catch (Refusal | JedisException e) {
@@ -235,7 +233,12 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public boolean isLeftBehind() {
-    return primary.hasLeft(id, openedNanos);
+    return primary.hasMovedFrom(id);
+  }
+
+  @Override
+  public boolean isBlind() {
+    return !id.isKnown();
   }
 
   @Override

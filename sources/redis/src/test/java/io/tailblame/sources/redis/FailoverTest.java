@@ -144,7 +144,33 @@ class FailoverTest {
   @Test
   @ExpectedToFail("an old primary cannot tell that it has been replaced")
   void anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt() {
-    assertThat(Outcomes.of("a").from(source)).doesNotContain("old");
+    try (Jedis replica = new Jedis("127.0.0.1", promoted.port());
+        Jedis primary = new Jedis("127.0.0.1", old.port())) {
+      primary.configSet("repl-diskless-sync-delay", "0");
+      replica.replicaof("127.0.0.1", old.port());
+      eventually().ignoreExceptions().until(() -> replica.get("a"), "old"::equals);
+      replica.replicaofNoOne();
+      replica.set("a", "new");
+    }
+    letTheBoundPass();
+
+    assertThat(Outcomes.of("a").from(source))
+        .singleElement()
+        .asString()
+        .matches("new|failed: .*(primary|replaced).*");
+  }
+
+  @Test
+  void aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull() {
+    try (OpenSource blind = withoutInfo().openSource();
+        Jedis admin = new Jedis("127.0.0.1", old.port())) {
+      assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
+      admin.configSet("maxclients", "1");
+      long endNanos = System.nanoTime() + 2_000_000_000L;
+      while (System.nanoTime() < endNanos) {
+        assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
+      }
+    }
   }
 
   @Test

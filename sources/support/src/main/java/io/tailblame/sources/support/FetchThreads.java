@@ -52,6 +52,14 @@ public final class FetchThreads implements OpenSource {
       return false;
     }
 
+    /**
+     * Returns whether it cannot tell that it has been left behind. It is then replaced twice a
+     * second, each time once its successor is open.
+     */
+    default boolean isBlind() {
+      return false;
+    }
+
     /** Asks whether the backend is still there, and waits a bounded time. */
     boolean alive();
 

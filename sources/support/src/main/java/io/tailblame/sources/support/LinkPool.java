@@ -8,11 +8,14 @@ import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +30,9 @@ final class LinkPool {
   /** A feed may be the one that is behind, for long, so a link that strays is given this time. */
   private static final long LEAST_LINK_LIFE_NANOS = MILLISECONDS.toNanos(5000);
 
+  /** A blind link is this old at the second look after it opened. */
+  private static final long BLIND_LINK_LIFE_NANOS = MILLISECONDS.toNanos(300);
+
   private static final long REDIAL_NANOS = MILLISECONDS.toNanos(100);
   private static final long GROW_AGAIN_NANOS = MILLISECONDS.toNanos(1000);
   private static final long LOOK_MILLIS = 250;
@@ -40,7 +46,13 @@ final class LinkPool {
 
   private final Callable<Link> connector;
   private final Deque<Idle> idle = new ArrayDeque<>();
+
+  /** The blind links that have no successor yet, oldest first. */
+  private final Set<Loan> blind = new LinkedHashSet<>();
+
+  private final ThreadFactory renewers = Tasks.daemons("tailblame-renew");
   private final Future<?> looking;
+  private boolean renewing;
   private int open;
   private int dialling;
   private long refusedNanos = NEVER;
@@ -65,6 +77,46 @@ final class LinkPool {
     Idle spare = idle.peek();
     if (spare != null) {
       var unused = spare.loan().link().isLeftBehind();
+    }
+    if (!renewing && dueForRenewal() != null) {
+      renewers.newThread(this::renew).start();
+      renewing = true;
+    }
+  }
+
+  private synchronized @Nullable Loan dueForRenewal() {
+    Loan oldest =
+        blind.isEmpty() || closed || nanosUntilDial() > 0 ? null : blind.iterator().next();
+    return oldest != null && Clock.SYSTEM.nanos() - oldest.openedNanos() > BLIND_LINK_LIFE_NANOS
+        ? oldest
+        : null;
+  }
+
+  /** Replaces blind links one for one, so no fetch waits for a connection or is left with none. */
+  private void renew() {
+    try {
+      for (Loan old = dueForRenewal(); old != null; old = dueForRenewal()) {
+        giveBack(connect());
+        retire(old);
+      }
+    } catch (Exception e) {
+      // An open connection is better than none.
+    } finally {
+      synchronized (this) {
+        renewing = false;
+      }
+    }
+  }
+
+  /** Closes a blind link now if it is idle, and otherwise as it is given back. */
+  private void retire(Loan old) {
+    boolean wasIdle;
+    synchronized (this) {
+      blind.remove(old);
+      wasIdle = idle.removeIf(spare -> spare.loan().equals(old));
+    }
+    if (wasIdle) {
+      drop(old);
     }
   }
 
@@ -137,19 +189,22 @@ final class LinkPool {
     synchronized (this) {
       dialling++;
     }
-    Link link = null;
+    Loan loan = null;
     try {
-      link = connector.call();
-      return new Loan(link, Clock.SYSTEM.nanos());
+      loan = new Loan(connector.call(), Clock.SYSTEM.nanos());
+      return loan;
     } finally {
-      noteDial(link != null);
+      noteDial(loan);
     }
   }
 
-  private synchronized void noteDial(boolean opened) {
+  private synchronized void noteDial(@Nullable Loan opened) {
     dialling--;
-    open += opened ? 1 : 0;
-    refusedNanos = opened ? NEVER : Clock.SYSTEM.nanos();
+    open += opened != null ? 1 : 0;
+    refusedNanos = opened != null ? NEVER : Clock.SYSTEM.nanos();
+    if (opened != null && opened.link().isBlind()) {
+      blind.add(opened);
+    }
   }
 
   /** Opens a link for later, which is tested before its first use. */
@@ -163,7 +218,7 @@ final class LinkPool {
 
   private void keep(Loan loan, long answeredNanos) {
     synchronized (this) {
-      if (!closed) {
+      if (!closed && (!loan.link().isBlind() || blind.contains(loan))) {
         idle.push(new Idle(loan, answeredNanos));
         return;
       }
@@ -180,6 +235,7 @@ final class LinkPool {
   private void drop(Loan loan) {
     synchronized (this) {
       open--;
+      blind.remove(loan);
     }
     loan.link().close();
   }

@@ -26,6 +26,7 @@ public final class NameWatch {
     InetAddress[] resolve(String host) throws UnknownHostException;
   }
 
+  private final Clock clock;
   private final Resolver resolver;
   private final List<String> hosts;
   private final Map<String, List<InetAddress>> byHost = new ConcurrentHashMap<>();
@@ -36,9 +37,14 @@ public final class NameWatch {
   }
 
   public NameWatch(Resolver resolver, String... hosts) {
+    this(Clock.SYSTEM, resolver, hosts);
+  }
+
+  NameWatch(Clock clock, Resolver resolver, String... hosts) {
+    this.clock = clock;
     this.resolver = resolver;
     this.hosts = List.of(hosts);
-    addresses = new Lookout<>(LOOK_EVERY_NANOS, this::resolveAll);
+    addresses = new Lookout<>(clock, LOOK_EVERY_NANOS, this::resolveAll);
   }
 
   /** Returns, at once, whether the name was last seen without this address. */
@@ -72,6 +78,11 @@ public final class NameWatch {
         }
 
         @Override
+        public boolean isBlind() {
+          return link.isBlind();
+        }
+
+        @Override
         public boolean alive() {
           return link.alive();
         }
@@ -90,7 +101,7 @@ public final class NameWatch {
   }
 
   private List<InetAddress> lookUp() {
-    long beganNanos = Clock.SYSTEM.nanos();
+    long beganNanos = clock.nanos();
     List<InetAddress> found = resolveAll();
     addresses.saw(found, beganNanos);
     return found;

@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -81,6 +82,18 @@ class NameWatchTest {
               assertThat(Outcomes.of("a").from(source)).containsExactly("1");
               return lookups.get() > 2;
             });
+  }
+
+  @Test
+  void aMoveShowsAtALookWithinAQuarterOfASecond() throws UnknownHostException {
+    AtomicLong nowNanos = new AtomicLong();
+    NameWatch timed = new NameWatch(nowNanos::get, unused -> resolve(), "db");
+    InetAddress first = resolve()[0];
+    eventually().until(() -> timed.hasLost(InetAddress.getByAddress(new byte[4])));
+    host = 2;
+    nowNanos.set(250_000_000);
+
+    eventually().until(() -> timed.hasLost(first));
   }
 
   @Test

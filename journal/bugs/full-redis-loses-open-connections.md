@@ -1,0 +1,13 @@
+# A user without INFO lost its connections when Redis was full
+
+**Found by** an independent, model-run test of the fixes to the connectors and the Java API. It was never released.
+
+**Showed as** 60 of 231 lookups failing at `maxclients`, and most of them failing with Redis 100 ms away.
+
+**Cause.** Such a user's links were closed for their age before any successor was open.
+
+**Fix.** They are replaced in the background, one for one, each once its successor is open.
+
+**Cost.** One connection more than the limit, for a moment. With a distant Redis the links are replaced more slowly, so a move is followed later.
+
+**Test.** `FailoverTest.aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull`, in the Redis connector.
