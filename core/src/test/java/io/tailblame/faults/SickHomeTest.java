@@ -145,10 +145,18 @@ class SickHomeTest {
     assertThat(leaver.host.stoppedSince(time.now())).isTrue();
   }
 
-  @Test
-  void aHerdOnASlowKeyIsNotTakenForALostBackend() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHerdOnASlowKeyIsNotTakenForALostBackend(boolean afterNearlyLateKeys) {
     List.of("b", "d").forEach(this::start);
     cell.join();
+    for (int key = 0; afterNearlyLateKeys && key < 12; key++) {
+      cell.servers.values().forEach(server -> server.fetchReplies.delay(430 * MS, 0));
+      for (Server server : cell.servers.values()) {
+        server.send(origin, "nearly late" + key);
+      }
+      time.pass(500 * MS);
+    }
     List<Integer> fetchesOfEach = new ArrayList<>();
 
     for (int herd = 0; herd < 40; herd++) {

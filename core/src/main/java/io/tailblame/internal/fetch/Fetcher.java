@@ -148,9 +148,7 @@ public final class Fetcher {
     long deadlineNanos = limits.deadlineNanos();
     Flight flight = flights.get(waiter.key);
     boolean slowKey =
-        flight != null
-            && flight.stage == Stage.SENT
-            && reachability.maySoonAnswer(nowNanos - flight.sentNanos, deadlineNanos);
+        flight != null && flight.stage == Stage.SENT && maySoonAnswer(nowNanos - flight.sentNanos);
     if (slowKey || !reachability.lost(deadlineNanos, nowNanos)) {
       join(waiter, dispatch);
       return true;
@@ -164,6 +162,11 @@ public final class Fetcher {
   /** Returns whether the key is being fetched, or is waiting to be. */
   public synchronized boolean isFetching(Key key) {
     return flights.containsKey(key);
+  }
+
+  /** See {@link BackendReachability#maySoonAnswer}. */
+  public synchronized boolean maySoonAnswer(long outForNanos) {
+    return reachability.maySoonAnswer(outForNanos, limits.deadlineNanos());
   }
 
   /** Returns whether a new fetch would go at once and, by the last one, take less than this. */

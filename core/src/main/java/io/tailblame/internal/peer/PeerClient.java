@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.stats.Counter;
 import java.nio.ByteBuffer;
@@ -338,12 +339,13 @@ final class PeerClient {
 
   /**
    * Notes a home's fetch that is late, and returns whether one here would do better. A home that
-   * has been late is not waited for as long again.
+   * has been late is not waited for as long again, unless some keys take as long here.
    */
   private static boolean judgeOverdue(Peer home, Search search, long nowNanos) {
     long waitedNanos = nowNanos - search.firstAskedNanos;
     long quickNanos = Math.min(waitedNanos / 2, search.pooled.deadlineNanos() / 5);
-    boolean quickHere = search.pooled.fetcher().answersWithin(quickNanos);
+    Fetcher fetcher = search.pooled.fetcher();
+    boolean quickHere = fetcher.answersWithin(quickNanos) && !fetcher.maySoonAnswer(waitedNanos);
     LateFetches late = home.lateFetches.get(search.pooled.id);
     if (waitedNanos >= lateNanos(search) || (quickHere && late != null && late.lately(nowNanos))) {
       home.lateFetches.computeIfAbsent(search.pooled.id, id -> new LateFetches()).late(nowNanos);
