@@ -74,10 +74,8 @@ final class Tracking implements Follower.Session {
     if (primary.name.hasLost(redis.remote)) {
       throw new Refusal("its name has moved to another address");
     }
-    checkedNanos = primary.checkRound(Clock.SYSTEM.nanos());
-    if (primary.hasLeftFeedAt(requireNonNull(runId))) {
-      throw new Refusal("its address now leads to another primary");
-    }
+    long beganNanos = Clock.SYSTEM.nanos();
+    requireSamePrimary(); // This also starts a look, if one is due.
     long sentNanos = clock.nanos();
     byte[] info = (byte[]) redis.send(Command.INFO, "server", "stats", "commandstats");
     long answeredNanos = clock.nanos();
@@ -92,6 +90,14 @@ final class Tracking implements Follower.Session {
       publish(now, earlier);
     } finally {
       earlier.release();
+    }
+    checkedNanos = primary.checkRound(beganNanos);
+    requireSamePrimary();
+  }
+
+  private void requireSamePrimary() throws Refusal {
+    if (primary.hasLeftFeedAt(requireNonNull(runId))) {
+      throw new Refusal("its address now leads to another primary");
     }
   }
 
