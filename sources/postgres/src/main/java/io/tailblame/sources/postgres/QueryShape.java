@@ -15,7 +15,7 @@ import org.postgresql.core.NativeQuery;
 import org.postgresql.core.Parser;
 
 /** What the server says of a query's keys, values and partitions, without running it. */
-record QueryShape(KeyType keyType, boolean binaryValues, boolean partitioned) {
+record QueryShape(KeyType keyType, boolean binaryValues) {
   static final String ADVICE =
       "the query must take one array of keys and return a key and a value,"
           + " as in SELECT id, details FROM products WHERE id = ANY(?)";
@@ -59,15 +59,13 @@ record QueryShape(KeyType keyType, boolean binaryValues, boolean partitioned) {
     KeyType keyType = keyType(transactions, query, limit);
     String noKeys = "(NULL::" + keyType.sqlName() + "[])";
     try (Transaction plan =
-        plan(
-            transactions, UNPLANNED.formatted(replaceParameter(query, noKeys)), List.of(), limit)) {
+        transactions.run(UNPLANNED.formatted(replaceParameter(query, noKeys)), List.of(), limit)) {
       ResultSetMetaData columns = plan.results().next().getMetaData();
       if (columns.getColumnCount() != 2) {
         throw new Refusal(ADVICE);
       }
       boolean binaryValues = columns.getColumnType(2) == Types.BINARY;
-      boolean partitioned = plan.results().nextRow().getInt(1) > 0;
-      return new QueryShape(keyType, binaryValues, partitioned);
+      return new QueryShape(keyType, binaryValues);
     }
   }
 
@@ -91,11 +89,8 @@ record QueryShape(KeyType keyType, boolean binaryValues, boolean partitioned) {
    */
   int mostKeysApart(Transactions transactions, String query, String key, TimeLimit limit)
       throws SQLException, Refusal {
-    if (!partitioned) {
-      return 0;
-    }
     String sql = forOneKey(query, "?::" + keyType.sqlName());
-    try (Transaction plan = plan(transactions, sql, List.of(key), limit)) {
+    try (Transaction plan = transactions.run(PLAN.formatted(sql, LOCKED), List.of(key), limit)) {
       plan.results().next();
       ResultSet counts = plan.results().nextRow();
       long members = counts.getLong(1);
@@ -108,12 +103,6 @@ record QueryShape(KeyType keyType, boolean binaryValues, boolean partitioned) {
       }
       throw e;
     }
-  }
-
-  private static Transaction plan(
-      Transactions transactions, String sql, List<Object> parameters, TimeLimit limit)
-      throws SQLException, Refusal {
-    return transactions.run(PLAN.formatted(sql, LOCKED), parameters, limit);
   }
 
   /**

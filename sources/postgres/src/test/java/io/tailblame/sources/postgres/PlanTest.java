@@ -68,6 +68,7 @@ class PlanTest extends EachVersion {
   @ValueSource(
       strings = {
         "SELECT id, v FROM orders WHERE id = ANY(?)",
+        "SELECT * FROM inlined(?)",
         "SELECT a.id, b.v FROM orders a JOIN orders b ON b.id = a.id WHERE a.id = ANY(?)",
         "SELECT id, b.v FROM orders a LEFT JOIN orders b USING (id) WHERE id = any ( ?::int[] )"
       })
@@ -77,7 +78,12 @@ class PlanTest extends EachVersion {
       db.sql(
           "CREATE TABLE o%d PARTITION OF orders FOR VALUES FROM (%<d) TO (%<d + 1)".formatted(id));
     }
-    db.sql("INSERT INTO orders SELECT i, i FROM generate_series(0, 19) i");
+    db.sql(
+        """
+        INSERT INTO orders SELECT i, i FROM generate_series(0, 19) i;
+        CREATE FUNCTION inlined(int[]) RETURNS SETOF orders STABLE LANGUAGE sql
+          AS 'SELECT * FROM orders WHERE id = ANY($1)'
+        """);
     try (Connection other = db.connect()) {
       Database.execute(other, "BEGIN; LOCK o0, o1, o9");
       try (OpenSource source = open(query)) {
