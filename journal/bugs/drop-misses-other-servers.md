@@ -8,9 +8,9 @@
 
 **Fix.** A drop goes to every server of the cell, which acknowledges it. A peer takes it as it does a change in the feed: its entry serves out its 2 s and is refreshed from the key's home, so the
 cell fetches the key once. A silent peer is probed until it answers, and is then sent what it missed, even for a backend that an app opens late. If the log no longer reaches back,
-it gives up that backend's entries. A home that hears late passes the drop on, since it may have handed the old value out meanwhile.
+it gives up that backend's entries. If a home hears late, the drop is [made again](stalled-link-undoes-drop.md).
 
-**Open.** With a change that the feed omits, a server keeps the old value while the dropping one cannot reach it, and for good if that one dies first. No fix is possible short of
+**Open.** With a change that the feed omits, a server keeps the old value, and may hand it out, while the dropping one cannot reach it, and for good if that one dies first. No fix is possible short of
 giving up the feed whenever any server is silent: a peer that has crashed and one that is cut off with a drop look alike. Other cells and unpooled backends are not told, and a peer that
 first meets the dropping server after the log has wrapped hears only what is left in it.
 

@@ -184,6 +184,8 @@ public final class Round {
       router.dispatch().later(() -> miss.fail(LookupException.shed(miss.backend.name())));
     } else if (miss.skipsCaches()) {
       miss.stuck = router.direct(miss.backend.pooled, miss);
+    } else if (miss.backend.freshness.needsFetch(miss.key)) {
+      miss.fetchHere(router.dispatch());
     } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
       router.viaHome(miss.backend.pooled, miss);
     }

@@ -101,6 +101,41 @@ class DropNewsTest {
   }
 
   @Test
+  void soDoesOneWhoseLinkOnlyStalled() {
+    Wire stalled = cell.peerWire("a", "b");
+    stalled.hold();
+    writeAndDrop();
+    time.pass(1400 * MS);
+    assertThat(read(cell.servers.get("c"))).contains("v0");
+    stalled.heal();
+    time.pass(2 * SECOND);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  void aHomeThatIsAlwaysLateDoesNotKeepADropGoingRound() {
+    cell.peerWire("a", "b").delay(700 * MS, 0);
+    writeAndDrop();
+    time.pass(4 * SECOND);
+    cell.servers.values().forEach(this::read);
+    time.pass(4 * SECOND);
+
+    assertThat(cell.servers.get("c").peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @Test
+  void theDropperTakesNoOldValueBackMeanwhile() {
+    cell.peerWire("a", "b").hold();
+    writeAndDrop();
+    time.pass(1400 * MS);
+    List.of("c", "d", "e", "f", "g").forEach(name -> cell.servers.get(name).send(origin, KEYS));
+    time.pass(3 * SECOND);
+
+    assertThat(read(dropper)).containsOnly("v1");
+  }
+
+  @Test
   void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries() {
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();

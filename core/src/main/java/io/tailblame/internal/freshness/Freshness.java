@@ -54,6 +54,7 @@ public final class Freshness {
   private final Clock clock;
   private final RecentChanges changes;
   private final RecentDrops drops = new RecentDrops();
+  private final UnfetchedDrops unfetched = new UnfetchedDrops();
   private final RecentDrops peersDrops = new RecentDrops();
   private final Refill refill;
 
@@ -136,7 +137,8 @@ public final class Freshness {
 
   private synchronized Evidenced admit(
       Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
-    if (drops.bars(key, arrival)) {
+    boolean needsFetch = unfetched.contains(key);
+    if (drops.bars(key, arrival) || (needsFetch && arrival.isFromCache())) {
       return arrival.unrenewable();
     }
     FeedState before = feed;
@@ -156,6 +158,9 @@ public final class Freshness {
       partition.takeOver(key, arrival.value(), stamp);
     } else {
       partition.write(key, arrival.value(), stamp, tier);
+    }
+    if (needsFetch && partition.stamp(key) != Partition.ABSENT) {
+      unfetched.remove(key);
     }
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
@@ -368,6 +373,9 @@ public final class Freshness {
   /** Removes the key's entry, and bars any value that was fetched before now. */
   public synchronized void drop(Key key) {
     drops.add(key, clock.nanos());
+    if (feed.position() != null) {
+      unfetched.add(key, clock.nanos());
+    }
     partition.remove(key);
     listener.settled(key);
   }
@@ -405,6 +413,11 @@ public final class Freshness {
         || nanos > Math.min(firstNanos, clock.nanos()) - Lease.NANOS;
   }
 
+  /** Returns whether the key was dropped here, so that no peer's value will do for it yet. */
+  public boolean needsFetch(Key key) {
+    return unfetched.contains(key);
+  }
+
   /** Returns when the key was last dropped here, or {@code nanos} if that is later. */
   public long droppedAfter(Key key, long nanos) {
     return drops.latest(key, nanos);
@@ -414,5 +427,6 @@ public final class Freshness {
   public void forgetOldDrops() {
     drops.trim(clock.nanos());
     peersDrops.trim(clock.nanos());
+    unfetched.trim(clock.nanos());
   }
 }

@@ -18,7 +18,8 @@ final class DropLog {
   /** What a drop takes of the heap, beyond its key. */
   private static final int DROP_BYTES = 128;
 
-  record Drop(Key key, long nanos) {}
+  /** A repeat is made for a peer that heard late, and is not itself repeated. */
+  record Drop(Key key, long nanos, boolean repeat) {}
 
   /** One backend's drops, numbered in order. */
   static final class Section {
@@ -37,6 +38,10 @@ final class DropLog {
       this.backendId = backendId;
       this.newest = start;
       this.lost = start;
+    }
+
+    @Nullable Drop get(long number) {
+      return drops.get(number);
     }
 
     /** Returns the first drops that are here after this number. */
@@ -58,9 +63,9 @@ final class DropLog {
     this.start = run >>> 2;
   }
 
-  Section add(long backendId, Key key, long nowNanos) {
+  Section add(long backendId, Key key, boolean repeat, long nowNanos) {
     Section section = sections.computeIfAbsent(backendId, id -> new Section(id, start));
-    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nowNanos));
+    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nowNanos, repeat));
     order.add(section);
     bytes += DROP_BYTES + key.length();
     while (bytes > MAX_BYTES) {

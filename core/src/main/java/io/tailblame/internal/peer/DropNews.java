@@ -8,6 +8,7 @@ import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.peer.DropLog.Drop;
 import io.tailblame.internal.peer.DropLog.Section;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 
@@ -19,7 +20,7 @@ import java.util.function.LongConsumer;
  * <p>Peers acknowledge what they have applied. One that falls silent is probed with empty frames.
  * If it answers one while earlier frames are unacknowledged, those were lost and are sent again. If
  * the log no longer reaches back that far, it gives up all its entries of that backend. A home that
- * hears late may have handed the old value out meanwhile, so it passes the drop on as its own.
+ * hears late may have handed the old value out meanwhile, so the drop is then made once more.
  */
 final class DropNews {
   /** Drops that come closer together than this share frames. */
@@ -61,7 +62,10 @@ final class DropNews {
   }
 
   void dropped(PooledBackend backend, Key key, long nowNanos) {
-    Section section = log.add(backend.id, key, nowNanos);
+    announce(log.add(backend.id, key, /* repeat= */ false, nowNanos), nowNanos);
+  }
+
+  private void announce(Section section, long nowNanos) {
     if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
       flush(nowNanos);
     } else if (!flushDue) {
@@ -140,33 +144,40 @@ final class DropNews {
     if (backend == null) {
       return;
     }
-    if (in.hasRemaining() && backend.freshness.mayHoldValuesFrom(nowNanos - in.getLong())) {
-      apply(in, backend, nowNanos);
-    }
+    boolean applies =
+        in.hasRemaining() && backend.freshness.mayHoldValuesFrom(nowNanos - in.getLong());
+    List<Long> handedOut = applies ? apply(in, backend.freshness, through, nowNanos) : List.of();
     begin(MessageKind.DROPS_HEARD, backend.id, after, through);
+    handedOut.forEach(number -> frame.room(Long.BYTES).putLong(number));
     network.send(from, frame);
   }
 
-  private void apply(ByteBuffer in, PooledBackend backend, long nowNanos) {
-    Freshness freshness = backend.freshness;
-    long ageNanos = in.getLong();
+  /** Returns the numbers of the drops whose old values it may have given to others, as a home. */
+  private List<Long> apply(ByteBuffer in, Freshness freshness, long through, long nowNanos) {
+    long droppedNanos = nowNanos - in.getLong();
     if (in.get() != 0) {
       freshness.missedDrops();
     }
-    boolean askedMeanwhile = ageNanos > LATE_NANOS && members.self.phase.holds();
-    for (int count = 0; in.hasRemaining(); count++) {
-      Frame.checkCount(count);
-      Key key = Frame.readKey(in);
-      if (askedMeanwhile
-          && freshness.peek(key, ValueSink.DISCARD).renewed()
-          && !freshness.holdsCopy(key)) {
-        dropped(backend, key, nowNanos);
-      }
-      freshness.droppedByPeer(key, nowNanos - ageNanos);
+    List<Key> keys = new ArrayList<>();
+    while (in.hasRemaining()) {
+      Frame.checkCount(keys.size());
+      keys.add(Frame.readKey(in));
     }
+    List<Long> handedOut = new ArrayList<>();
+    long number = through - keys.size();
+    for (Key key : keys) {
+      number++;
+      if (members.self.phase.holds()
+          && freshness.peek(key, ValueSink.DISCARD).present()
+          && !freshness.holdsCopy(key)) {
+        handedOut.add(number);
+      }
+      freshness.droppedByPeer(key, droppedNanos);
+    }
+    return handedOut;
   }
 
-  void onHeard(String from, ByteBuffer in, long nowNanos) {
+  void onHeard(String from, ByteBuffer in, BackendTable backends, long nowNanos) {
     long backendId = in.getLong();
     long after = in.getLong();
     long through = in.getLong();
@@ -186,6 +197,15 @@ final class DropNews {
       if (cursor.heard < after) {
         cursor.sent = cursor.heard;
         sendRest(section, peer, cursor, nowNanos);
+      }
+    }
+    PooledBackend backend = backends.get(backendId);
+    for (int count = 0; backend != null && in.hasRemaining(); count++) {
+      Frame.checkCount(count);
+      Drop drop = section.get(in.getLong());
+      if (drop != null && !drop.repeat() && nowNanos - drop.nanos() > LATE_NANOS) {
+        backend.freshness.droppedByPeer(drop.key(), nowNanos);
+        announce(log.add(backendId, drop.key(), /* repeat= */ true, nowNanos), nowNanos);
       }
     }
   }

@@ -58,7 +58,10 @@ public enum MessageKind {
    * each), whether any are left out (1), and their keys. Since format 2.
    */
   DROP,
-  /** Echoes the backend and the two numbers of drops that have been applied. Since format 2. */
+  /**
+   * Echoes the backend and the two numbers of drops that have been applied, and then has the number
+   * (8) of each whose key the sender holds as a home. Since format 2.
+   */
   DROPS_HEARD;
 
   private static final MessageKind[] ALL = values();

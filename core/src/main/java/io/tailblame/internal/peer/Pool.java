@@ -162,7 +162,7 @@ public final class Pool {
       case REPLY, FETCHED -> client.onReply(from, kind, in, nowNanos, dispatch);
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
       case DROP -> drops.onDrops(from, in, backends, nowNanos);
-      case DROPS_HEARD -> drops.onHeard(from, in, nowNanos);
+      case DROPS_HEARD -> drops.onHeard(from, in, backends, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }

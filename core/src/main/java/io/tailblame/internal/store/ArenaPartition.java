@@ -168,9 +168,9 @@ final class ArenaPartition implements Partition {
   private int evictFor(Account writer, boolean handedOver) {
     Account donor = ledger.donor(writer, handedOver);
     int bytes = donor.partition.evict(donor.tier, handedOver);
-    if (bytes == 0 && !ledger.isHard()) {
+    if (bytes == 0 && !handedOver && !ledger.isHard()) {
       for (Account any : ledger.accounts()) {
-        bytes = bytes > 0 ? bytes : any.partition.evict(any.tier, handedOver);
+        bytes = bytes > 0 ? bytes : any.partition.evict(any.tier, false);
       }
     }
     return bytes;

@@ -36,6 +36,23 @@ class TermsTest {
   }
 
   @Test
+  void norDoesAHandoverWhenAllTheRestIsInUse() {
+    double before = percentOfA(terms(40, 40, 1), terms(0, 100, 1));
+    for (int rank = 0; rank <= 50_000; rank++) {
+      b.read(Key.of(Integer.toString(rank)), sink);
+    }
+
+    for (int i = 0; i < 2000; i++) {
+      Key key = Key.of("handed" + i);
+      b.wants(key, 2000, 100);
+      b.takeOver(key, Value.standIn(new byte[8], 2000), 0);
+      b.read(key, sink);
+    }
+
+    assertThat(heldPercent()).isGreaterThan(before - 1);
+  }
+
+  @Test
   void noCostBuysSpacePastTheCeilingButIdleSpaceIsLent() {
     allocate(terms(0, 20, 1), terms(0, 100, Terms.LEAST_COST));
     for (int i = 0; i < 50_000; i++) {
