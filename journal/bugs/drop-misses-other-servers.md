@@ -10,7 +10,7 @@
 cell fetches the key once. A silent peer is probed until it answers, and is then sent what it missed, even for a backend that an app opens late. If the log no longer reaches back,
 it gives up that backend's entries. If a home hears late, the drop is [made again](stalled-link-undoes-drop.md).
 
-**Open.** With a change that the feed omits, a server keeps the old value, and may hand it out, while the dropping one cannot reach it, and for good if that one dies first. No fix is possible short of
+**Open.** With a change that the feed omits, a server keeps the old value, and may hand it out, while the dropping one cannot reach it, and for good if that one [restarts first](restarted-dropper-forgets-drops.md). While they are apart, no fix is possible short of
 giving up the feed whenever any server is silent: a peer that has crashed and one that is cut off with a drop look alike. Other cells and unpooled backends are not told, and a peer that
 first meets the dropping server after the log has wrapped hears only what is left in it.
 

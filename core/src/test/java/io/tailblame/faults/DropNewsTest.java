@@ -231,6 +231,22 @@ class DropNewsTest {
     assertThat(cell.servers.get("b").peek(origin, KEYS)).doesNotContain("v0");
   }
 
+  @Test
+  @ExpectedToFail(
+      "A server's drops end with it, so one that was away keeps a key that the feed omits")
+  void soIsOneThatWasAwayUntilAfterTheDropperRestarted() {
+    ArenaStore kept = cell.servers.get("b").stop();
+    writeAndDrop();
+    time.pass(SECOND);
+    cell.start("a", 1, dropper.stop(), settings -> settings);
+
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(back.peek(origin, KEYS)).doesNotContain("v0");
+  }
+
   private void writeAndDrop() {
     for (String key : KEYS) {
       origin.writeUnannounced(key);
