@@ -6,10 +6,8 @@
 
 **Cause.** A backend [refuses new stages](known-R13-blocked-callbacks.md) once half its threads are blocked. These had been added before that, and `allOf` does not ask. They took every thread, and what they waited for was in the queue.
 
-**Fix.** A lookup that a callback makes is completed by another set of threads, up to three levels deep, so callbacks that wait for their own lookups never hold the threads that those need. A callback may also wait for a stage that it did not start. So a future that has waited 500 ms while every thread is blocked fails, on one of 256 spare threads. Only handlers of failure run there.
+**Fix.** No callback waits for a thread: see [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md).
 
-**Tried and failed.** The spare threads alone. A `handle` that makes lookups of its own runs on a failure too, and those took all the spares.
-
-**Cost.** Up to 1,280 threads for each level. Lookups that wait behind them fail, where they would have been served late if the callbacks ever ended.
+**Tried and failed.** Failing a future that had waited 500 ms, on one of 256 spare threads. A `handle` runs on a failure too, and those took all the spares. Then other threads for the lookups that callbacks make, three levels deep. That left out callbacks that wait for lookups which they did not make.
 
 **Test.** `AppCodeCasesTest.handlersThatWereAddedAtOnceAndWaitForLookupsOfTheirOwnAllEnd` and `soDoCallbacksThatWaitForAStageThatIsQueuedBehindThem`.

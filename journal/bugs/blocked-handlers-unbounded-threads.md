@@ -6,7 +6,7 @@
 
 **Cause.** The first fix of [blocked callbacks](known-R13-blocked-callbacks.md) gave each a thread, and failed futures past a limit. That skips stages that want a value, but not those that also take a failure.
 
-**Fix.** The threads have a limit again, and a future is failed as its stage is added, so the stage runs on the app's own thread. The limit is the backend's: each call of `existingBackend` once had its own.
+**Fix.** Past the limit a future is failed as its stage is added, so the stage runs on the app's own thread. The limit is the backend's: each call of `existingBackend` once had its own.
 
 **Cost.** None beyond that fix's.
 

@@ -6,10 +6,10 @@
 
 **Cause.** A backend had 256 threads for callbacks, and a queue with no bound. The stages that would have freed the threads were in the queue.
 
-**Fix.** A backend has 1,024 threads for callbacks. While 512 are blocked, adding a stage to one of its misses fails that future with a `RejectedExecutionException`, on the caller's thread. So no more callbacks can start to wait for a stage, and the other threads serve those that do. A caller that waits for its own future is still served. Stages that were added earlier, or through `allOf`, are dealt with [elsewhere](allof-in-callbacks-hangs-for-good.md).
+**Fix.** A callback no longer waits for a thread. While 512 are blocked, adding a stage to one of its misses fails that future with a `RejectedExecutionException`, on the caller's thread. That bounds the threads. A caller that waits for its own future is still served. Stages that were added earlier, or through `allOf`, are dealt with [elsewhere](handlers-use-up-spare-threads.md).
 
 **Tried and failed.** A thread for every callback, with futures failed past a limit: see [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) and [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md).
 
-**Cost.** Up to 1,024 threads for a backend, where it had 256.
+**Cost.** Thousands of threads for a backend at worst, where it had 256.
 
 **Test.** `AppCodeCasesTest.noCallbackWaitsForOthersThatAreBlocked` and `pastTheLimitOfBlockedCallbacksAFutureFailsAndACallerThatWaitsIsServed`.

@@ -97,7 +97,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
 
   /** Has another thread complete it, unless its caller does so first. */
   void handOver() {
-    callbacks.execute(this::finishOnExecutor, () -> refuse(Callbacks.refusal()));
+    callbacks.execute(this::finishOnExecutor);
   }
 
   private void refuse(Throwable cause) {
@@ -262,7 +262,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
     finishIfFree();
-    if (callbacks.isCrowded() && mustWait() && getNumberOfDependents() == 0) {
+    if (!callbacks.takesStages() && !super.isDone() && getNumberOfDependents() == 0) {
       // The stage then runs on its caller's thread, and is not left to queue.
       completeExceptionally(Callbacks.refusal());
     }

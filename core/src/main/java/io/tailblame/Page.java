@@ -237,6 +237,9 @@ public final class Page implements AutoCloseable {
     if (shedding) {
       return new ShedFuture<>(LookupException.shed(from.name()));
     }
+    if (!from.callbacks.takesMisses()) {
+      return CompletableFuture.failedFuture(Callbacks.refusal());
+    }
     Supplier<T> checked =
         () -> {
           T value = decode.get();
@@ -247,10 +250,9 @@ public final class Page implements AutoCloseable {
       waiters = new PageWaiters(this, cache);
     }
     long halfwayNanos = current.beganNanos() + from.backend().settings().deadlineNanos() / 2;
-    Callbacks callbacks = from.callbacks.forCaller();
-    waiters.lookupMissed(current, callbacks, halfwayNanos);
+    waiters.lookupMissed(current, from.callbacks, halfwayNanos);
     MissFuture<T> future =
-        new MissFuture<>(this, waiters, callbacks, halfwayNanos, misses.size(), checked);
+        new MissFuture<>(this, waiters, from.callbacks, halfwayNanos, misses.size(), checked);
     misses.forEach(future::follow);
     sendLater();
     return future;

@@ -156,7 +156,7 @@ public final class Tailblame implements AutoCloseable {
 
   /** Every handle on a backend shares its threads. */
   Callbacks callbacksOf(String backend) {
-    return callbacks.computeIfAbsent(backend, name -> new Callbacks(callbackThreads, scheduler));
+    return callbacks.computeIfAbsent(backend, name -> new Callbacks(callbackThreads));
   }
 
   /** Describes a cache. Only the capacity must be given. */

@@ -164,7 +164,7 @@ class AppCodeCasesTest {
   @Test
   void pastTheLimitOfBlockedCallbacksAFutureFailsAndACallerThatWaitsIsServed() throws Exception {
     BackendCache<String> slow = healthy("slow");
-    blockCallbacks(slow, Callbacks.MAX_BLOCKED);
+    blockCallbacks(slow, Callbacks.MAX_BLOCKED_FOR_STAGES);
 
     assertThat(afterMiss(cache.existingBackend("slow", Codec.utf8())))
         .failsWithin(Duration.ofSeconds(20))
@@ -179,7 +179,7 @@ class AppCodeCasesTest {
     CompletableFuture<Boolean> added = new CompletableFuture<>();
     BackendCache<String> slow = answeringAfter(added);
     List<CompletableFuture<?>> stages = new ArrayList<>();
-    for (String key : keys(4 * Callbacks.MAX_BLOCKED)) {
+    for (String key : keys(4 * Callbacks.MAX_BLOCKED_FOR_STAGES)) {
       stages.add(
           slow.getAsync(key)
               .handle(
@@ -192,12 +192,55 @@ class AppCodeCasesTest {
   }
 
   @Test
+  void soDoHandlersOfFailureThatWaitForAStageThatIsQueuedBehindThem() {
+    CompletableFuture<Boolean> added = new CompletableFuture<>();
+    BackendCache<String> slow = answeringAfter(added);
+    CompletableFuture<Boolean> queued = new CompletableFuture<>();
+    List<CompletableFuture<?>> stages = new ArrayList<>();
+    for (String key : keys(3 * Callbacks.MAX_BLOCKED_FOR_STAGES)) {
+      stages.add(slow.getAsync(key).handle((value, failure) -> queued.join()));
+    }
+    slow.getAsync("never a").whenComplete((value, failure) -> queued.complete(true));
+    added.complete(true);
+
+    assertAllEnd(stages);
+  }
+
+  @Test
+  void callbacksThatAllOfAddsTakeNoThreadsPastTheLimitOfMisses() throws InterruptedException {
+    CompletableFuture<Boolean> added = new CompletableFuture<>();
+    BackendCache<String> slow = answeringAfter(added);
+    CompletableFuture<Boolean> downstream = new CompletableFuture<>();
+    CountDownLatch blocked = new CountDownLatch(Callbacks.MAX_BLOCKED_FOR_MISSES);
+    for (String key : keys(Callbacks.MAX_BLOCKED_FOR_MISSES)) {
+      CompletableFuture.allOf(slow.getAsync(key))
+          .whenComplete(
+              (none, failure) -> {
+                blocked.countDown();
+                downstream.join();
+              });
+    }
+    added.complete(true);
+    try {
+      assertThat(blocked.await(30, SECONDS)).isTrue();
+
+      assertThat(CompletableFuture.allOf(slow.getAsync("one more")))
+          .isCompletedExceptionally()
+          .failsWithin(Duration.ZERO)
+          .withThrowableThat()
+          .withMessageContaining("callbacks are blocked");
+    } finally {
+      downstream.complete(true);
+    }
+  }
+
+  @Test
   void soDoCallbacksThatWaitForAStageThatIsQueuedBehindThem() {
     CompletableFuture<Boolean> added = new CompletableFuture<>();
     BackendCache<String> slow = answeringAfter(added);
     CompletableFuture<Boolean> queued = new CompletableFuture<>();
     List<CompletableFuture<?>> stages = new ArrayList<>();
-    for (String key : keys(3 * Callbacks.MAX_BLOCKED)) {
+    for (String key : keys(3 * Callbacks.MAX_BLOCKED_FOR_STAGES)) {
       stages.add(slow.getAsync(key).thenRun(queued::join));
     }
     slow.getAsync("never a").whenComplete((value, failure) -> queued.complete(true));
@@ -225,7 +268,7 @@ class AppCodeCasesTest {
   @Test
   void handlersOfFailureThatBlockTakeNoThreadsPastTheLimit() throws Exception {
     BackendCache<String> slow = healthy("slow");
-    blockCallbacks(slow, Callbacks.MAX_BLOCKED);
+    blockCallbacks(slow, Callbacks.MAX_BLOCKED_FOR_STAGES);
     Thread caller = Thread.currentThread();
     Set<Thread> handlers = ConcurrentHashMap.newKeySet();
 
@@ -254,8 +297,8 @@ class AppCodeCasesTest {
             });
     CountDownLatch ran = new CountDownLatch(1);
     try {
-      new Callbacks(threads, cache.engine().scheduler()).execute(() -> {}, () -> {});
-      new Callbacks(threads, cache.engine().scheduler()).execute(ran::countDown, () -> {});
+      new Callbacks(threads).execute(() -> {});
+      new Callbacks(threads).execute(ran::countDown);
 
       assertThat(ran.await(20, SECONDS)).isTrue();
     } finally {
