@@ -2,6 +2,6 @@
 
 **Found by** an independent, model-run check of clients' records, from the project's own records.
 
-**Showed as** 232 of 1,518 of its pages failing in the first 5 s of eight cold servers on three cores.
+**Showed as** 232 of 1,518 of its pages failing in the first 5 s of eight cold servers on three cores. A later run, on cores that were shared, failed 481 of 1,315.
 
 **Open.** It is the [cold server](known-S9-cold-server.md), whose slow first pages use up the 170 ms that this backend leaves of the deadline. The test is there.

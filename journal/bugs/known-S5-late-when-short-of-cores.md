@@ -6,7 +6,9 @@
 
 **Cause.** A miss is failed by the event loop that began it. A loop with a tenth of a core is away for longer than the margin.
 
-**Open.** A process that is not running cannot answer. The margins that [earlier work](../overload.md) added lessen it; nothing more was tried.
+**Open.** A process that is not running cannot answer, but that is not the whole cause. Beside the same ten processes, a program that only keeps a timer was never over 25 ms late, even with 1 ms of work at each tick. It asks for less than its eleventh of the core. The server asks for more, and its loop shares that eleventh with its own fetch threads, compiler and collector. On a busy machine, 71 to 925 of about 5,970 pages were late in three runs before the latest changes, and 224 to 1,841 in six runs after. The machine grew busier meanwhile, but in each of two alternating pairs the later build was the worse.
+
+**Tried and failed.** [Shedding sooner](stalling-loop-keeps-its-queue.md) is within the noise: 558 to 1,841 with it, and 1,706 to 2,053 without, in three alternating pairs.
 
 **Cost.** None.
 

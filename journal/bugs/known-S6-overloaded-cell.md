@@ -6,7 +6,7 @@
 
 **Cause.** Only a page's own event loop can fail it, and under a surge one turn of that loop takes 120 to 340 ms. The hub seems to make it worse: with none, three runs had 2, 0 and 21 late pages.
 
-**Open.** It is not mended.
+**Open.** It is not mended. With [earlier shedding](stalling-loop-keeps-its-queue.md), one run at full size on a busy machine had 738 late pages, the longest 811 ms.
 
 **Tried and failed.** Using no hub while a server's loop is full or short of cores. At half the load on two cores of a busy machine, two runs had 1,777 and 8,666 late pages, against 4,144 and 10,897 without the change. That is within the noise and no cure, so it was not kept. It has not been tried at full size on a quiet machine.
 

@@ -4,9 +4,11 @@
 
 **Showed as** 645 of 29,648 pages shed, all at the start, at a server with one core that got 1,500 pages a second as soon as it was ready.
 
-**Cause.** Not traced, but a server is ready before its code is compiled. With a Redis backend, its first 3,000 pages made the JVM compile 367 more methods; 1,000 pages of a source in memory made it 40.
+**Cause.** A server is ready before its code is compiled. It is not the empty cache: a server that had been warmed on one backend failed none of 30,040 pages when the same load turned to another, empty one. With a Redis backend, the first 3,000 pages made the JVM compile 367 more methods; 1,000 pages of a source in memory made it 40.
 
-**Open.** Not tried. The start could rehearse each type of source that the file has.
+**Open.** The failures end within three seconds, and none is late. Only HTTP's client is rehearsed. Rehearsing Redis's or PostgreSQL's needs a stand-in for that server, which was not built.
+
+**Tried and failed.** Two runs of each, of about 7,300 pages: as it is, 443 and 1,073 failed. With 3 s of rest for the compiler before `ready`, 645 and 1,290. With five times the rehearsal, 383 and 471. With both, 324 and 366.
 
 **Cost.** None.
 
