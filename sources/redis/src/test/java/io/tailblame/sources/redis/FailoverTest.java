@@ -4,8 +4,10 @@ import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailblame.source.Changes;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
@@ -23,6 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
 
@@ -104,21 +108,20 @@ class FailoverTest {
   }
 
   @Test
-  void theFeedVouchesForNothingSinceTheMove() {
-    try (OpenFeed feed = backend.openFeed()) {
-      Position before = FeedReader.caughtUp(feed).position();
+  void aFeedThatWasPausedVouchesForNothingSinceTheMove() throws Exception {
+    Primary primary =
+        new Primary(
+            new HostAndPort("127.0.0.1", name.port()),
+            DefaultJedisClientConfig.builder().resp3().build());
+    ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
+    try (Tracking tracking =
+        new Tracking(primary, new byte[0], log, new Allowance(), Clock.SYSTEM)) {
+      tracking.start();
+      assertThat(tracking.checkedNanos()).isLessThanOrEqualTo(Clock.SYSTEM.nanos());
       name.moveTo(promoted);
-      long movedNanos = Clock.SYSTEM.nanos();
-      eventually()
-          .until(
-              () -> {
-                long sinceTheMoveNanos = Clock.SYSTEM.nanos() - movedNanos;
-                Changes changes = feed.changesSince(before).exceptionally(moving -> null).join();
-                if (changes != null) {
-                  assertThat(changes.ageNanos()).isGreaterThan(sinceTheMoveNanos);
-                }
-                return changes != null && changes.from() == null;
-              });
+      letTheBoundPass();
+
+      assertThatThrownBy(tracking::catchUp).hasMessageContaining("another primary");
     }
   }
 
