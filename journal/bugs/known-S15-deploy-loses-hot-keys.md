@@ -12,6 +12,9 @@ were about ten times as hot as the coldest home entry. The thousands of writes a
 
 **Tried and failed.** [Six changes to the handover](../spares.md). Sparing entries in use was not enough alone: a hot copy was lost when no room could be made for it as a home entry. Advancing rounds on hits was not tried, since it would change what every loaded cache keeps.
 
+**Open.** The full audit with seed 9203 still broke `ENTRIES_KEPT` in 2 cases of 16: the smallest server hit 39 and 43 of 50 hot keys, and none was fetched again. Three shorter runs on three cores broke
+none, one of them by no margin. What evicts those copies was not traced, and no test shows it. Ordinary misses still displace copies that are over their part of the cache, which may be the cause.
+
 **Cost.** An heir whose coldest entries are all in use takes fewer of a leaver's.
 
 **Test.** `DeployTest.largeHotKeysOutlastARollingDeploy`.

@@ -148,6 +148,21 @@ class DropNewsTest {
   }
 
   @Test
+  void soDoesOneThatHadLeftTheCellBeforeTheFirstDrop() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    cell.join();
+    writeAndDrop();
+    dropManyOthers();
+    time.pass(SECOND);
+
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(read(back)).containsOnly("v1");
+  }
+
+  @Test
   void butOneThatIsOnlyHeldUpThroughABurstKeepsThem() {
     Server held = cell.servers.get("b");
     cell.peerWire("a", "b").hold();

@@ -126,6 +126,18 @@ class SuspendTest {
     assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
   }
 
+  @Test
+  @ExpectedToFail("After a step of the wall clock, a lookup with no feed waits for two fetches")
+  void norOneThatJoinsASlowFetchWithNoFeed() {
+    Server server = cell.start("a", settings -> settings.withFeed(null));
+    server.fetchReplies.delay(280 * MS, 0);
+    server.send(origin, KEY);
+    time.pass(10 * MS);
+    stepWallClock(server);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v0");
+  }
+
   /** To the server, this is a suspend that took no time. */
   private void stepWallClock(Server server) {
     server.host.suspendFor(0);

@@ -62,7 +62,14 @@ final class DropNews {
   }
 
   void dropped(PooledBackend backend, Key key, long nowNanos) {
-    announce(log.add(backend.id, key, /* repeat= */ false, nowNanos), nowNanos);
+    boolean first = log.section(backend.id) == null;
+    Section section = log.add(backend.id, key, /* repeat= */ false, nowNanos);
+    if (first) {
+      // Only a server that has never been met is excused what the log no longer has.
+      members.peers().forEach(peer -> cursorOf(peer, section));
+      members.departed().forEach(peer -> cursorOf(peer, section));
+    }
+    announce(section, nowNanos);
   }
 
   private void announce(Section section, long nowNanos) {
@@ -104,13 +111,14 @@ final class DropNews {
     for (Section section : log.sections()) {
       for (Peer peer : members.peers()) {
         if (peer.knowsFormatTwo()) {
-          action.run(
-              section,
-              peer,
-              peer.drops.computeIfAbsent(section.backendId, id -> new Cursor(section.lost)));
+          action.run(section, peer, cursorOf(peer, section));
         }
       }
     }
+  }
+
+  private static Cursor cursorOf(Peer peer, Section section) {
+    return peer.drops.computeIfAbsent(section.backendId, id -> new Cursor(section.lost));
   }
 
   private void sendRest(Section section, Peer peer, Cursor cursor, long nowNanos) {

@@ -77,6 +77,11 @@ final class Members {
     return peers.values();
   }
 
+  /** Returns the servers that were peers, and may come back. */
+  Collection<Peer> departed() {
+    return departed.values();
+  }
+
   /** Returns whether a peer has left, or has been silent for too long to wait for. */
   boolean isGone(Peer peer, long nowNanos) {
     return peers.get(peer.name) != peer
