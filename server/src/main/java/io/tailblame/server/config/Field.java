@@ -13,6 +13,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,9 @@ public final class Field {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\$\\{|\\$\\{(?:(\\w+)})?");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
+
+  /** The value of a variable that is not known yet. It will do for a password or a secret. */
+  static final String STAND_IN = "a-variable-that-is-not-set";
 
   /** What Java puts in place of the bytes of a variable that it cannot decode. */
   private static final char UNDECODED = '\ufffd';
@@ -67,6 +71,7 @@ public final class Field {
   private String name = "";
   private String hint = "";
   private boolean deferred;
+  private boolean readStandIn;
 
   Field(Origin origin, String path, int line, @Nullable Object content) {
     this.origin = origin;
@@ -162,6 +167,7 @@ public final class Field {
                             + " UTF-8, and set LC_ALL=C.UTF-8")
                         .formatted(match.group(1)));
               }
+              readStandIn |= value.equals(STAND_IN);
               return Matcher.quoteReplacement(value);
             });
   }
@@ -255,6 +261,9 @@ public final class Field {
 
   /** Returns an error, to throw, that names this place. Say what is wrong, and then the fix. */
   public ConfigException error(String problem) {
+    if (readStandIn) {
+      return new ConfigException.InStandIn();
+    }
     return origin.error(line, path, path.endsWith(")") ? problem + SLIP : problem);
   }
 
@@ -271,21 +280,23 @@ public final class Field {
     return this;
   }
 
-  /** Returns whether this, or any field under it, names a variable that is not set. */
-  boolean lacksVariable() {
+  /** Returns the variables that this, or any field under it, names and that are not set. */
+  Stream<String> unsetVariables() {
     if (content instanceof Mapping mapping) {
-      return mapping.fields().values().stream().anyMatch(Field::lacksVariable);
+      return mapping.fields().values().stream().flatMap(Field::unsetVariables);
     }
     if (content instanceof Sequence sequence) {
-      return sequence.items().stream().anyMatch(Field::lacksVariable);
+      return sequence.items().stream().flatMap(Field::unsetVariables);
     }
     Map<String, String> environment = origin.environment();
-    return environment != null
-        && content instanceof String typed
-        && VARIABLE
-            .matcher(typed)
-            .results()
-            .anyMatch(match -> match.group(1) != null && !environment.containsKey(match.group(1)));
+    if (environment == null || !(content instanceof String typed)) {
+      return Stream.empty();
+    }
+    return VARIABLE
+        .matcher(typed)
+        .results()
+        .map(match -> match.group(1))
+        .filter(variable -> variable != null && !environment.containsKey(variable));
   }
 
   String path() {

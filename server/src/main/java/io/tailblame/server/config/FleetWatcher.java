@@ -9,6 +9,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -97,13 +100,15 @@ public final class FleetWatcher implements AutoCloseable {
     }
     boolean inPlace = Objects.equals(key, appliedFrom);
     Field top = Yaml.parse(file.toString(), seen, inPlace, System.getenv());
+    List<String> unset = top.unsetVariables().toList();
+    Fleet atRestart = unset.isEmpty() ? null : readWithStandIns(unset);
     NewVariables waiting = new NewVariables(readsSources);
     waiting.takeOutOf(top, inForce.top());
     Fleet edited = Fleet.read(top, file);
     apply.accept(edited);
     inForce = edited;
     appliedFrom = key;
-    problem = problemAtRestart(edited, checkStart);
+    problem = problemAtRestart(atRestart == null ? edited : atRestart, checkStart);
     LOG.info("Applied an edit of {}", file);
     for (String field : first.changesNeedingRestart(edited)) {
       LOG.warn("The change to '{}' takes effect at the next restart", field);
@@ -114,6 +119,32 @@ public final class FleetWatcher implements AutoCloseable {
     for (String backend : waiting.skippedBackends) {
       problem = "The new " + backend + " is not served: it " + LACKS_VARIABLE;
       LOG.error("{}", problem);
+    }
+  }
+
+  /**
+   * Reads the file as a start that has these variables would, so that a mistake beside one is
+   * refused. Returns null if that turns on a variable's value.
+   */
+  private @Nullable Fleet readWithStandIns(List<String> variables) {
+    Map<String, String> environment = new HashMap<>(System.getenv());
+    variables.forEach(variable -> environment.put(variable, Field.STAND_IN));
+    try {
+      Fleet fleet = Fleet.parse(file, seen, environment);
+      if (readsSources) {
+        fleet.backends().values().forEach(backend -> check(backend, fleet));
+      }
+      return fleet;
+    } catch (ConfigException.InStandIn e) {
+      return null;
+    }
+  }
+
+  private static void check(BackendConfig backend, Fleet fleet) {
+    try {
+      var unused = backend.route(backend.connector(), !fleet.relays().isEmpty());
+    } catch (ConfigException.InStandIn e) {
+      // The other backends can still be checked.
     }
   }
 

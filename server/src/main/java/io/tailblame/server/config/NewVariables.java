@@ -56,7 +56,8 @@ final class NewVariables {
 
   private static List<String> lacking(Field mapping, Set<String> except) {
     return mapping.fields().entrySet().stream()
-        .filter(field -> !except.contains(field.getKey()) && field.getValue().lacksVariable())
+        .filter(field -> !except.contains(field.getKey()))
+        .filter(field -> field.getValue().unsetVariables().findAny().isPresent())
         .map(Map.Entry::getKey)
         .toList();
   }

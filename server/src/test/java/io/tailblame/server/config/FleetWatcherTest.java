@@ -73,6 +73,26 @@ class FleetWatcherTest {
     assertThat(controller.problem()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{label: a, lable: '${NOT_SET_HERE}'}}",
+        "{label: '${NOT_SET_HERE}', lable: a}}",
+        "{label: a}}\nlable: ${NOT_SET_HERE}",
+        "{label: a}}\n- {name: b, type: shelf, source: {label: '${NOT_SET_HERE}', lable: b}}"
+      })
+  void aMistakeBesideANewVariableIsStillRefused(String end) throws IOException {
+    FleetWatcher watcher = watcher(true);
+    List<Fleet> applied = new ArrayList<>();
+
+    Files.writeString(directory.resolve("fleet.yaml"), FILE.replace("{label: a}}", end));
+    watcher.poll(applied::add, fleet -> {});
+    watcher.poll(applied::add, fleet -> {});
+
+    assertThat(watcher.problem()).contains("lable: unknown field");
+    assertThat(applied).isEmpty();
+  }
+
   private FleetWatcher watcher(boolean readsSources) throws IOException {
     return new FleetWatcher(Files.writeString(directory.resolve("fleet.yaml"), FILE), readsSources);
   }
