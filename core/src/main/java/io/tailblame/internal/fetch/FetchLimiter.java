@@ -45,7 +45,6 @@ final class FetchLimiter {
 
   private final Clock clock;
   private volatile boolean on;
-  private boolean prompt;
   private double budget;
   private long beganNanos;
   private long lapsesNanos;
@@ -58,6 +57,12 @@ final class FetchLimiter {
    * each round trip. Lifting the limit at once would flood a backend whose queue had just drained.
    */
   private int briefWindow;
+
+  /**
+   * The answers in a row that were {@link #PROMPT}. As many fetches may be in flight, whatever the
+   * budget. One such answer proves little, since a backend may answer some keys with no queue.
+   */
+  private long promptAnswers;
 
   /** The recent time that a fetch takes, or 0 until one sent under this budget is answered. */
   private double latencyNanos;
@@ -97,7 +102,7 @@ final class FetchLimiter {
     }
     boolean brief = (on && latencyNanos > 0 ? latencyNanos : tookNanos) < BRIEF * deadlineNanos;
     briefWindow = brief ? Math.min(briefWindow + 1, 2 * settledInFlight + 1) : 0;
-    prompt = tookNanos < PROMPT * deadlineNanos;
+    promptAnswers = tookNanos < PROMPT * deadlineNanos ? promptAnswers + 1 : 0;
   }
 
   /** Accounts for the time since the last call, all through which this many were in flight. */
@@ -130,7 +135,7 @@ final class FetchLimiter {
 
   private boolean hasRoom(double part, int inFlight) {
     return !on
-        || prompt
+        || inFlight < promptAnswers
         || inFlight < briefWindow
         || budget + slack - inFlight > part * fullSlack();
   }
