@@ -8,7 +8,7 @@
 
 **Fix.** It is ready only once a controller that knows the policy in force has answered, and it runs that policy. A directive now says whether its
 controller knows, since one that has just started does not. An observing controller gives a new server what the others run. Peers send each
-other their policy as a link opens, and a server takes a newer one until a controller has told it which is in force. No lookup waits.
+other their policy as a link opens, and a server that no controller answers [goes by what most of them run](restart-spreads-losers-policy.md). No lookup waits.
 
 Controllers and relays have no disk to be old. A controller listens before it issues, and numbers above all that servers report. A relay starts
 with an empty log, and refers a reader that it cannot serve to the backend's feed.

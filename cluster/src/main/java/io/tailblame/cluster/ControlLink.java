@@ -31,7 +31,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,6 +54,9 @@ final class ControlLink implements AutoCloseable {
 
   /** Time for a controller that has only just started to find the policy in force. */
   private static final long LEADER_NANOS = SECONDS.toNanos(5);
+
+  /** A disk that hangs keeps it waiting no longer than this. */
+  private static final long SAVE_NANOS = SECONDS.toNanos(1);
 
   private final Engine engine;
   private final PolicyKeeper keeper;
@@ -90,26 +92,29 @@ final class ControlLink implements AutoCloseable {
     if (controllers.isEmpty()) {
       caughtUp.complete(null);
     }
-    stopWaitingAfter(ANSWER_NANOS, links::isEmpty);
-    stopWaitingAfter(LEADER_NANOS, () -> true);
+    after(ANSWER_NANOS, this::followPeersIfAlone);
+    after(LEADER_NANOS, () -> keeper.followPeers(this::catchUp));
+    after(LEADER_NANOS + SAVE_NANOS, this::catchUp);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // It ends with the thread.
-  private void stopWaitingAfter(long nanos, BooleanSupplier inVain) {
-    Tasks.schedule(
-        thread,
-        nanos,
-        NANOSECONDS,
-        () -> {
-          if (inVain.getAsBoolean()) {
-            caughtUp.complete(null);
-          }
-        });
+  private void after(long nanos, Runnable task) {
+    Tasks.schedule(thread, nanos, NANOSECONDS, task);
+  }
+
+  private void followPeersIfAlone() {
+    if (links.isEmpty()) {
+      keeper.followPeers(this::catchUp);
+    }
+  }
+
+  private void catchUp() {
+    caughtUp.complete(null);
   }
 
   /**
    * Completes once it runs the policy that a controller knows to be in force. It waits 2 s for a
-   * controller to answer, and 5 s for one to know. Peers' policies are taken meanwhile.
+   * controller to answer, and 5 s for one to know. After that it goes by its peers.
    */
   CompletionStage<@Nullable Void> caughtUp() {
     return caughtUp;
@@ -199,7 +204,7 @@ final class ControlLink implements AutoCloseable {
         keeper.offer(policy);
       }
       if (directive.informed()) {
-        keeper.directed(() -> caughtUp.complete(null));
+        keeper.directed(ControlLink.this::catchUp);
       }
       directive.cell().forEach(peers);
     }

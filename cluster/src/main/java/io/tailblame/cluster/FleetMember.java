@@ -12,7 +12,7 @@ import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +33,8 @@ public final class FleetMember implements AutoCloseable {
     // With no controller listed, nothing could ever replace a saved policy or a peer's.
     boolean controlled = !settings.controllers().isEmpty();
     var keeper = new PolicyKeeper(controlled ? saved : null, engine::apply);
-    Consumer<Policy> peerPolicies = controlled ? keeper::offerFromPeer : policy -> {};
+    BiConsumer<String, Policy> peerPolicies =
+        controlled ? keeper::offerFromPeer : (peer, policy) -> {};
     CellSettings pooling = settings.cell();
     settings.identify(network);
     cell =

@@ -1,6 +1,7 @@
 package io.tailblame.cluster;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.io.IOException;
@@ -27,10 +28,12 @@ final class PolicyKeeper implements AutoCloseable {
   private final Consumer<Policy> apply;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("tailblame-policy", true));
+  private final PeerPolicies peers = new PeerPolicies();
   private volatile Consumer<PolicyVersion> listener = version -> {};
   private @Nullable Policy waiting;
   private boolean directed;
-  private Policy applied;
+  private boolean followsPeers;
+  private volatile Policy applied;
   private boolean failing;
 
   /** Applies the saved policy, if there is one, before it returns. */
@@ -54,13 +57,27 @@ final class PolicyKeeper implements AutoCloseable {
   }
 
   /**
-   * Takes a peer's policy, until a controller has said which is in force. After that a higher
-   * version is no proof of a newer policy: it may be from an old disk, or the losing side of a
-   * split.
+   * Hears of a peer's policy, which counts until a controller has said which is in force. A later
+   * one from the issuer of this server's own is taken at once, and any other waits for the vote.
    */
-  synchronized void offerFromPeer(Policy policy) {
-    if (!directed) {
+  synchronized void offerFromPeer(String peer, Policy policy) {
+    if (directed) {
+      return;
+    }
+    peers.put(peer, policy);
+    if (ControllerId.issuerOf(policy.version()).equals(ControllerId.issuerOf(applied.version()))) {
       offer(withoutBudgets(policy));
+    } else if (followsPeers) {
+      offer(withoutBudgets(peers.elect(applied)));
+    }
+  }
+
+  /** Takes the policy that most peers run, unless a controller has spoken, and then runs a task. */
+  synchronized void followPeers(Runnable then) {
+    if (!directed && !thread.isShutdown()) {
+      followsPeers = true;
+      offer(withoutBudgets(peers.elect(applied)));
+      thread.execute(then);
     }
   }
 

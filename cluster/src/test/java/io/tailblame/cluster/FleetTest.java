@@ -417,6 +417,25 @@ class FleetTest {
   }
 
   @Test
+  void oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts() throws IOException {
+    List<Address> gone = goneController();
+    List<Server> servers = new ArrayList<>();
+    for (String name : List.of("stray", "p", "q")) {
+      var version =
+          servers.isEmpty() ? new PolicyVersion(9, "loser", 1) : new PolicyVersion(3, "c", 1);
+      Path own = directory.resolve(name);
+      new PolicyFile(own).save(new Policy(version, Allocation.SHARED));
+      List<Address> seeds = servers.stream().map(it -> it.member.cell().advertised()).toList();
+      FleetSettings settings = FleetSettings.of(name, gone).withStateDirectory(own);
+      servers.add(new Server(settings.withCell(EAST.withSeeds(seeds)), 8 << 20));
+    }
+
+    assertThat(servers)
+        .map(server -> server.policyWhenReady().version().controller())
+        .containsExactly("loser", "c", "c");
+  }
+
+  @Test
   void aServerThatHasALeaderTakesNoPolicyFromAPeer() throws IOException {
     Server p = new Server("p", List.of(controller("c", 0.25).address()), EAST);
     Await.until("it has a policy", () -> p.runs(250_000));

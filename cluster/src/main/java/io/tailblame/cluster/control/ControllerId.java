@@ -8,7 +8,7 @@ import io.tailblame.policy.PolicyVersion;
  * @param incarnation differs each time it starts
  */
 public record ControllerId(String name, long incarnation) {
-  static ControllerId issuerOf(PolicyVersion version) {
+  public static ControllerId issuerOf(PolicyVersion version) {
     return new ControllerId(version.controller(), version.incarnation());
   }
 

@@ -31,7 +31,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -50,7 +50,7 @@ public final class Cell implements AutoCloseable {
 
   private final String self;
   private final Engine engine;
-  private final Consumer<Policy> peerPolicies;
+  private final BiConsumer<String, Policy> peerPolicies;
   private final Router router;
   private final Pool pool;
   private final Membership membership;
@@ -64,7 +64,7 @@ public final class Cell implements AutoCloseable {
       Network network,
       String self,
       CellSettings settings,
-      Consumer<Policy> peerPolicies) {
+      BiConsumer<String, Policy> peerPolicies) {
     Protocol protocol = Records.protocol(settings.name());
     String host = reachableHost(network, settings);
     EventLoop loop = network.firstLoop();
@@ -100,7 +100,7 @@ public final class Cell implements AutoCloseable {
 
   /** Starts to pool an engine. It waits for no peer. */
   public static Cell join(Engine engine, Network network, String self, CellSettings settings) {
-    return join(engine, network, self, settings, policy -> {});
+    return join(engine, network, self, settings, (peer, policy) -> {});
   }
 
   /** Joins, and gives each peer's policy to {@code peerPolicies}, which must not block. */
@@ -109,7 +109,7 @@ public final class Cell implements AutoCloseable {
       Network network,
       String self,
       CellSettings settings,
-      Consumer<Policy> peerPolicies) {
+      BiConsumer<String, Policy> peerPolicies) {
     return new Cell(engine, network, self, settings, peerPolicies);
   }
 
@@ -266,7 +266,8 @@ public final class Cell implements AutoCloseable {
           membership.hearOf(Wire.readText(member), Wire.readAddress(member));
         }
         case Records.POLICY ->
-            peerPolicies.accept(ControlCodec.readPolicy(frame.slice(frame.readerIndex(), length)));
+            peerPolicies.accept(
+                link.peer.name, ControlCodec.readPolicy(frame.slice(frame.readerIndex(), length)));
         default -> throw new IllegalArgumentException("there is no record of kind " + kind);
       }
     }

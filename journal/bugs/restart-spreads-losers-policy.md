@@ -1,0 +1,15 @@
+# One disk gave the losing side's policy to a restarted cell
+
+**Found by** an independent, model-run test of the fixes to the controllers.
+
+**Showed as** three servers dropping their leader's policy for that of a fourth, after a split and a power cut.
+
+**Cause.** The first [catching up from peers](known-R20.md) took any one peer's higher version.
+
+**Fix.** Only a later policy of the same controller is taken at once. Otherwise the server waits out its 2 s, and takes the newest of whichever
+controller most servers have theirs from, itself included.
+
+**Cost.** An empty disk gets its peers' policy just before it is ready, and not as soon as they link. A tie goes to the higher version, since one
+stray peer looks just like one good peer beside an old disk.
+
+**Test.** `FleetTest.oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts`.
