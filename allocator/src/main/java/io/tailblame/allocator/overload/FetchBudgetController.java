@@ -104,7 +104,7 @@ final class FetchBudgetController {
      */
     TRIAL,
 
-    /** A trial's first answers were slow, but they may be from before it. */
+    /** A trial's first answers were too late, but they may be from before it. */
     ANSWERED_TRIAL,
 
     /** There is a queue, and it is being held to the goal. */
@@ -219,7 +219,7 @@ final class FetchBudgetController {
             && !late
             && backend.fetchesInFlight() > HOGGED * load.inFlight();
     boolean onTrial = was == Limit.TRIAL || was == Limit.ANSWERED_TRIAL;
-    if ((hogged && wasHogged) || (onTrial && medianNanos < trialNanos())) {
+    if ((hogged && wasHogged) || (onTrial && medianNanos < failingNanos)) {
       return 0;
     }
     if (was == Limit.TRIAL) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One server's trouble is put down to that server. */
 class LostServerTest {
@@ -55,6 +56,16 @@ class LostServerTest {
     fleet.stop(name);
 
     assertThat(fleet.run(10).serversKnown()).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail("no controller heard it leave, so it looks like one that died")
+  void norIsOneThatStopsCleanlyWhileNoControllerRuns() {
+    fleet.run(10);
+    fleet.stop("s3");
+    fleet.restartController();
+
+    assertThat(fleet.run(10).unheard()).isEmpty();
   }
 
   @Test

@@ -59,6 +59,20 @@ class OverloadOrFaultTest {
     assertThat(failedOver(10)).isCloseTo(excess(), within(0.08));
   }
 
+  @ParameterizedTest
+  @ValueSource(doubles = {0.1, 0.3})
+  void soDoesOneThatSomeKeysSkip(double quickPart) {
+    backend.workers = 8;
+    backend.quickPart = quickPart;
+    fleet.run(20);
+    backend.millis = 80;
+    fleet.run(10);
+
+    // Quick keys wait for the budget too, so each kind loses the same part.
+    double excess = 1 - (1 - excess()) / (1 - quickPart);
+    assertThat(failedOver(10)).isCloseTo(excess, within(0.08));
+  }
+
   @Test
   void soDoesOneThatOutlastsEveryFetch() {
     backend.workers = 8;
@@ -126,6 +140,20 @@ class OverloadOrFaultTest {
 
       assertThat(failedOver(5)).isZero();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {250, 350})
+  void norIfTheBackendComesBackSlower(int millis) {
+    backend.millis = 100;
+    fleet.run(15);
+    backend.hungPart = 1;
+    fleet.run(10);
+    backend.hungPart = 0;
+    backend.millis = millis;
+    fleet.run(4);
+
+    assertThat(failedOver(10)).isZero();
   }
 
   @Test

@@ -63,6 +63,9 @@ public final class VirtualFleet implements Scheduler {
     /** The part of its keys that it never answers. */
     public double hungPart;
 
+    /** The part of its keys that it answers at once, with no worker. */
+    public double quickPart;
+
     /** A server whose fetches never arrive. */
     public String cutOff = "";
 
@@ -84,6 +87,8 @@ public final class VirtualFleet implements Scheduler {
         int index = i;
         if (refusing) {
           schedule(serve(), () -> batch.fail(index, Fault.OVERLOAD, "it answered 503", null));
+        } else if (Math.floorMod(batch.keys().get(i).hash() >> 16, 100) < 100 * quickPart) {
+          schedule(MS, () -> batch.answer(index, Value.wrap(new byte[1000])));
         } else if (Math.floorMod(batch.keys().get(i).hash(), 100) >= 100 * hungPart) {
           schedule(
               serve() + MS * delayMillis, () -> batch.answer(index, Value.wrap(new byte[1000])));
