@@ -10,7 +10,7 @@
 
 A shed miss now fails on the spot, and `join` makes no stack trace for it. With every miss shed, that took the late pages at 8,000 a second from about 2,700 to 261. A caller that is blocked on a page also fails its overdue misses itself, so it does not wait for the timer's thread.
 
-**Open.** The overload still has late pages. On one core of a busy machine, a prototype of those two steps had 1,419 to 2,561 of about 42,000 at 2,800 a second (four runs; 2,105 without them), and 5,861 of 62,424 at 8,000 (5,630 of 63,179 without). In three of those runs 300 to 600 were late between the page's opening and its end. The rest waited before the cache saw them, it seems for the app's one thread that accepts connections and starts threads. The same app with no cache, answering at once, had none late at 8,000. With no cache and an ordinary failed future for each key, it had 3,169. A miss that has only callbacks still waits for the timer.
+**Open.** The overload still has late pages. On one core of a busy machine, a prototype of those two steps had 1,419 to 2,561 of about 42,000 at 2,800 a second (four runs; 2,105 without them), and 5,861 of 62,424 at 8,000 (5,630 of 63,179 without). The finished code had 5,900 of 62,733 there, the longest 14.5 s. In three of those runs 300 to 600 were late between the page's opening and its end. The rest waited before the cache saw them, it seems for the app's one thread that accepts connections and starts threads. The same app with no cache, answering at once, had none late at 8,000. With no cache and an ordinary failed future for each key, it had 3,169. A miss that has only callbacks still waits for the timer.
 
 **Tried and failed.** Lifting the limit as soon as the timer was on time let the whole crowd in again: at 2,800 a second, 6,441 pages were late and 2,577 were served.
 
