@@ -15,6 +15,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What befalls one server's way to a backend fails no lookup on the others. */
 class SickHomeTest {
@@ -132,6 +133,25 @@ class SickHomeTest {
     List<Read> reads = readFor(5 * SECOND, step -> "k" + step);
 
     assertThat(fetches() - before).isLessThan(reads.size() * 102 / 100);
+  }
+
+  @Test
+  @ExpectedToFail("When a backend hangs, a key's home, its next home and its asker each fetch it")
+  void aBackendThatHangsIsAskedForAKeyByTwoServersAtMost() {
+    List.of("b", "d").forEach(this::start);
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.hold());
+    List<Integer> fetchesOfEach = new ArrayList<>();
+
+    for (int key = 0; key < 8; key++) {
+      int before = fetches();
+      for (int tries = 0; tries < 3; tries++) {
+        asker.read(origin, "k" + key);
+      }
+      fetchesOfEach.add(fetches() - before);
+    }
+
+    assertThat(fetchesOfEach).allMatch(fetches -> fetches <= 2);
   }
 
   @Test

@@ -1,0 +1,15 @@
+# When a backend hangs, three servers fetch one server's key
+
+**Found by** the project's audit (`--seed 9104 --parts episodes`), once its `ONE_QUERY` line was strict again.
+
+**Showed as** three queries for one key at a paused Redis or PostgreSQL, in 6 of 8 cases, where the audit allows two: the home's and the
+asker's.
+
+**Cause.** A key that its home declines goes to its next home, which [keeps a herd to one fetch](herd-fetched-by-every-server.md) when one
+server has lost its way. When the backend itself hangs, the next home declines too, and the asker then fetches. In virtual time each of the
+three makes one fetch, so promise 5 holds. The audit cannot tell servers apart.
+
+**Open.** No fix has been tried, and the audit's limit is unchanged. A decline could say that the home has the key in flight, so that the
+asker counts it as a try.
+
+**Test.** `SickHomeTest.aBackendThatHangsIsAskedForAKeyByTwoServersAtMost` is expected to fail.
