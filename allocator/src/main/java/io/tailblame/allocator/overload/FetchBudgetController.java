@@ -16,8 +16,9 @@ import io.tailblame.internal.stats.Counter;
  *
  * <p>Holding fetches back from a backend that is merely slow, or that fails some keys, would only
  * fail more. Latencies cannot tell a delay from a queue, so it cuts only once answers themselves
- * come too late to be used, when there is little to lose. Before that, and when no answer comes at
- * all, it sets a {@link Limit} that a backend with no queue would not reach.
+ * come too late to be used, or lookups fail unsent behind them, when there is little to lose.
+ * Before that, and when no answer comes at all, it sets a {@link Limit} that a backend with no
+ * queue would not reach.
  *
  * <p>Two signs show that there is no queue to cut: fewer fetches are in flight than the backend is
  * known to have workers for, or a cut has cost throughput. Such a cut is undone, and the latency is
@@ -250,7 +251,17 @@ final class FetchBudgetController {
     double lateNanos = speed.isQueueing() ? fetches.quantileNanos(1 - LOSING) : medianNanos;
     boolean overloaded = losing && wasLosing && wasLate && lateNanos > failingNanos;
     boolean overflowing = building && late && backend.lostLookupsPerSecond() > LATE * sent;
-    if (backlog && (overloaded || overflowing)) {
+    // Servers' own limits can stop a queue short of the deadline. The excess then fails unsent.
+    boolean capped =
+        losing
+            && wasLosing
+            && speed.isQueueing()
+            && medianNanos > goalNanos
+            && !load.isFailing()
+            && backend.heldBackPerSecond() > LOSING * sent
+            && MARGIN * load.perSecond > sent
+            && MARGIN * sent > load.perSecond;
+    if (capped || (backlog && (overloaded || overflowing))) {
       return each * room * Math.max(1, sent / load.perSecond);
     }
     if (building

@@ -35,6 +35,7 @@ class FetchBudgetControllerTest {
   private double workers = 40;
   private double serviceSeconds = 0.005;
   private double networkSeconds;
+  private float connections = 1e6f;
   private double ageSeconds = 0.5;
 
   /** If not, a full queue holds the senders up, and all that is sent is answered. */
@@ -62,6 +63,15 @@ class FetchBudgetControllerTest {
     assertThat(last.moves())
         .singleElement()
         .satisfies(move -> assertThat(move.reason()).contains("hold back 20% of its fetches"));
+  }
+
+  @Test
+  void soItIsWhenTooFewConnectionsKeepTheQueueInsideTheDeadline() {
+    connections = 12;
+    run(30).serviceSeconds = 0.03;
+    run(10);
+
+    assertThat(run(30).quickPart).isBetween(0.58, 0.67);
   }
 
   @Test
@@ -345,7 +355,7 @@ class FetchBudgetControllerTest {
   }
 
   private BackendObservation observe() {
-    double allowed = SERVERS * last.allocation().fetchBudgets().getOrDefault("a", 1e6f);
+    double allowed = SERVERS * last.allocation().fetchBudgets().getOrDefault("a", connections);
     double bareSeconds = serviceSeconds + networkSeconds;
     double ceiling = workers / serviceSeconds;
     double served = Math.min(Math.min(WANTED_PER_SECOND, ceiling), allowed / bareSeconds);

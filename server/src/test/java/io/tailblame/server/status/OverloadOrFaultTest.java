@@ -74,6 +74,26 @@ class OverloadOrFaultTest {
   }
 
   @Test
+  @ExpectedToFail(
+      "a server's limit gives way below a tenth of the deadline, floods, and then idles")
+  void soDoesOneWhoseDeadlineIsTenTimesTheGoal() {
+    BackendRule patient = BackendRule.FREE.withDeadlineNanos(MILLISECONDS.toNanos(1500));
+    fleet.configure(
+        new ControllerSettings(
+            SETTINGS.policy(), SETTINGS.allocator().withRule("a", patient), false));
+    fleet.setDeadline("a", 1500);
+    fleet.silence("s2");
+    fleet.silence("s3");
+    backend.workers = 4;
+    backend.spread = 0.5;
+    fleet.run(20);
+    backend.millis = 60;
+    fleet.run(12);
+
+    assertThat(failedOver(16)).isCloseTo(excess(), within(0.08));
+  }
+
+  @Test
   void soDoesOneThatOutlastsEveryFetch() {
     backend.workers = 8;
     fleet.configure(new ControllerSettings(SETTINGS.policy(), SETTINGS.allocator(), true));

@@ -215,6 +215,14 @@ public final class VirtualFleet implements Scheduler {
     }
   }
 
+  /** Gives a backend another deadline on every server. */
+  public void setDeadline(String backend, long millis) {
+    for (Server server : servers.values()) {
+      Engine engine = server.engine();
+      engine.changeBackend(engine.backend(backend).settings().withDeadlineNanos(MS * millis));
+    }
+  }
+
   public void restartController() {
     controller = new Controller(new ControllerId("c1", ++order), SETTINGS, this::direct, nanos);
   }
