@@ -32,13 +32,19 @@ final class UnseenTransactions {
           TransactionTemplate.class.getName() + ".execute",
           TransactionAspectSupport.class.getName() + ".invokeWithinTransaction");
 
-  /** One of those is past its commit if it has called one of these through Spring's code alone. */
+  /** What one of those calls to end its own transaction, and not to run the app's code. */
+  private static final Set<String> CLOSERS =
+      Set.of(
+          "commit",
+          "rollbackOnException",
+          "commitTransactionAfterReturning",
+          "completeTransactionAfterThrowing");
+
+  /** A transaction is past its commit once one of these has been called. */
   private static final Set<String> ENDS =
       Set.of(
           AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCommit",
           AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCompletion");
-
-  private static final String SPRINGS_OWN = "org.springframework.transaction.";
 
   private record Repeat(List<Runnable> tasks, long sinceNanos) {}
 
@@ -86,15 +92,16 @@ final class UnseenTransactions {
 
   private static long transactionsOf(Thread thread) {
     long open = 0;
-    boolean ending = false;
+    boolean ended = false;
+    String callee = "";
     for (StackTraceElement frame : thread.getStackTrace()) {
       String method = frame.getClassName() + '.' + frame.getMethodName();
       if (SCOPES.contains(method)) {
-        open += ending ? 0 : 1;
-        ending = false;
-      } else {
-        ending = ENDS.contains(method) || (ending && method.startsWith(SPRINGS_OWN));
+        open += ended && CLOSERS.contains(callee) ? 0 : 1;
+        ended = false;
       }
+      ended |= ENDS.contains(method);
+      callee = frame.getMethodName();
     }
     return open;
   }

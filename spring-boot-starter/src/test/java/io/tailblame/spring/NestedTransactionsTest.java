@@ -18,6 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
+import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
 import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
@@ -139,6 +140,16 @@ class NestedTransactionsTest {
   }
 
   @Test
+  void norIsOneWhoseManagerIsWrapped() throws InterruptedException {
+    Semaphore runs = new Semaphore(0);
+    new TransactionTemplate(new Wrapper(catalog))
+        .executeWithoutResult(status -> Transactions.afterAny(runs::release));
+    runs.drainPermits();
+
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+  }
+
+  @Test
   void aTaskFromAnotherHooksAfterCommitIsRun() {
     catalog.addListener(OpenTransaction.LISTENER);
     new TransactionTemplate(catalog).executeWithoutResult(status -> afterCommit(this::announce));
@@ -192,6 +203,23 @@ class NestedTransactionsTest {
     catalog.commit(transaction);
 
     assertThat(changes.read(beforeCommit).keys()).isEqualTo(keys);
+  }
+
+  private record Wrapper(PlatformTransactionManager real) implements PlatformTransactionManager {
+    @Override
+    public TransactionStatus getTransaction(TransactionDefinition definition) {
+      return real.getTransaction(definition);
+    }
+
+    @Override
+    public void commit(TransactionStatus status) {
+      real.commit(status);
+    }
+
+    @Override
+    public void rollback(TransactionStatus status) {
+      real.rollback(status);
+    }
   }
 
   /** Suspends and joins as the managers for JDBC, JPA and JTA do. */
