@@ -52,7 +52,6 @@ final class LinkPool {
 
   private final ThreadFactory renewers = Tasks.daemons("tailblame-renew");
   private final Future<?> looking;
-  private boolean renewing;
   private int open;
   private int dialling;
   private long refusedNanos = NEVER;
@@ -78,46 +77,44 @@ final class LinkPool {
     if (spare != null) {
       var unused = spare.loan().link().isLeftBehind();
     }
-    if (!renewing && dueForRenewal() != null) {
+    if (dueForRenewal() != null) {
       renewers.newThread(this::renew).start();
-      renewing = true;
     }
   }
 
   private synchronized @Nullable Loan dueForRenewal() {
-    Loan oldest =
-        blind.isEmpty() || closed || nanosUntilDial() > 0 ? null : blind.iterator().next();
+    Loan oldest = blind.isEmpty() || closed ? null : blind.iterator().next();
     return oldest != null && Clock.SYSTEM.nanos() - oldest.openedNanos() > BLIND_LINK_LIFE_NANOS
         ? oldest
         : null;
   }
 
-  /** Replaces blind links one for one, so no fetch waits for a connection or is left with none. */
+  /**
+   * Replaces blind links one for one, so no fetch waits for a connection or is left with none. Each
+   * look that finds one due starts this afresh, so a connection that hangs or fails holds up no other.
+   */
   private void renew() {
     try {
-      for (Loan old = dueForRenewal(); old != null; old = dueForRenewal()) {
-        giveBack(connect());
-        retire(old);
+      while (dueForRenewal() != null) {
+        Loan unwanted = swapIn(connect());
+        if (unwanted != null) {
+          drop(unwanted);
+        }
       }
     } catch (Exception e) {
       // An open connection is better than none.
-    } finally {
-      synchronized (this) {
-        renewing = false;
-      }
     }
   }
 
-  /** Closes a blind link now if it is idle, and otherwise as it is given back. */
-  private void retire(Loan old) {
-    boolean wasIdle;
-    synchronized (this) {
-      blind.remove(old);
-      wasIdle = idle.removeIf(spare -> spare.loan().equals(old));
+  /** Returns the link to close now, if any. An old one that is in use is closed as it comes back. */
+  private synchronized @Nullable Loan swapIn(Loan successor) {
+    Loan old = dueForRenewal();
+    if (old == null || old.equals(successor)) {
+      return successor;
     }
-    if (wasIdle) {
-      drop(old);
-    }
+    blind.remove(old);
+    idle.push(new Idle(successor, Clock.SYSTEM.nanos()));
+    return idle.removeIf(spare -> spare.loan().equals(old)) ? old : null;
   }
 
   synchronized boolean hasAnyOpen() {
