@@ -5,53 +5,89 @@ The [README](../../README.md#known-issues) lists those that are open.
 | file | bug |
 | --- | --- |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
+| [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
+| [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
+| [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
 | [bad-key-disables-retry](bad-key-disables-retry.md) | One refused server failed good keys on the others |
 | [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
 | [bad-key-starves-slow-backend](bad-key-starves-slow-backend.md) | One key with an error got a healthy, slow backend throttled |
 | [bad-row-fails-its-batch](bad-row-fails-its-batch.md) | One bad row failed its whole batch |
+| [bad-row-search-times-out-slow-query](bad-row-search-times-out-slow-query.md) | The search for bad rows timed out a slow query |
+| [bad-rows-time-out-good-keys](bad-rows-time-out-good-keys.md) | A few bad rows timed out most good keys |
+| [bean-inner-hides-outer-transaction](bean-inner-hides-outer-transaction.md) | Two ways for a Spring transaction to miss its repeat |
 | [big-row-crash-loops-relay](big-row-crash-loops-relay.md) | One large row ended the relay, and again at each restart |
 | [bigint-migration-fails-new-keys](bigint-migration-fails-new-keys.md) | A widened key column failed every large key |
+| [blind-link-outlives-failover](blind-link-outlives-failover.md) | One hung connection kept a Redis user without INFO on the old primary |
 | [blocked-callbacks-delay-other-backends](blocked-callbacks-delay-other-backends.md) | One backend's blocked callbacks delayed another's |
 | [blocked-handlers-unbounded-threads](blocked-handlers-unbounded-threads.md) | Handlers of failure that blocked took a thread each |
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
+| [budget-outlasts-short-outage](budget-outlasts-short-outage.md) | A short outage started a budget as it ended |
 | [budget-starves-erring-backend](budget-starves-erring-backend.md) | A budget failed most good lookups of a slow backend that had some errors |
+| [bulk-append-loses-its-repeats](bulk-append-loses-its-repeats.md) | A large append lost its repeats |
 | [bulk-append-repeats-reset-feed](bulk-append-repeats-reset-feed.md) | The repeats of a bulk append overflowed the log |
+| [bulk-drop-bypasses-pool](bulk-drop-bypasses-pool.md) | A bulk of drops turned the pool off |
+| [bulk-feeds-silence-quiet-feed](bulk-feeds-silence-quiet-feed.md) | Bulk loads in hundreds of backends silenced a quiet backend's feed |
 | [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
+| [busy-backend-hides-repeated-dates](busy-backend-hides-repeated-dates.md) | The check of dates never fired on a busy backend |
+| [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
+| [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
+| [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
+| [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
 | [datestyle-default-ignored](datestyle-default-ignored.md) | The database's order of dates was ignored |
 | [dead-address-returns-each-minute](dead-address-returns-each-minute.md) | A dead machine behind an HTTP name failed lookups once a minute |
+| [dead-idle-links-tested-in-turn](dead-idle-links-tested-in-turn.md) | Idle connections that had been dropped were tested one after another |
 | [dead-kept-cache-skips-pull](dead-kept-cache-skips-pull.md) | A kept cache that could not be renewed skipped the pull |
+| [dead-lan-host-goes-first-again](dead-lan-host-goes-first-again.md) | A host that was switched off kept going first again |
+| [dead-machine-bars-keys-after-failover](dead-machine-bars-keys-after-failover.md) | Hot keys failed for 11 s after a service had failed over |
 | [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
+| [deep-overload-gets-no-budget](deep-overload-gets-no-budget.md) | A queue longer than a fetch's lifetime got no budget |
+| [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
+| [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
 | [dns-blip-outlasts](dns-blip-outlasts.md) | One failed name lookup kept a recovered backend down |
+| [drop-fails-peers-reads](drop-fails-peers-reads.md) | A drop on one server made plain reads time out on the others |
+| [drop-misses-other-servers](drop-misses-other-servers.md) | A drop left the old value on the other servers |
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
 | [drop-undone-by-restarted-home](drop-undone-by-restarted-home.md) | A home that restarted with its memory undid the drops made while it was away |
 | [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
+| [dropped-search-config-fails-all](dropped-search-config-fails-all.md) | A default that a login only warns of failed every fetch |
+| [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
 | [fatal-edit-shown-in-force](fatal-edit-shown-in-force.md) | Edits that no server could start from were shown as in force |
+| [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
+| [free-space-decides-capacity](free-space-decides-capacity.md) | A full tmpfs cost a server its kept cache |
 | [fresh-read-from-peer-cache](fresh-read-from-peer-cache.md) | A fresh read was answered from a peer's cache |
 | [fresh-read-misses-write-behind-immutable](fresh-read-misses-write-behind-immutable.md) | A kept plan held the result of an IMMUTABLE function |
 | [fresh-read-remembers-oversize](fresh-read-remembers-oversize.md) | A fresh read called a value too large after it had shrunk |
 | [fresh-read-takes-earlier-fetch](fresh-read-takes-earlier-fetch.md) | A fresh read took the answer of a fetch that began before it |
+| [fresh-reads-of-hot-key-time-out](fresh-reads-of-hot-key-time-out.md) | Fresh reads of one slow key timed out behind each other, though there were peers |
 | [full-database-fails-lookups](full-database-fails-lookups.md) | A refused extra connection failed lookups that an open one could serve |
 | [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
+| [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
+| [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
+| [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
+| [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
 | [half-written-source](half-written-source.md) | A half-written fleet file left a backend on the wrong source |
+| [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md) | Handlers that waited for each other still deadlocked |
+| [handover-evicts-pinned-backend](handover-evicts-pinned-backend.md) | A handover evicted another backend far below its pin |
 | [handover-skips-keys-in-use](handover-skips-keys-in-use.md) | A handover left behind the keys that were being read |
+| [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
 | [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
@@ -64,10 +100,14 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [http-reset-locks-out](http-reset-locks-out.md) | After a feed went back within its epoch, every fetch was refused |
 | [http-restore-behind-relay](http-restore-behind-relay.md) | The example service kept its epoch through a restore |
 | [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
+| [hung-backend-asked-by-three](hung-backend-asked-by-three.md) | When a backend hangs, three servers fetch one server's key |
+| [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
+| [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
+| [known-L10](known-L10.md) | The replay's test no longer counted its pages |
 | [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
 | [known-R12-feed-reply-fills-heap](known-R12-feed-reply-fills-heap.md) | One HTTP feed reply filled the heap |
@@ -102,13 +142,20 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [known-S7-embedded-overload](known-S7-embedded-overload.md) | An overloaded embedded server missed its deadlines by seconds |
 | [known-S9-cold-server](known-S9-cold-server.md) | A cold server fails pages that a warm one serves |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
+| [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
+| [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
+| [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
+| [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget leaves the backend part idle |
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
+| [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
+| [many-views-fail-pooled-fetches](many-views-fail-pooled-fetches.md) | A scan of many views failed every pooled fetch |
 | [map-order-accuses-feed](map-order-accuses-feed.md) | The order of a map's members got an honest feed distrusted |
+| [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
@@ -116,23 +163,36 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
+| [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
+| [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
 | [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
 | [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
 | [no-budget-after-restart](no-budget-after-restart.md) | An overload that was older than the controller got no fetch budget |
 | [no-feed-server-reads-renewed](no-feed-server-reads-renewed.md) | A server with no feed served what a peer's feed had renewed |
+| [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
+| [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
+| [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
+| [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
+| [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
+| [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
 | [pg-database-swapped-back](pg-database-swapped-back.md) | Two databases shared an epoch |
+| [pg-query-outlasts-lifetime](pg-query-outlasts-lifetime.md) | A query was still at work when its key was sent again |
 | [pg-restore-behind-relay](pg-restore-behind-relay.md) | A restore of PostgreSQL kept its epoch |
 | [pg-second-host-outlasts-restart](pg-second-host-outlasts-restart.md) | A short restart failed lookups for 10 s |
+| [pg-snapshot-keeps-epoch](pg-snapshot-keeps-epoch.md) | A machine that went back to a snapshot kept its epoch |
 | [pg-stuck-logins-outlast-fault](pg-stuck-logins-outlast-fault.md) | A short hang at PostgreSQL's balancer failed misses for 15 s |
 | [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
+| [pooled-fallback-loses-answer](pooled-fallback-loses-answer.md) | With a long deadline, a pooled page timed out though its home had a fresh value in time |
 | [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
+| [pooler-sessions-killed-for-unused-setting](pooler-sessions-killed-for-unused-setting.md) | A setting in the server's own file had a pooler's sessions ended |
+| [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
@@ -153,17 +213,24 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [refetched-loader-values-expire](refetched-loader-values-expire.md) | A loader's background refetches were all wasted |
 | [refill-limit-fails-idle-backend](refill-limit-fails-idle-backend.md) | With the relay down, a latency tail was taken for a queue |
 | [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
+| [refused-tls-client-held](refused-tls-client-held.md) | A TLS client past the limit was taken for a slow reader |
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
 | [relay-down-reads-old-primary](relay-down-reads-old-primary.md) | With the relay down, servers read an old primary |
 | [relay-follows-other-feed-url](relay-follows-other-feed-url.md) | A relay with another feed URL renewed a server's entries |
 | [relay-swallows-reset](relay-swallows-reset.md) | A relay hid a feed's reset |
-| [reloaded-datestyle-ignored](reloaded-datestyle-ignored.md) | A reloaded order of dates is ignored by open connections |
+| [reloaded-datestyle-ignored](reloaded-datestyle-ignored.md) | A reloaded order of dates was ignored by open connections |
+| [removed-backend-leaves-slot](removed-backend-leaves-slot.md) | Removing a database's last backend left its slots |
 | [removed-backend-still-served](removed-backend-still-served.md) | A removed backend was still served through peers |
+| [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
+| [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
+| [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
+| [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returns with its memory undoes drops, if the dropping server has restarted meanwhile |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
+| [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
 | [returning-controller-misdates](returning-controller-misdates.md) | A controller that came back told a false history |
 | [returning-server-revives-policy](returning-server-revives-policy.md) | One server's old policy came into force on the whole fleet |
@@ -178,14 +245,25 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
 | [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |
+| [silent-first-host-fails-new-primary](silent-first-host-fails-new-primary.md) | With a silent first host, lookups on the new primary kept failing |
+| [skewed-service-clocks-fail-lookups](skewed-service-clocks-fail-lookups.md) | Instances whose clocks differed were taken for a cache |
 | [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
 | [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
+| [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
+| [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
 | [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
+| [stalled-fetches-hold-memory](stalled-fetches-hold-memory.md) | Stalled fetches held the memory that other backends' large values needed |
+| [stalled-link-undoes-drop](stalled-link-undoes-drop.md) | A stall of one link undid a drop on a third server |
+| [stalled-small-replies-fill-heap](stalled-small-replies-fill-heap.md) | Small replies that stalled ran a server out of memory |
+| [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md) | A loop that kept stalling left pages to wait through two stalls |
+| [stand-in-copies-not-handed-back](stand-in-copies-not-handed-back.md) | A home that crashed was not given the keys that its stand-in held as copies |
+| [standing-queue-gets-no-budget](standing-queue-gets-no-budget.md) | A queue that stopped short of the deadline got no budget |
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
+| [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
 | [status-keeps-dead-budget](status-keeps-dead-budget.md) | A lapsed fetch budget was shown for good |
 | [status-misses-stuck-server](status-misses-stuck-server.md) | A server stuck on an old policy was shown as not behind |
@@ -193,9 +271,13 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [status-omits-shed-pages](status-omits-shed-pages.md) | Status said "within the goal, 0 failing" while nearly every page failed |
 | [status-omits-waits](status-omits-waits.md) | The fleet's p99 left out the time that a page waited to start |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
+| [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
+| [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
 | [stuck-look-keeps-old-primary](stuck-look-keeps-old-primary.md) | One hung login kept a relay on the old primary |
 | [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
+| [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
+| [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |
 | [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |
 | [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
 | [third-relay-never-asked](third-relay-never-asked.md) | A server did not ask a third relay while two were silent |
@@ -203,16 +285,20 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
+| [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
+| [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
 | [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
+| [upgraded-server-sticks-to-old-relay](upgraded-server-sticks-to-old-relay.md) | An upgraded server stayed with a relay that could renew nothing for it |
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
 | [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
+| [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
 | [zgc-option-breaks-status](zgc-option-breaks-status.md) | The manual's option for ZGC stopped `status` from starting |
