@@ -24,10 +24,15 @@ final class AppSettings {
       "(SELECT extract(epoch FROM backend_start) < %s FROM pg_stat_get_activity(pg_backend_pid()))";
 
   private Set<String> names = Set.of();
-  private String mayHaveKept = NONE_KEPT;
+  private volatile String mayHaveKept = NONE_KEPT;
 
-  /** Reads the defaults, and returns a test of whether a session with no role set is outdated. */
-  String test(Connection connection) throws SQLException {
+  /** Returns a test, by what is known now, of whether a session with no role set is outdated. */
+  String test() {
+    return mayHaveKept;
+  }
+
+  /** Reads the defaults, and notes whether any has gone. */
+  void update(Connection connection) throws SQLException {
     List<String> row = Database.rows(connection, READ).get(0);
     Set<String> now = row.get(1).isEmpty() ? Set.of() : Set.copyOf(List.of(row.get(1).split(" ")));
     synchronized (this) {
@@ -35,7 +40,6 @@ final class AppSettings {
         mayHaveKept = BEGAN_BEFORE.formatted(row.get(0));
       }
       names = now;
-      return mayHaveKept;
     }
   }
 }

@@ -83,7 +83,7 @@ final class FetchConnection {
   private final boolean pooled;
   private final String defaults;
   private final Settings settings;
-  private final String keptAppSetting;
+  private final AppSettings appSettings;
   private final String state;
   private final String wholeState;
   private final String sumStatement;
@@ -98,6 +98,7 @@ final class FetchConnection {
   FetchConnection(Connection connection, Session session, AppSettings appSettings)
       throws SQLException, Outdated {
     this.connection = connection;
+    this.appSettings = appSettings;
     pooled = !Database.isDirect(connection);
     String sum = "SELECT " + session.catalogSum() + ";";
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
@@ -106,7 +107,9 @@ final class FetchConnection {
             .get(0);
     loadTime = first.get(0);
     defaults = first.get(2);
-    keptAppSetting = pooled ? appSettings.test(connection) : AppSettings.NONE_KEPT;
+    if (pooled) {
+      appSettings.update(connection);
+    }
     // Some platforms refuse any value but 0.
     int checkMillis = first.get(1).contains("linux") ? GRACE_MILLIS : 0;
     settings =
@@ -166,7 +169,7 @@ final class FetchConnection {
                       before == null ? sumStatement : "",
                       statements,
                       sumStatement,
-                      keptAppSetting),
+                      keptAppSetting()),
               all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
@@ -232,7 +235,12 @@ final class FetchConnection {
   }
 
   private String keptDefault() {
-    return Settings.HAS_REMOVED_DEFAULT + " OR " + keptAppSetting;
+    return Settings.HAS_REMOVED_DEFAULT + " OR " + keptAppSetting();
+  }
+
+  /** A default may have come and gone while this was idle, seen only by other connections. */
+  private String keptAppSetting() {
+    return pooled ? appSettings.test() : AppSettings.NONE_KEPT;
   }
 
   private boolean hasSameDefaults(ResultSet row) throws SQLException {

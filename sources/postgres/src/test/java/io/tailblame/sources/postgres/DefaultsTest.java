@@ -143,6 +143,26 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
+  void aConnectionThatWasIdleMeanwhileKnowsOfTheRemoval() throws Exception {
+    AppSettings shared = new AppSettings();
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        Connection direct = new Database(db.url(), ScratchPostgres.USER, null).connect()) {
+      Database pooled = new Database(pooler.url(), ScratchPostgres.USER, null);
+      try (Transactions idle = new Transactions(pooled, Shop.SESSION, shared)) {
+        db.sql("ALTER ROLE postgres SET shop.sale = yes");
+        new Transactions(pooled, Shop.SESSION, shared).close();
+        db.sql("ALTER ROLE postgres RESET ALL");
+        shared.update(direct); // As a connection would that was given a newer session.
+
+        String read = "SELECT current_setting('shop.sale', true)";
+        try (var fetch = idle.run(read, List.of(), () -> 10_000)) {
+          assertThat(fetch.results().nextRow().getString(1)).isNull();
+        }
+      }
+    }
+  }
+
+  @Test
   @ExpectedToFail("PostgreSQL does not list an app's own settings, so a removal must be witnessed")
   void soDoesOneThatIsOlderThanTheSource() throws IOException {
     db.sql("ALTER ROLE postgres SET shop.sale = yes");
