@@ -9,6 +9,6 @@
 **Fix.** The class no longer decides. If [some keys work](bad-rows-time-out-good-keys.md), or the query does with no keys, a row is at
 fault. A timeout or a lack of resources fails the batch, as an overload.
 
-**Cost.** Two more transactions for a batch with a bad row.
+**Cost.** A batch with a bad row is halved, at two round trips a step.
 
 **Test.** `MigrationTest.anErrorOverOneRowFailsItAlone`.

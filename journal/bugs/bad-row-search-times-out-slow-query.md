@@ -7,8 +7,8 @@
 **Cause.** [The search](bad-rows-time-out-good-keys.md) worked out each value several times and kept none, and the good keys were then
 fetched again.
 
-**Fix.** Each key is worked out once after the failed statement, and its value is kept.
+**Fix.** The search is deleted. Halving keeps the values of each good half.
 
-**Cost.** Such a page still takes up to twice as long.
+**Cost.** Halving repeats some work too, which is part of that open bug.
 
-**Test.** `MigrationTest.afterABadRowEachKeyIsWorkedOutOnceMore`.
+**Test.** None that passes, since the search is gone. `MigrationTest.afterABadRowEachKeyIsWorkedOutOnceMore` is expected to fail.

@@ -4,14 +4,14 @@
 
 **Showed as** 79% of good keys timing out, when one row in 50 divided by zero and the database was 5 ms away.
 
-**Cause.** A failed batch was halved again and again on one connection, at two round trips a step.
+**Cause.** A failed batch is halved again and again on one connection, at two round trips a step. A good key is worked out again in each
+half that it shares with a bad one.
 
-**Fix.** `KeyByKey` runs the query for each key inside one PL/pgSQL block, and returns the values and the errors together. Keys with several
-rows are named by the first result. Halving remains for a user who may not use PL/pgSQL.
+**Open.** Only keys with several rows are mended: the first result names them. A query that gives null for a bad row avoids the rest.
 
-**Tried and failed.** A block that only searched for the bad keys, which [was too slow for a slow
-query](bad-row-search-times-out-slow-query.md).
+**Tried and failed.** A PL/pgSQL block that searched for the bad keys [was too slow for a slow
+query](bad-row-search-times-out-slow-query.md). One that ran each key alone [was too slow for a join](bad-row-plans-every-key.md), and
+[failed on JDBC escapes](jdbc-escape-bad-row-fails-all.md). Each failed whole pages on an idle database nearby, so both are deleted.
 
-**Cost.** A batch with bad rows takes three round trips, and a plan for each key. A pooler's session loads PL/pgSQL.
-
-**Test.** `MigrationTest.severalBadRowsCostTheirBatchFewRoundTrips`.
+**Test.** `MigrationTest.severalBadRowsCostTheirBatchFewRoundTrips` and `afterABadRowEachKeyIsWorkedOutOnceMore`, which are expected to
+fail, and `keysWithSeveralRowsCostTheirBatchFewRoundTrips`.

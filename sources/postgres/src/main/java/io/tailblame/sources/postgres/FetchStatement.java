@@ -31,7 +31,7 @@ final class FetchStatement {
   /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
   private static final String QUERY =
       """
-      SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END v, octet_length(v) size, raw FROM (
+      SELECT k, matches, CASE WHEN octet_length(v) <= ? THEN v END, octet_length(v), raw FROM (
         SELECT asked::text, asked::text = k::text COLLATE "C", v%s,
           pg_typeof(coalesce(v, NULL)) = 'bytea'::regtype
         FROM (%s) q(asked, k, v) LIMIT ?) r(k, matches, v, raw)
@@ -63,8 +63,7 @@ final class FetchStatement {
   /** A key's row. Its value is null if it was withheld for its size. */
   record Row(@Nullable Value value, int sizeBytes) {}
 
-  /** The failures are the reasons of keys whose rows raised errors. */
-  record Result(Map<String, Row> rows, Map<String, String> failures, Transactions.Server server) {}
+  record Result(Map<String, Row> rows, Transactions.Server server) {}
 
   /** The statement gave nothing of use, because of one of its keys or a change of shape. */
   static final class Unanswered extends Exception {
@@ -136,49 +135,20 @@ final class FetchStatement {
     parameters.add(keys.size() + 1);
     long nowNanos = Clock.SYSTEM.nanos();
     boolean check = nowNanos - nextCheckNanos >= 0;
-    String sql = queryOver(rows);
+    String sql = QUERY.formatted(shape.binaryValues() ? "" : "::text", rows);
     try (Transaction fetch = transactions.run(check ? sql + SUBSCRIBED : sql, parameters, limit)) {
-      Result result = new Result(read(fetch.results().next(), keys), Map.of(), fetch.server());
+      Result result = new Result(read(fetch.results().next(), keys), fetch.server());
       if (check) {
         refuseSubscribed(fetch.results().nextRow().getString(1));
         nextCheckNanos = nowNanos + CHECK_EVERY_NANOS;
       }
       return result;
     } catch (SQLException e) {
-      if (!transactions.blamesStatement(e)) {
-        throw e;
-      }
-      return runKeyByKey(keys, maxValueBytes, limit, Database.reasonFor(e));
-    }
-  }
-
-  private Result runKeyByKey(Set<String> keys, int maxValueBytes, TimeLimit limit, String reason)
-      throws SQLException, Refusal, Unanswered {
-    if (keys.size() == 1) {
-      throw new Unanswered(reason);
-    }
-    List<String> order = List.copyOf(keys);
-    String sql = KeyByKey.statements(shape.binaryValues()) + SUBSCRIBED;
-    List<Object> parameters = KeyByKey.parameters(queryOver(apart), maxValueBytes, order);
-    try (Transaction fetch = transactions.run(sql, parameters, limit)) {
-      Map<String, String> failures = KeyByKey.failures(fetch.results(), order);
-      if (failures.size() == keys.size()) {
-        throw new Unanswered(reason, failures);
-      }
-      fetch.results().next();
-      Map<String, Row> rows = read(fetch.results().next(), keys);
-      refuseSubscribed(fetch.results().nextRow().getString(1));
-      return new Result(rows, failures, fetch.server());
-    } catch (SQLException e) {
-      if (transactions.blamesStatement(e)) { // The user may not use PL/pgSQL.
-        throw new Unanswered(reason);
+      if (transactions.blamesStatement(e)) {
+        throw new Unanswered(Database.reasonFor(e));
       }
       throw e;
     }
-  }
-
-  private String queryOver(String rows) {
-    return QUERY.formatted(shape.binaryValues() ? "" : "::text", rows);
   }
 
   private Map<String, Row> read(ResultSet result, Set<String> keys)

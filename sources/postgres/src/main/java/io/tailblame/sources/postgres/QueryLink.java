@@ -96,9 +96,6 @@ final class QueryLink implements FetchThreads.Link {
 
   private long warnAfterNanos;
 
-  /** When the job in hand began. */
-  private long beganNanos;
-
   private QueryLink(Opener opener, Transactions transactions) throws SQLException, Refusal {
     this.opener = opener;
     this.allowance = opener.allowance;
@@ -133,7 +130,7 @@ final class QueryLink implements FetchThreads.Link {
   }
 
   private void fetchInParts(Job job) throws SQLException, Refusal {
-    beganNanos = Clock.SYSTEM.nanos();
+    long beganNanos = Clock.SYSTEM.nanos();
     for (Item item : job.items()) {
       Position feed = item.batch().notBefore();
       if (feed != null && Slot.issued(feed)) {
@@ -155,16 +152,13 @@ final class QueryLink implements FetchThreads.Link {
                 ? isolate(part, Allowance.NO_ROOM)
                 : fetch(current, part, roomBytes, job));
       } catch (Unanswered e) {
-        parts.addAll(isReshaped(current, job) ? List.of(part) : isolate(part, e.reason));
+        // This throws if the query itself is broken. If it is not, some row is at fault.
+        boolean reshaped = !statementSince(beganNanos, job).shape().equals(current.shape());
+        parts.addAll(reshaped ? List.of(part) : isolate(part, e.reason));
       } finally {
         allowance.giveBack(roomBytes);
       }
     }
-  }
-
-  /** This throws if the query itself is broken. If neither is so, some row is at fault. */
-  private boolean isReshaped(FetchStatement used, Job job) throws SQLException, Refusal {
-    return !statementSince(beganNanos, job).shape().equals(used.shape());
   }
 
   /** Returns a statement for the shape that the query had at this time, or later. */
@@ -206,9 +200,7 @@ final class QueryLink implements FetchThreads.Link {
     try {
       left = answer(keys, current.run(distinct, (int) valueBytes, job::remainingMillis));
     } catch (Unanswered e) {
-      // If every key has failed, the query may be at fault, or have a new shape.
-      if (e.badKeys.isEmpty()
-          || (e.badKeys.size() == distinct.size() && isReshaped(current, job))) {
+      if (e.badKeys.isEmpty()) {
         throw e;
       }
       left = failBad(keys, e.badKeys);
@@ -250,10 +242,7 @@ final class QueryLink implements FetchThreads.Link {
     for (Wanted each : keys.keySet()) {
       Row row = result.rows().get(keys.get(each));
       boolean renewable = renewable(each.item().batch().notBefore(), result.server());
-      String failure = result.failures().get(keys.get(each));
-      if (failure != null) {
-        each.item().fail(failure);
-      } else if (row == null) {
+      if (row == null) {
         each.item().answer(Value.NOT_FOUND, renewable);
       } else if (row.value() != null) {
         each.item().answer(row.value(), renewable);

@@ -4,12 +4,10 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** What several statements returned, which were sent in one round trip. For one thread. */
 final class Results implements AutoCloseable {
@@ -56,11 +54,6 @@ final class Results implements AutoCloseable {
     ResultSet row = next();
     row.next();
     return row;
-  }
-
-  /** Returns the first of the server's notices. */
-  @Nullable SQLWarning notes() throws SQLException {
-    return statement.getWarnings();
   }
 
   @Override

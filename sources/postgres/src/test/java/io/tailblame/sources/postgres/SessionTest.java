@@ -41,7 +41,6 @@ class SessionTest extends EachVersion {
             at(pooler.url(), "SELECT id, 6 / id FROM p WHERE id = ANY(?)").openSource()) {
       String settings =
           "SELECT string_agg(setting, ',') || (SELECT count(*) FROM pg_prepared_statements) FROM pg_settings";
-      Database.execute(app, "DO 'BEGIN END'"); // A bad row loads PL/pgSQL, which lists its own.
       String before = Database.rows(app, settings).toString();
       for (int round = 0; round < 8; round++) {
         assertThat(Outcomes.of("2").from(values)).containsExactly("old");
