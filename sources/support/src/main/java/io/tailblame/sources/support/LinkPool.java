@@ -91,7 +91,8 @@ final class LinkPool {
 
   /**
    * Replaces blind links one for one, so no fetch waits for a connection or is left with none. Each
-   * look that finds one due starts this afresh, so a connection that hangs or fails holds up no other.
+   * look that finds one due starts this afresh, so a connection that hangs or fails holds up no
+   * other.
    */
   private void renew() {
     try {
@@ -106,7 +107,9 @@ final class LinkPool {
     }
   }
 
-  /** Returns the link to close now, if any. An old one that is in use is closed as it comes back. */
+  /**
+   * Returns the link to close now, if any. An old one that is in use is closed as it comes back.
+   */
   private synchronized @Nullable Loan swapIn(Loan successor) {
     Loan old = dueForRenewal();
     if (old == null || old.equals(successor)) {
