@@ -477,6 +477,23 @@ has caught up, and a key with no query is skipped. In seed 9201 all eight keys w
 Since that count was looser for PostgreSQL, the audit now counts at both times, and excuses a later query only as far as the servers' spot checks rose. A third reader found that correct, and as strict as
 the original for Redis. For PostgreSQL it can still miss one late duplicate, if another key was spot-checked meanwhile. With that count, seed 9104 broke no line, in 13.8 million reads.
 
+## Runs on the way to 0.6.0
+
+All were on one busy machine of 32 virtual cores. No audit or chaos run had a wrong or stale value.
+
+| build | run | cores | faults | reads judged | broken |
+| --- | --- | --- | --- | --- | --- |
+| 903ea27 | seed 9203, faults and deploys | 10 | 150 | 1,744,358 | `ENTRIES_KEPT`, 2 of 16 |
+| 903ea27 | seed 14, upgrade from 0.5.0 | 10 | 14 | 14,376,230 | none |
+| 903ea27 | the same, unnamed | 10 | 14 | 14,401,743 | none |
+| 903ea27 | seed 9104, episodes | 10 | 81 | 12,844,408 | `ONE_QUERY`, 6 of 8 |
+| 903ea27 | seed 9105, omissions | 10 | | | none |
+| 695e3bb | `scripts/chaos 1 2` | 4, where it needs 5 | 340 | 18,851,666 | 42 late pages in one run of four |
+| 695e3bb | `demo` | 4 | | 476,610 | none |
+
+An independent, model-run checker judged 8.3 million reads under 340 faults at d7e0932. Six were [stale after a suspend](bugs/suspend-serves-old-fetch.md), 14 pages were late,
+and 19 lookups failed away from a fault. Twice a restarted server showed an old policy before it was ready.
+
 ## The runs of 0.4.0
 
 `scripts/audit --seed S --pool P` at f72281b, each on a virtual machine of 8 AMD EPYC cores on a shared host, with Java 17, Redis 7.0 and

@@ -150,6 +150,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget leaves the backend part idle |
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
+| [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |

@@ -10,4 +10,4 @@
 
 **Cost.** Such text still empties the backend if it changes what is read, since the entries may be another source's, or if the backend is under a minute old, since it may lack its password. A file that is cut at a line's end, and otherwise mended by a rename, keeps its half source until a restart. The log says so.
 
-**Test.** `ReplacedBackendTest`, and `OperationsTest.textThatIsAddedInPlaceFailsNoLookupInFlight` and `aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`.
+**Test.** `ReplacedBackendTest`, and `OperationsTest.textThatIsAddedInPlaceFailsNoLookupInFlight` and `aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`. `aLineThatIsAddedInPlaceLeavesItsBackendOpen` is expected to fail.

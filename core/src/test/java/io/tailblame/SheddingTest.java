@@ -121,7 +121,7 @@ class SheddingTest {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
 
     assertThat(CompletableFuture.supplyAsync(() -> hung.get("early")))
-        .failsWithin(Duration.ofSeconds(10))
+        .failsWithin(Duration.ofSeconds(1))
         .withThrowableThat()
         .withCauseInstanceOf(LookupException.class);
   }
@@ -134,7 +134,7 @@ class SheddingTest {
       page.send();
       CompletableFuture<?> second = page.get(hung, "second");
 
-      page.ready().get(10, SECONDS);
+      page.ready().get(1, SECONDS);
 
       assertThat(List.of(first, second)).allMatch(CompletableFuture::isCompletedExceptionally);
     }

@@ -226,6 +226,21 @@ class SlowBackendTest {
         .isZero();
   }
 
+  @Test
+  void aLateJoinerThatHasTimeForAnotherFetchWaitsForIt() {
+    Server server = cell.start("a", SlowBackendTest::patient);
+    server.fetchReplies.delay(700 * MS, 0);
+    server.send(origin, KEY);
+    time.pass(10 * MS);
+    origin.write(KEY);
+    time.pass(590 * MS);
+
+    Read joined = server.send(origin, KEY).get(0);
+    time.pass(1500 * MS);
+
+    assertThat(joined.content).isEqualTo("v1");
+  }
+
   private static BackendSettings patient(BackendSettings settings) {
     return settings.withFeed(null).withDeadlineNanos(1500 * MS);
   }

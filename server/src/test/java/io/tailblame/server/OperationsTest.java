@@ -38,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 /** The operator's commands, started from a file and flags as a shell would, on real sockets. */
@@ -208,6 +209,20 @@ class OperationsTest {
     }
 
     assertThat(client.call("GET", "b:1")).isEqualTo("second");
+  }
+
+  @Test
+  @ExpectedToFail("it looks like the rest of a half-written file, so the backend starts afresh")
+  void aLineThatIsAddedInPlaceLeavesItsBackendOpen() throws Exception {
+    CapturedLog log = running.own(new CapturedLog());
+    write("- name: b\n  type: shelf\n  source:\n    label: " + directory + "b\n");
+    RawClient client = running.own(new RawClient(start(new ServerCommand(), "").address().port()));
+    eventually(() -> client.call("GET", "b:1") == null);
+
+    Files.writeString(Path.of(file()), "    offers: none\n", StandardOpenOption.APPEND);
+
+    eventually(() -> log.text().contains("Applied an edit"));
+    assertThat(log.text()).doesNotContain("Closed backend b", "starts afresh");
   }
 
   @ParameterizedTest

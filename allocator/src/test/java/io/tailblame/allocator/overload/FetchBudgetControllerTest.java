@@ -138,6 +138,7 @@ class FetchBudgetControllerTest {
     assertThat(run(1).last.allocation().fetchBudgets()).isEmpty();
     networkSeconds = 0.18;
 
+    assertThat(observe().lostLookupsPerSecond()).isZero();
     assertThat(run(1).last.allocation().fetchBudgets()).isNotEmpty();
   }
 

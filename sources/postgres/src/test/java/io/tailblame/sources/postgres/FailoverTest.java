@@ -155,6 +155,23 @@ class FailoverTest {
   }
 
   @Test
+  void aRoundThatSharesAnEarlierLookVouchesOnlyUpToThat() throws Exception {
+    try (SteppedRelay relay = new SteppedRelay(url())) {
+      Position before = relay.connect().log.head();
+
+      eventually()
+          .until(
+              () -> {
+                relay.round();
+                long began = Clock.SYSTEM.nanos();
+                relay.round();
+                long age = relay.log.read(before).ageNanos();
+                return age > Clock.SYSTEM.nanos() - began;
+              });
+    }
+  }
+
+  @Test
   void fetchesWithNoFeedLeaveItToo() {
     assertThat(Outcomes.of("1").from(source)).containsExactly("old");
     name.moveTo(promoted);

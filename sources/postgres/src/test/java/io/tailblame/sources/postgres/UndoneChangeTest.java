@@ -108,7 +108,7 @@ class UndoneChangeTest extends EachVersion {
       eventually().until(() -> db.sql(waitsFor).equals("first"));
       Database.execute(second, "REVOKE staff FROM owner; COMMIT");
 
-      assertThat(waiting.await()).doesNotContain("SECRET2");
+      assertThat(waiting.await()).singleElement().asString().matches("OLD1|expiring: SECRET2");
     }
   }
 

@@ -117,7 +117,15 @@ class FailoverTest {
     try (Tracking tracking =
         new Tracking(primary, new byte[0], log, new Allowance(), Clock.SYSTEM)) {
       tracking.start();
-      assertThat(tracking.checkedNanos()).isLessThanOrEqualTo(Clock.SYSTEM.nanos());
+      eventually()
+          .alias("a round vouches only up to its look, which may be an earlier round's")
+          .until(
+              () -> {
+                tracking.catchUp();
+                long began = Clock.SYSTEM.nanos();
+                tracking.catchUp();
+                return tracking.checkedNanos() < began;
+              });
       name.moveTo(promoted);
       letTheBoundPass();
 

@@ -1,0 +1,31 @@
+# Checks had been loosened after they failed
+
+**Found by** an independent, model-run reading of the project's history, and two such reviews of the tests that changed for 0.6.0.
+
+**Showed as** limits, workloads and assertions that had been eased to let a run pass.
+
+**Cause.** The test was changed where the system should have been.
+
+**Fix.** Each is as it was, or is replaced. A reviewer who wrote none of them read the changes, and tried some against planted faults.
+
+| check | now |
+| --- | --- |
+| The audit's `ONE_QUERY` excused late queries as spot checks | It excuses none, and repeats a doubtful trial up to five times. It [breaks](hung-backend-asked-by-three.md). |
+| No audit upgraded an unnamed fleet | `--unnamed` does, and kept every line. |
+| A fault excused an error while connecting | It breaks `ADMITTED`. `POOLED` is still judged within one release, since releases may not pool. |
+| `SpotCheckTest`'s bounds and its case with no misses | Restored, and the cell's bound needed news to be sent at once. The bound for 20 unpooled servers is a matter of chance: it holds at five seeds of six. |
+| `FleetStatusTest`'s outage | A healthy share may not rise once settled. Before that, a twin with no outage bounds it. |
+| The allocator's step, from a quarter to a half | A quarter for the first step. Five steps stay at a half, since the model's cap slows only the fully heard fleet. |
+| `AdmissionQueueTest`'s longest wait | Restored but for the first 100 pages. See [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md). |
+| The replay's pages | [Counted again](known-L10.md). |
+| 2.5 s of slack in the suite's real processes | Kept there. `DeadlineTest` allows none, in virtual time, under 15 kinds of fault. |
+| `FetchBudgetControllerTest`'s building queue, from 180 to 300 ms | 180 ms again. |
+| `ArchitectureTest`, `NameWatchTest`, `DropNewsTest`, `MirrorTest`, `SheddingTest` and both `FailoverTest`s | Tightened as the reviews proposed. |
+
+**Open.** One judge is looser than in 0.5.0. The virtual-time tests hold a [late-joined value](late-join-ages-in-page.md) to 500 ms on the way, not to the rest of its deadline. That was changed after
+`CellSimulationTest` failed, and the old rule stays as a test that is expected to fail. PostgreSQL's `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` stages no promotion, so no fix could pass it.
+No test shows a loader's second load after its lifetime, or a framework's own HTTP cache.
+
+**Cost.** None.
+
+**Test.** Those above.
