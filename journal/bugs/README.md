@@ -13,6 +13,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
 | [bad-key-starves-slow-backend](bad-key-starves-slow-backend.md) | One key with an error got a healthy, slow backend throttled |
 | [bad-row-fails-its-batch](bad-row-fails-its-batch.md) | One bad row failed its whole batch |
+| [bad-row-plans-every-key](bad-row-plans-every-key.md) | One bad row timed out a query that is slow to plan |
 | [bad-row-search-times-out-slow-query](bad-row-search-times-out-slow-query.md) | The search for bad rows timed out a slow query |
 | [bad-rows-time-out-good-keys](bad-rows-time-out-good-keys.md) | A few bad rows timed out most good keys |
 | [bean-inner-hides-outer-transaction](bean-inner-hides-outer-transaction.md) | Two ways for a Spring transaction to miss its repeat |
@@ -59,6 +60,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
 | [drop-undone-by-restarted-home](drop-undone-by-restarted-home.md) | A home that restarted with its memory undid the drops made while it was away |
 | [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
+| [dropped-keys-bypass-pool](dropped-keys-bypass-pool.md) | For a minute after a drop, its server fetched keys that the cell held fresh |
 | [dropped-search-config-fails-all](dropped-search-config-fails-all.md) | A default that a login only warns of failed every fetch |
 | [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
@@ -104,8 +106,10 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
+| [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
+| [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
 | [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
@@ -253,6 +257,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
+| [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still fails the others' lookups |
 | [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |

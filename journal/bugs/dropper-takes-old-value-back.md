@@ -6,7 +6,7 @@
 
 **Cause.** After 2 s its misses went to peers again, and one of them had taken the old value from the home, which had not heard.
 
-**Fix.** For a minute, a dropped key's next entry comes only from the backend.
+**Fix.** [Until every peer has heard](dropped-keys-bypass-pool.md), and for a minute at most, a dropped key's next entry comes only from the backend.
 
 **Open.** If the home is cut off for longer, or the new entry is evicted meanwhile, the old value can come back until the home hears.
 

@@ -125,6 +125,32 @@ class DropNewsTest {
   }
 
   @Test
+  void onceAllHaveHeardTheDropperReadsFromItsPeersAgain() {
+    writeAndDrop();
+    time.pass(SECOND);
+    read(cell.servers.get("c"));
+    time.pass(4 * SECOND);
+    int before = dropper.fetches;
+
+    assertThat(read(dropper)).containsOnly("v1");
+    assertThat(dropper.fetches).isEqualTo(before);
+  }
+
+  @Test
+  void butNotAsSoonAsAStalledHomeHears() {
+    Wire stalled = cell.peerWire("a", "b");
+    stalled.hold();
+    writeAndDrop();
+    time.pass(1400 * MS);
+    List.of("c", "d", "e", "f", "g").forEach(name -> cell.servers.get(name).send(origin, KEYS));
+    time.pass(3 * SECOND);
+    stalled.heal();
+    time.pass(200 * MS);
+
+    assertThat(read(dropper)).containsOnly("v1");
+  }
+
+  @Test
   void theDropperTakesNoOldValueBackMeanwhile() {
     cell.peerWire("a", "b").hold();
     writeAndDrop();

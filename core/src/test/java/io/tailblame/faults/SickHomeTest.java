@@ -111,6 +111,22 @@ class SickHomeTest {
   }
 
   @Test
+  @ExpectedToFail("After one slow fetch, a server leaves too little time to make a home's lost one")
+  void soAreTheyAtABackendThatIsSometimesSlow() {
+    Server home = start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(390 * MS, 0));
+    readFor(100 * MS, step -> "slow" + step);
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(60 * MS, 0));
+    home.fetchReplies.lose(0.2);
+    readFor(SECOND, step -> "first" + step);
+
+    List<Read> reads = readFor(10 * SECOND, step -> "k" + step);
+
+    assertThat(reads.stream().filter(read -> !served(read)).count()).isZero();
+  }
+
+  @Test
   void aBackendWithALongTailIsSeldomAskedTwice() {
     start("b");
     cell.join();

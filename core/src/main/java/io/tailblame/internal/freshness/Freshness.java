@@ -418,6 +418,11 @@ public final class Freshness {
     return unfetched.contains(key);
   }
 
+  /** Notes that peers' values will do again for those keys, once their old leases have run out. */
+  public void peersHeardDropsBefore(long nanos) {
+    unfetched.heardBefore(nanos, clock.nanos());
+  }
+
   /** Returns when the key was last dropped here, or {@code nanos} if that is later. */
   public long droppedAfter(Key key, long nanos) {
     return drops.latest(key, nanos);

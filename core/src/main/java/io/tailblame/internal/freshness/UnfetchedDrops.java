@@ -7,8 +7,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The keys that were dropped here in the last minute, and have had no entry since. A peer may not
- * have heard, so their next entries must come from the backend. Any thread may call it.
+ * The keys that were dropped here, have had no entry since, and that a peer may not have heard of.
+ * Their next entries must come from the backend, for a minute at most. Any thread may call it.
  */
 final class UnfetchedDrops {
   private static final int MAX_KEYS = 1 << 16;
@@ -18,6 +18,8 @@ final class UnfetchedDrops {
   private Map<Long, Long> droppedNanos = new LinkedHashMap<>();
 
   private volatile boolean any;
+  private long heardBeforeNanos = Long.MIN_VALUE;
+  private long actNanos = Long.MIN_VALUE;
 
   synchronized void add(Key key, long nowNanos) {
     remove(key);
@@ -39,11 +41,26 @@ final class UnfetchedDrops {
     }
   }
 
-  synchronized void trim(long nowNanos) {
+  void trim(long nowNanos) {
+    forgetBefore(nowNanos - KEEP_NANOS);
+  }
+
+  /**
+   * Acts on such news a lease later, since a peer that has only just heard may serve out its own.
+   */
+  synchronized void heardBefore(long nanos, long nowNanos) {
+    if (nowNanos >= actNanos) {
+      forgetBefore(heardBeforeNanos);
+      heardBeforeNanos = nanos;
+      actNanos = nowNanos + Lease.NANOS;
+    }
+  }
+
+  private synchronized void forgetBefore(long nanos) {
     for (var oldestFirst = droppedNanos.values().iterator();
         oldestFirst.hasNext();
         oldestFirst.remove()) {
-      if (nowNanos - oldestFirst.next() <= KEEP_NANOS && droppedNanos.size() <= MAX_KEYS) {
+      if (oldestFirst.next() >= nanos && droppedNanos.size() <= MAX_KEYS) {
         return;
       }
     }

@@ -31,6 +31,9 @@ final class DropNews {
   /** By then, the servers that heard at once will soon store a home's value again. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
 
+  /** A drop is made first, and logged here a moment later. */
+  private static final long LOGGED_WITHIN_NANOS = MILLISECONDS.toNanos(200);
+
   /** How far one peer has got with one backend's drops. */
   static final class Cursor {
     private long sent;
@@ -89,7 +92,13 @@ final class DropNews {
   }
 
   /** Probes the peers that owe an answer, and catches up those that have joined. */
-  void tick(long nowNanos) {
+  void tick(BackendTable backends, long nowNanos) {
+    for (Section section : log.sections()) {
+      PooledBackend backend = backends.get(section.backendId);
+      if (backend != null) {
+        backend.freshness.peersHeardDropsBefore(heardBeforeNanos(section, nowNanos));
+      }
+    }
     forEachCursor(
         (section, peer, cursor) -> {
           cursor.silent |=
@@ -101,6 +110,22 @@ final class DropNews {
           }
           sendRest(section, peer, cursor, nowNanos);
         });
+  }
+
+  /** Returns the instant before which every peer has acknowledged every drop. */
+  private long heardBeforeNanos(Section section, long nowNanos) {
+    long nanos = nowNanos;
+    for (Peer peer : members.peers()) {
+      long heard = peer.knowsFormatTwo() ? cursorOf(peer, section).heard : section.newest;
+      if (heard < section.newest) {
+        Drop next = section.get(heard + 1);
+        if (next == null) {
+          return Long.MIN_VALUE;
+        }
+        nanos = Math.min(nanos, next.nanos());
+      }
+    }
+    return nanos - LOGGED_WITHIN_NANOS;
   }
 
   private interface CursorAction {
