@@ -493,6 +493,8 @@ All were on one busy machine of 32 virtual cores. No audit or chaos run had a wr
 
 An independent, model-run checker judged 8.3 million reads under 340 faults at d7e0932. Six were [stale after a suspend](bugs/suspend-serves-old-fetch.md), 14 pages were late,
 and 19 lookups failed away from a fault. Twice a restarted server showed an old policy before it was ready.
+At 3cc1789 it judged 4.3 million reads under 247 faults. None was wrong or stale, 18 pages were late at embedded servers that had just started, and 47 lookups failed
+at slow backends with no fault of their own server or backend.
 
 ## The runs of 0.4.0
 

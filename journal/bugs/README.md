@@ -85,6 +85,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
+| [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
 | [half-written-source](half-written-source.md) | A half-written fleet file left a backend on the wrong source |
 | [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md) | Handlers that waited for each other still deadlocked |
 | [handover-evicts-pinned-backend](handover-evicts-pinned-backend.md) | A handover evicted another backend far below its pin |

@@ -94,6 +94,18 @@ class OverloadOrFaultTest {
   }
 
   @Test
+  @ExpectedToFail("more than the excess fails if half of the backend's answers come at once")
+  void soDoesOneThatHalfTheKeysSkip() {
+    backend.workers = 2;
+    backend.quickPart = 0.5;
+    fleet.run(20);
+    backend.millis = 60;
+    fleet.run(10);
+
+    assertThat(failedOver(10)).isCloseTo(excess() - backend.quickPart, within(0.08));
+  }
+
+  @Test
   void soDoesOneThatOutlastsEveryFetch() {
     backend.workers = 8;
     fleet.configure(new ControllerSettings(SETTINGS.policy(), SETTINGS.allocator(), true));
