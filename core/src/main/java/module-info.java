@@ -30,6 +30,7 @@ module tailblame.core {
       tailblame.allocator,
       tailblame.cluster;
   exports io.tailblame.internal.source to
+      tailblame.server,
       tailblame.source.http;
   exports io.tailblame.internal.stats to
       tailblame.allocator,

@@ -2,6 +2,7 @@ package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tailblame.internal.source.ForwardingBatch;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Source;

@@ -3,8 +3,8 @@ package io.tailblame;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.internal.source.SettlingSource;
 import io.tailblame.source.ChangeFeed;
-import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
@@ -102,11 +102,13 @@ public final class BackendBuilder<V> {
     if (!(source instanceof NonBlocking)) {
       return add(calls -> settling(new AppSource(source, calls)));
     }
-    // A connector's own feed names a key only once its write has committed.
+    // The app's own feed may wrap a log, and leave out that its answers are provisional.
     ChangeFeed feed = settings.feed();
-    boolean appAnnounces =
-        feed instanceof ChangeLog || (feed != null && !(feed instanceof NonBlocking));
-    return add(calls -> appAnnounces ? settling(source) : source);
+    return add(
+        calls ->
+            feed == null || feed instanceof NonBlocking
+                ? SettlingSource.ifProvisional(source, cache.engine().scheduler())
+                : settling(source));
   }
 
   /** Adds the backend, read one key to a call, with up to 64 calls at once. */
@@ -138,7 +140,7 @@ public final class BackendBuilder<V> {
   }
 
   private Source settling(Source source) {
-    return new SettlingSource(source, cache.engine().scheduler());
+    return SettlingSource.always(source, cache.engine().scheduler());
   }
 
   private BackendCache<V> add(Function<AppCalls, Source> sourceOn) {

@@ -71,6 +71,9 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   private long confirmedNanos = NEVER;
 
+  /** Whether any change may have been added before its commit. */
+  private boolean provisional;
+
   ChangeLog(@Nullable Clock mirrorClock, long capacityBytes, LogWindow window) {
     this.window = window;
     this.mirrorClock = mirrorClock;
@@ -184,6 +187,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private Position announce(long leastOffset, List<Key> keys) {
     Transactions.afterAny(() -> addAtLeastAt(0, keys));
     synchronized (lock) {
+      provisional = true;
       long nowNanos = Clock.SYSTEM.nanos();
       keys.forEach(key -> repeats.add(key, nowNanos));
       addDueRepeats();
@@ -290,7 +294,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
             ? Changes.startAt(latest)
             : new Changes(since, since, List.of(), Changes.NO_EVIDENCE, false);
       }
-      return between(since, latest);
+      return between(since, latest).withProvisional(provisional);
     }
   }
 

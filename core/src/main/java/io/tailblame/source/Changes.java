@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param more whether further changes are waiting, so that the reader should ask again at once
  * @param reason why the feed cannot go on, if {@code from} is null, and otherwise empty. It is
  *     logged, so it should name the cause and the fix, and must hold no value and no secret.
+ * @param provisional whether a key may be named before its write commits, and then again every
+ *     second until it has. What is fetched within 2 s of such a naming is not renewed.
  */
 public record Changes(
     @Nullable Position from,
@@ -25,7 +27,8 @@ public record Changes(
     List<Key> keys,
     long ageNanos,
     boolean more,
-    String reason) {
+    String reason,
+    boolean provisional) {
   /** The age of an answer that renews nothing. */
   public static final long NO_EVIDENCE = Long.MAX_VALUE;
 
@@ -38,10 +41,10 @@ public record Changes(
     }
   }
 
-  /** Makes an answer with no reason. */
+  /** Makes an answer with no reason, of writes that have committed. */
   public Changes(
       @Nullable Position from, Position to, List<Key> keys, long ageNanos, boolean more) {
-    this(from, to, keys, ageNanos, more, "");
+    this(from, to, keys, ageNanos, more, "", false);
   }
 
   /** Returns the answer for a reader that has no position yet. */
@@ -51,16 +54,21 @@ public record Changes(
 
   /** Returns the answer for a reader whose position is too old or in another epoch. */
   public static Changes startAt(Position position, String reason) {
-    return new Changes(null, position, List.of(), NO_EVIDENCE, true, reason);
+    return new Changes(null, position, List.of(), NO_EVIDENCE, true, reason, false);
   }
 
   /** Returns the same answer with other evidence. */
   public Changes withAgeNanos(long ageNanos) {
-    return new Changes(from, to, keys, ageNanos, more, reason);
+    return new Changes(from, to, keys, ageNanos, more, reason, provisional);
   }
 
   /** Returns the same answer with other keys. */
   public Changes withKeys(List<Key> keys) {
-    return new Changes(from, to, keys, ageNanos, more, reason);
+    return new Changes(from, to, keys, ageNanos, more, reason, provisional);
+  }
+
+  /** Returns the same answer, provisional or not. */
+  public Changes withProvisional(boolean provisional) {
+    return new Changes(from, to, keys, ageNanos, more, reason, provisional);
   }
 }

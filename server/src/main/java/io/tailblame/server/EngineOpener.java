@@ -4,6 +4,7 @@ import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.source.SettlingSource;
 import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.source.ChangeFeed;
@@ -33,7 +34,8 @@ record EngineOpener(Engine engine, @Nullable FeedClient relays) implements OpenB
 
   private void open(Plan plan, Wiring wiring, Function<BackendSettings, Backend> add) {
     String name = wiring.backend();
-    Source source = plan.connector().openSource(wiring);
+    Source source =
+        SettlingSource.ifProvisional(plan.connector().openSource(wiring), engine.scheduler());
     ChangeFeed feed =
         switch (plan.route()) {
           case NONE -> null;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * instance keeps that state for one end of one link, for one thread at a time.
  *
  * <p>Since format 2, an answer that is too large for a frame is sent as parts, which hold only
- * keys, and then an answer that moves the position.
+ * keys, and then an answer that moves the position. An answer also says if it is provisional.
  */
 final class FeedCodec {
   static final Protocol PROTOCOL = new Protocol("changes", 2, 16 << 20);
@@ -45,7 +45,7 @@ final class FeedCodec {
   /** The most that an answer's keys may take, unless it is sent in parts. */
   static final int MAX_ANSWER_BYTES = PROTOCOL.maxFrameBytes() / 2;
 
-  private static final int FIRST_FORMAT_WITH_PARTS = 2;
+  private static final int FIRST_FORMAT = 1;
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
   private static final int ANSWER_OVERHEAD_BYTES = 32;
 
@@ -61,6 +61,9 @@ final class FeedCodec {
   private static final int CURRENT = 2;
   private static final int MORE = 3;
   private static final int PART = 4;
+
+  /** Added to {@link #CURRENT} or {@link #MORE}. */
+  private static final int PROVISIONAL = 8;
 
   /** An age is sent in whole milliseconds, rounded up, and one this great as no evidence. */
   private static final int MAX_AGE_MILLIS = Integer.MAX_VALUE;
@@ -97,11 +100,14 @@ final class FeedCodec {
 
     /** Returns what to send for it, each of which fits a frame of this format. */
     List<Answer> cutToFit(int format) {
-      PackedKeys keys = changes == null ? PackedKeys.NONE : PackedKeys.of(changes.keys());
-      if (changes == null || (keys.size() <= MAX_KEYS && keys.bytes() <= MAX_ANSWER_BYTES)) {
+      if (changes == null) {
         return List.of(this);
       }
-      if (format < FIRST_FORMAT_WITH_PARTS) {
+      PackedKeys keys = PackedKeys.of(changes.keys());
+      if (keys.size() <= MAX_KEYS && keys.bytes() <= MAX_ANSWER_BYTES) {
+        return List.of(format == FIRST_FORMAT ? whole(id, changes.withProvisional(false)) : this);
+      }
+      if (format == FIRST_FORMAT) {
         String reason = "%d keys changed at once, too many for this server's release; upgrade it";
         return List.of(whole(id, Changes.startAt(changes.to(), reason.formatted(keys.size()))));
       }
@@ -229,7 +235,7 @@ final class FeedCodec {
       Wire.writeText(out, changes.reason());
       return;
     }
-    out.writeByte(changes.more() ? MORE : CURRENT);
+    out.writeByte((changes.more() ? MORE : CURRENT) | (changes.provisional() ? PROVISIONAL : 0));
     writeDifference(out, changes.to().offset() - from.offset());
     long ageMillis = changes.ageNanos() == 0 ? 0 : NANOSECONDS.toMillis(changes.ageNanos() - 1) + 1;
     Wire.writeCount(out, (int) Math.min(ageMillis, MAX_AGE_MILLIS));
@@ -259,7 +265,8 @@ final class FeedCodec {
     return answers;
   }
 
-  private static Changes readChanges(ByteBuf in, int kind, @Nullable Position since) {
+  private static Changes readChanges(ByteBuf in, int marks, @Nullable Position since) {
+    int kind = marks & ~PROVISIONAL;
     if (kind == RESET) {
       return Changes.startAt(Wire.readPosition(in), Wire.readText(in));
     }
@@ -270,7 +277,7 @@ final class FeedCodec {
     int ageMillis = Wire.readCount(in, MAX_AGE_MILLIS);
     long ageNanos =
         ageMillis == MAX_AGE_MILLIS ? Changes.NO_EVIDENCE : MILLISECONDS.toNanos(ageMillis);
-    return new Changes(since, to, readKeys(in), ageNanos, kind == MORE);
+    return new Changes(since, to, readKeys(in), ageNanos, kind == MORE, "", kind != marks);
   }
 
   private static List<Key> readKeys(ByteBuf in) {

@@ -130,6 +130,9 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     if (since == null || !since.equals(changes.from()) || !to.covers(since)) {
       throw new IllegalStateException("the feed answered a request that was not made");
     }
+    if (changes.provisional()) {
+      log.markProvisional();
+    }
     if (!to.equals(since)) {
       log.append(to, PackedKeys.of(changes.keys()));
     }

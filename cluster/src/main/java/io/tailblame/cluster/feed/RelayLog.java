@@ -37,6 +37,7 @@ final class RelayLog {
   private @Nullable Position head;
   private long oldestOffset;
   private long confirmedNanos = NEVER;
+  private boolean provisional;
 
   RelayLog(LogWindow window) {
     this.window = window;
@@ -53,6 +54,12 @@ final class RelayLog {
     head = position;
     oldestOffset = position.offset();
     confirmedNanos = NEVER;
+    provisional = false;
+  }
+
+  /** Makes its answers {@linkplain Changes#provisional provisional}, until it restarts. */
+  synchronized void markProvisional() {
+    provisional = true;
   }
 
   /** Adds the keys that changed after the head, up to a later position in its epoch. */
@@ -90,6 +97,10 @@ final class RelayLog {
     if (since.epoch() != head.epoch() || since.offset() < oldestOffset) {
       return null;
     }
+    return between(since, head, clock).withProvisional(provisional);
+  }
+
+  private Changes between(Position since, Position head, Clock clock) {
     long ageNanos =
         confirmedNanos == NEVER || confirmedNanos < clock.wokeNanos()
             ? Changes.NO_EVIDENCE

@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The keys that a backend's feed has named in the last 2 s. Any thread may call it.
@@ -27,18 +28,25 @@ public final class SettlingKeys {
   private record Named(long[] hashes, long nanos) {}
 
   private final Clock clock;
+  private final Predicate<Changes> heeded;
   private final Deque<Named> oldestFirst = new ArrayDeque<>();
 
   /** The keys whose latest fetch began before they had settled. */
   private final Set<Key> fetchedEarly = new HashSet<>();
 
   public SettlingKeys(Clock clock) {
+    this(clock, changes -> true);
+  }
+
+  /** Takes the test for an answer whose keys need to settle. */
+  SettlingKeys(Clock clock, Predicate<Changes> heeded) {
+    this.heeded = heeded;
     this.clock = clock;
   }
 
   /** Returns a feed whose answers are noted here before the caller sees them. */
   public ChangeFeed watch(ChangeFeed feed) {
-    return since -> ChangeFeed.askThen(feed, since, this::note);
+    return since -> ChangeFeed.askThen(feed, since, all -> heeded.test(all) ? note(all) : all);
   }
 
   private Changes note(Changes changes) {

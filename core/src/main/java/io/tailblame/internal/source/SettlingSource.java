@@ -1,21 +1,31 @@
-package io.tailblame;
+package io.tailblame.internal.source;
 
 import io.tailblame.data.Value;
-import io.tailblame.internal.source.SettlingKeys;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.BitSet;
 
 /** Keeps the feed from renewing what another source gives for {@link SettlingKeys}. */
-final class SettlingSource extends ForwardingSource {
+public final class SettlingSource extends ForwardingSource {
   private final SettlingKeys settling;
 
-  SettlingSource(Source inner, Clock clock) {
+  private SettlingSource(Source inner, SettlingKeys settling) {
     super(inner);
-    settling = new SettlingKeys(clock);
+    this.settling = settling;
+  }
+
+  /** Takes every key that the feed names to be settling, as the app's own code needs. */
+  public static Source always(Source inner, Clock clock) {
+    return new SettlingSource(inner, new SettlingKeys(clock));
+  }
+
+  /** Takes only the keys of {@linkplain Changes#provisional provisional} answers to be. */
+  public static Source ifProvisional(Source inner, Clock clock) {
+    return new SettlingSource(inner, new SettlingKeys(clock, Changes::provisional));
   }
 
   @Override

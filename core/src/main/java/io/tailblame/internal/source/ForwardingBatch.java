@@ -1,4 +1,4 @@
-package io.tailblame;
+package io.tailblame.internal.source;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -10,10 +10,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A batch that passes every call on to another. Each value goes by {@link #answerExpiring}. */
-abstract class ForwardingBatch implements Batch {
+public abstract class ForwardingBatch implements Batch {
   private final Batch batch;
 
-  ForwardingBatch(Batch batch) {
+  protected ForwardingBatch(Batch batch) {
     this.batch = batch;
   }
 
