@@ -152,7 +152,6 @@ class SickHomeTest {
   }
 
   @Test
-  @ExpectedToFail("When a backend hangs, a key's home, its next home and its asker each fetch it")
   void aBackendThatHangsIsAskedForAKeyByTwoServersAtMost() {
     List.of("b", "d").forEach(this::start);
     cell.join();
