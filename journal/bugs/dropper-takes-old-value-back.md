@@ -12,4 +12,4 @@
 
 **Cost.** One fetch for each drop, which a peer might have saved. Up to 65,536 keys a backend are remembered.
 
-**Test.** `DropNewsTest.theDropperTakesNoOldValueBackMeanwhile`. The open part is that of `soIsAServerThatIsCutOffFromTheDropper`.
+**Test.** `DropNewsTest.theDropperTakesNoOldValueBackMeanwhile`. The open part is that of `orOneThatIsCutOffFromThemAll`.

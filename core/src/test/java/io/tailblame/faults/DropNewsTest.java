@@ -4,6 +4,7 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
@@ -12,6 +13,7 @@ import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +74,7 @@ class DropNewsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void dropsThatAreLostOrReorderedAreSentAgain(int tenthsLost) {
+    loseDeputies();
     for (String name : cell.servers.keySet()) {
       for (Wire wire : List.of(cell.peerWire("a", name), cell.peerWire(name, "a"))) {
         wire.lose(tenthsLost / 10.0);
@@ -90,6 +93,7 @@ class DropNewsTest {
 
   @Test
   void aHomeThatHearsLateTakesBackWhatItHandedOutMeanwhile() {
+    loseDeputies();
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     time.pass(1400 * MS);
@@ -102,6 +106,7 @@ class DropNewsTest {
 
   @Test
   void soDoesOneWhoseLinkOnlyStalled() {
+    loseDeputies();
     Wire stalled = cell.peerWire("a", "b");
     stalled.hold();
     writeAndDrop();
@@ -138,6 +143,7 @@ class DropNewsTest {
 
   @Test
   void butNotAsSoonAsAStalledHomeHears() {
+    loseDeputies();
     Wire stalled = cell.peerWire("a", "b");
     stalled.hold();
     writeAndDrop();
@@ -152,6 +158,7 @@ class DropNewsTest {
 
   @Test
   void theDropperTakesNoOldValueBackMeanwhile() {
+    loseDeputies();
     cell.peerWire("a", "b").hold();
     writeAndDrop();
     time.pass(1400 * MS);
@@ -163,6 +170,7 @@ class DropNewsTest {
 
   @Test
   void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries() {
+    loseDeputies();
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     dropManyOthers();
@@ -175,6 +183,7 @@ class DropNewsTest {
 
   @Test
   void soDoesOneThatHadLeftTheCellBeforeTheFirstDrop() {
+    loseDeputies();
     ArenaStore kept = cell.servers.remove("b").stop();
     cell.join();
     writeAndDrop();
@@ -237,6 +246,7 @@ class DropNewsTest {
 
   @Test
   void aBackendThatIsAddedLateToAKeptCacheIsToldToo() {
+    loseDeputies();
     ArenaStore kept = cell.servers.get("b").stop();
     writeAndDrop();
     cell.origins.clear();
@@ -263,18 +273,15 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A server that the dropping one cannot reach keeps a key that the feed omits")
   void soIsAServerThatIsCutOffFromTheDropper() {
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
-    time.pass(3 * SECOND);
+    time.pass(1500 * MS);
 
-    assertThat(cell.servers.get("b").peek(origin, KEYS)).doesNotContain("v0");
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
 
   @Test
-  @ExpectedToFail(
-      "A server's drops end with it, so one that was away keeps a key that the feed omits")
   void soIsOneThatWasAwayUntilAfterTheDropperRestarted() {
     ArenaStore kept = cell.servers.get("b").stop();
     writeAndDrop();
@@ -286,6 +293,76 @@ class DropNewsTest {
     time.pass(3 * SECOND);
 
     assertThat(back.peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  @Test
+  void orAfterItCrashedForGood() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    cell.join();
+    writeAndDrop();
+    time.pass(300 * MS);
+    cell.servers.remove("a").host.kill();
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  void orStoppedJustAfterTheDrop() {
+    ArenaStore kept = cell.servers.get("b").stop();
+    writeAndDrop();
+    cell.start("a", 1, dropper.stop(), settings -> settings);
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  void orAfterEveryOtherServerRestartedInTurn() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    cell.join();
+    writeAndDrop();
+    for (String name : List.of("a", "c", "d", "e", "f", "g", "a", "c")) {
+      time.pass(2 * SECOND);
+      cell.start(name, 1, cell.servers.get(name).stop(), settings -> settings);
+      cell.join();
+    }
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail("Drops are lost if no server runs for the whole time that another is away")
+  void orAfterTheyAllRestartedAtOnce() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    writeAndDrop();
+    time.pass(SECOND);
+    Map<String, ArenaStore> stores = new TreeMap<>();
+    cell.servers.forEach((name, server) -> stores.put(name, server.stop()));
+    time.pass(SECOND);
+    stores.forEach((name, store) -> cell.start(name, 1, store, settings -> settings));
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail("A server that no peer can reach keeps a dropped key that the feed omits")
+  void orOneThatIsCutOffFromThemAll() {
+    cell.servers.keySet().forEach(name -> cell.peerWire(name, "b").lose(1));
+    writeAndDrop();
+    time.pass(3 * SECOND);
+
+    assertThat(cell.servers.get("b").peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  private List<String> readOnReturn(ArenaStore kept) {
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+    return read(back);
+  }
+
+  /** Leaves the dropping server as the only one that can tell the others. */
+  private void loseDeputies() {
+    dropper.lostFrames.add(MessageKind.DROPS_LODGED);
   }
 
   private void writeAndDrop() {

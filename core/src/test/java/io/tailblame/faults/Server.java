@@ -26,6 +26,7 @@ import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,6 +90,9 @@ final class Server {
 
   /** The keys for which the backend has only an error. */
   Predicate<String> badKeys = key -> false;
+
+  /** The kinds of frame that are lost, whichever peer it sends them to. */
+  final Set<MessageKind> lostFrames = EnumSet.noneOf(MessageKind.class);
 
   int fetches;
   int asksSent;
@@ -340,6 +344,9 @@ final class Server {
   }
 
   private void sendToPeer(String peer, Frame frame) {
+    if (lostFrames.contains(frame.kind())) {
+      return;
+    }
     byte[] message = Arrays.copyOf(frame.array(), frame.length());
     if (frame.kind() == MessageKind.ASK) {
       asksSent++;

@@ -11,7 +11,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The latest drops that were made on this server, by backend. Guarded by the pool's lock. */
+/** The latest drops that this server has to pass on, by backend. Guarded by the pool's lock. */
 final class DropLog {
   private static final int MAX_BYTES = 4 << 20;
 
@@ -20,6 +20,23 @@ final class DropLog {
 
   /** A repeat is made for a peer that heard late, and is not itself repeated. */
   record Drop(Key key, long nanos, boolean repeat) {}
+
+  /** How far one peer has got with one section. */
+  static final class Cursor {
+    long sent;
+    long heard;
+
+    /** Those up to here have been lodged with {@link Deputies}, if the peer had not heard them. */
+    long lodged;
+
+    long waitingSinceNanos;
+    boolean silent;
+
+    Cursor(long start) {
+      sent = start;
+      heard = start;
+    }
+  }
 
   /** One backend's drops, numbered in order. */
   static final class Section {
@@ -58,14 +75,18 @@ final class DropLog {
 
   private int bytes;
 
-  /** Numbers drops from a point that differs with each run, so that no two runs' are confused. */
-  DropLog(long run) {
-    this.start = run >>> 2;
+  /** Numbers drops from a random point, so that no two logs' are confused. */
+  DropLog(long random) {
+    this.start = random >>> 2;
   }
 
-  Section add(long backendId, Key key, boolean repeat, long nowNanos) {
-    Section section = sections.computeIfAbsent(backendId, id -> new Section(id, start));
-    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nowNanos, repeat));
+  Section open(long backendId) {
+    return sections.computeIfAbsent(backendId, id -> new Section(id, start));
+  }
+
+  Section add(long backendId, Key key, boolean repeat, long nanos) {
+    Section section = open(backendId);
+    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nanos, repeat));
     order.add(section);
     bytes += DROP_BYTES + key.length();
     while (bytes > MAX_BYTES) {
@@ -80,6 +101,12 @@ final class DropLog {
 
   @Nullable Section section(long backendId) {
     return sections.get(backendId);
+  }
+
+  /** Returns the backend's section, if this number is one of its own. */
+  @Nullable Section section(long backendId, long number) {
+    Section section = sections.get(backendId);
+    return section != null && start <= number && number <= section.newest ? section : null;
   }
 
   Collection<Section> sections() {

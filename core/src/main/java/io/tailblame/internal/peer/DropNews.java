@@ -5,11 +5,13 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.peer.DropLog.Cursor;
 import io.tailblame.internal.peer.DropLog.Drop;
 import io.tailblame.internal.peer.DropLog.Section;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.function.LongConsumer;
 
 /**
@@ -21,6 +23,8 @@ import java.util.function.LongConsumer;
  * If it answers one while earlier frames are unacknowledged, those were lost and are sent again. If
  * the log no longer reaches back that far, it gives up all its entries of that backend. A home that
  * hears late may have handed the old value out meanwhile, so the drop is then made once more.
+ *
+ * <p>The drops that this server holds as one of another's {@link Deputies} go out in the same way.
  */
 final class DropNews {
   /** Drops that come closer together than this share frames. */
@@ -34,24 +38,12 @@ final class DropNews {
   /** A drop is made first, and logged here a moment later. */
   private static final long LOGGED_WITHIN_NANOS = MILLISECONDS.toNanos(200);
 
-  /** How far one peer has got with one backend's drops. */
-  static final class Cursor {
-    private long sent;
-    private long heard;
-    private long waitingSinceNanos;
-    private boolean silent;
-
-    private Cursor(long start) {
-      sent = start;
-      heard = start;
-    }
-  }
-
   private final Members members;
   private final PeerNetwork network;
   private final Frame frame;
   private final LongConsumer flushIn;
   private final DropLog log;
+  private final Deputies deputies;
   private boolean flushDue;
   private long nextFlushNanos;
 
@@ -62,20 +54,20 @@ final class DropNews {
     this.frame = frame;
     this.flushIn = flushIn;
     this.log = new DropLog(members.self.run);
+    this.deputies = new Deputies(members, network, frame);
   }
 
   void dropped(PooledBackend backend, Key key, long nowNanos) {
-    boolean first = log.section(backend.id) == null;
-    Section section = log.add(backend.id, key, /* repeat= */ false, nowNanos);
-    if (first) {
-      // Only a server that has never been met is excused what the log no longer has.
-      members.peers().forEach(peer -> cursorOf(peer, section));
-      members.departed().forEach(peer -> cursorOf(peer, section));
-    }
-    announce(section, nowNanos);
+    announce(backend.id, key, /* repeat= */ false, nowNanos);
   }
 
-  private void announce(Section section, long nowNanos) {
+  private void announce(long backendId, Key key, boolean repeat, long nowNanos) {
+    boolean first = log.section(backendId) == null;
+    Section section = log.add(backendId, key, repeat, nowNanos);
+    if (first) {
+      // Only a server that has never been met is excused what the log no longer has.
+      members.known().forEach(peer -> cursorOf(peer, section));
+    }
     if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
       flush(nowNanos);
     } else if (!flushDue) {
@@ -89,6 +81,18 @@ final class DropNews {
     flushDue = false;
     nextFlushNanos = nowNanos + FLUSH_EVERY_NANOS;
     forEachCursor((section, peer, cursor) -> sendRest(section, peer, cursor, nowNanos));
+  }
+
+  /** Leaves with others whatever any peer has yet to hear. */
+  void close(long nowNanos) {
+    flush(nowNanos);
+    deputies.lodge(log, cursor -> true, nowNanos);
+    deputies.lodge(deputies.held, cursor -> true, nowNanos);
+  }
+
+  void onLodged(ByteBuffer in, long nowNanos) {
+    deputies.hold(in, nowNanos);
+    flush(nowNanos);
   }
 
   /** Probes the peers that owe an answer, and catches up those that have joined. */
@@ -110,6 +114,7 @@ final class DropNews {
           }
           sendRest(section, peer, cursor, nowNanos);
         });
+    deputies.lodge(log, cursor -> cursor.silent, nowNanos);
   }
 
   /** Returns the instant before which every peer has acknowledged every drop. */
@@ -140,10 +145,18 @@ final class DropNews {
         }
       }
     }
+    for (Section section : deputies.held.sections()) {
+      for (Peer peer : members.peers()) {
+        Cursor cursor = peer.drops.get(section);
+        if (cursor != null) {
+          action.run(section, peer, cursor);
+        }
+      }
+    }
   }
 
   private static Cursor cursorOf(Peer peer, Section section) {
-    return peer.drops.computeIfAbsent(section.backendId, id -> new Cursor(section.lost));
+    return peer.drops.computeIfAbsent(section, unused -> new Cursor(section.lost));
   }
 
   private void sendRest(Section section, Peer peer, Cursor cursor, long nowNanos) {
@@ -153,16 +166,22 @@ final class DropNews {
     while (cursor.sent < section.newest) {
       List<Drop> drops = section.after(cursor.sent, Frame.MAX_KEYS);
       long through = Math.max(cursor.sent, section.lost) + drops.size();
-      long newestNanos = drops.isEmpty() ? section.lostNanos : drops.get(drops.size() - 1).nanos();
-      long oldestNanos = drops.isEmpty() ? newestNanos : drops.get(0).nanos();
+      LongSummaryStatistics nanos = drops.stream().mapToLong(Drop::nanos).summaryStatistics();
+      if (drops.isEmpty()) {
+        nanos.accept(section.lostNanos);
+      }
       begin(MessageKind.DROP, section.backendId, cursor.sent, through)
-          .putLong(nowNanos - newestNanos)
-          .putLong(nowNanos - oldestNanos)
-          .put((byte) (cursor.sent < section.lost ? 1 : 0));
+          .putLong(nowNanos - nanos.getMax())
+          .putLong(nowNanos - nanos.getMin())
+          .put((byte) (cursor.sent < section.lost && isOwn(section) ? 1 : 0));
       drops.forEach(drop -> frame.putKey(drop.key()));
       network.send(peer.name, frame);
       cursor.sent = through;
     }
+  }
+
+  private boolean isOwn(Section section) {
+    return section == log.section(section.backendId);
   }
 
   private ByteBuffer begin(MessageKind kind, long backendId, long after, long through) {
@@ -215,8 +234,9 @@ final class DropNews {
     long after = in.getLong();
     long through = in.getLong();
     Peer peer = members.get(from);
-    Section section = log.section(backendId);
-    Cursor cursor = peer == null ? null : peer.drops.get(backendId);
+    Section own = log.section(backendId, through);
+    Section section = own != null ? own : deputies.held.section(backendId, through);
+    Cursor cursor = peer == null || section == null ? null : peer.drops.get(section);
     if (peer == null || section == null || cursor == null) {
       return;
     }
@@ -232,13 +252,16 @@ final class DropNews {
         sendRest(section, peer, cursor, nowNanos);
       }
     }
+    if (own == null && cursor.heard == section.newest) {
+      peer.drops.remove(section);
+    }
     PooledBackend backend = backends.get(backendId);
     for (int count = 0; backend != null && in.hasRemaining(); count++) {
       Frame.checkCount(count);
       Drop drop = section.get(in.getLong());
       if (drop != null && !drop.repeat() && nowNanos - drop.nanos() > LATE_NANOS) {
         backend.freshness.droppedByPeer(drop.key(), nowNanos);
-        announce(log.add(backendId, drop.key(), /* repeat= */ true, nowNanos), nowNanos);
+        announce(backendId, drop.key(), /* repeat= */ true, nowNanos);
       }
     }
   }

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -77,9 +78,9 @@ final class Members {
     return peers.values();
   }
 
-  /** Returns the servers that were peers, and may come back. */
-  Collection<Peer> departed() {
-    return departed.values();
+  /** Returns the peers, and the servers that were peers and may come back. */
+  List<Peer> known() {
+    return Stream.concat(peers.values().stream(), departed.values().stream()).toList();
   }
 
   /** Returns whether a peer has left, or has been silent for too long to wait for. */
@@ -104,10 +105,22 @@ final class Members {
     before.values().stream()
         .filter(peer -> !peers.containsKey(peer.name))
         .forEach(peer -> departed.put(peer.name, peer));
+    trimDeparted();
+    place(nowNanos);
+  }
+
+  /** Returns the server of this name, which is taken to have left if it has never been met. */
+  Peer remember(String name) {
+    Peer peer =
+        peers.containsKey(name) ? peers.get(name) : departed.computeIfAbsent(name, Peer::new);
+    trimDeparted();
+    return peer;
+  }
+
+  private void trimDeparted() {
     while (departed.size() > Ranking.MAX_SERVERS) {
       departed.remove(departed.keySet().iterator().next());
     }
-    place(nowNanos);
   }
 
   /** Gives each silent peer a chance to come back, and follows those that are on the move. */

@@ -62,7 +62,12 @@ public enum MessageKind {
    * Echoes the backend and the two numbers of drops that have been applied, and then has the number
    * (8) of each whose key the sender holds as a home. Since format 2.
    */
-  DROPS_HEARD;
+  DROPS_HEARD,
+  /**
+   * Has a backend, a count (2) of servers and their names as keys, and then the drops that those
+   * have yet to hear: for each a key, an age (8) and whether it is a repeat (1). Since format 2.
+   */
+  DROPS_LODGED;
 
   private static final MessageKind[] ALL = values();
 

@@ -34,8 +34,8 @@ final class Peer {
   /** By backend id, once it has been too slow to fetch for an ask. */
   final Map<Long, LateFetches> lateFetches = new HashMap<>();
 
-  /** By backend id, how far it has heard of this server's drops. */
-  final Map<Long, DropNews.Cursor> drops = new HashMap<>();
+  /** How far it has heard of the drops that this server has for it. */
+  final Map<DropLog.Section, DropLog.Cursor> drops = new HashMap<>();
 
   /** The ask that is being put together for it. */
   @Nullable Ask forming;

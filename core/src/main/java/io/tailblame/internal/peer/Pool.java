@@ -163,6 +163,7 @@ public final class Pool {
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
       case DROP -> drops.onDrops(from, in, backends, nowNanos);
       case DROPS_HEARD -> drops.onHeard(from, in, backends, nowNanos);
+      case DROPS_LODGED -> drops.onLodged(in, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
     }
   }
@@ -235,7 +236,7 @@ public final class Pool {
     synchronized (lock) {
       closed = true;
       backends = new BackendTable(List.of());
-      drops.flush(scheduler.nanos());
+      drops.close(scheduler.nanos());
       client.bypassAll(scheduler.nanos(), dispatch);
     }
     dispatch.later(() -> lifecycle.handedOver.complete(null));

@@ -1,0 +1,111 @@
+package io.tailblame.internal.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Comparator.comparing;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.peer.DropLog.Cursor;
+import io.tailblame.internal.peer.DropLog.Drop;
+import io.tailblame.internal.peer.DropLog.Section;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Lodges the drops that a server has not heard with two others, which pass them on as well. It then
+ * hears though it is cut off from the dropping server, or that one is gone by the time it returns.
+ * Guarded by the pool's lock.
+ *
+ * <p>Deputies are a second way, and the dropping server goes on trying. So what is lodged is not
+ * acknowledged, and a deputy whose log has wrapped passes on what is left.
+ */
+final class Deputies {
+  private static final int COUNT = 2;
+
+  /** What others have lodged here. A peer has a cursor in it only while it has more to hear. */
+  final DropLog held;
+
+  private final Members members;
+  private final PeerNetwork network;
+  private final Frame frame;
+
+  Deputies(Members members, PeerNetwork network, Frame frame) {
+    this.members = members;
+    this.network = network;
+    this.frame = frame;
+    this.held = new DropLog(~members.self.run);
+  }
+
+  /** Lodges what has yet to be heard by servers that have left, or whose cursors are due. */
+  void lodge(DropLog log, Predicate<Cursor> due, long nowNanos) {
+    for (Section section : log.sections()) {
+      List<Peer> behind = new ArrayList<>();
+      long after = section.newest;
+      for (Peer peer : members.known()) {
+        Cursor cursor = peer.drops.get(section);
+        if (cursor != null
+            && (log == held || peer.knowsFormatTwo())
+            && (members.get(peer.name) == null || due.test(cursor))
+            && Math.max(cursor.heard, cursor.lodged) < section.newest) {
+          behind.add(peer);
+          after = Math.min(after, Math.max(cursor.heard, cursor.lodged));
+        }
+      }
+      List<Peer> deputies = behind.isEmpty() ? List.of() : choose(section);
+      if (!deputies.isEmpty()) {
+        for (after = Math.max(after, section.lost);
+            after < section.newest;
+            after += Frame.MAX_KEYS) {
+          write(section.backendId, behind, section.after(after, Frame.MAX_KEYS), nowNanos);
+          deputies.forEach(deputy -> network.send(deputy.name, frame));
+        }
+        behind.forEach(peer -> peer.drops.computeIfPresent(section, Deputies::markLodged));
+      }
+    }
+  }
+
+  private static Cursor markLodged(Section section, Cursor cursor) {
+    cursor.lodged = section.newest;
+    return cursor;
+  }
+
+  /** Takes the next that are well after this server, by name, so that all share the work. */
+  private List<Peer> choose(Section section) {
+    return members.peers().stream()
+        .filter(peer -> peer.prompt && peer.phase == Phase.SERVING && peer.knowsFormatTwo())
+        .filter(peer -> !isSilent(peer, section))
+        .sorted(comparing(peer -> peer.name.compareTo(members.self.name) < 0))
+        .limit(COUNT)
+        .toList();
+  }
+
+  private static boolean isSilent(Peer peer, Section section) {
+    Cursor cursor = peer.drops.get(section);
+    return cursor != null && cursor.silent;
+  }
+
+  private void write(long backendId, List<Peer> behind, List<Drop> drops, long nowNanos) {
+    frame.begin(MessageKind.DROPS_LODGED).putLong(backendId).putShort((short) behind.size());
+    behind.forEach(peer -> frame.putKey(Key.of(peer.name)));
+    for (Drop drop : drops) {
+      frame.putKey(drop.key()).putLong(nowNanos - drop.nanos());
+      frame.room(1).put((byte) (drop.repeat() ? 1 : 0));
+    }
+  }
+
+  /** Takes what a peer lodges here. */
+  void hold(ByteBuffer in, long nowNanos) {
+    Section section = held.open(in.getLong());
+    for (int count = in.getShort(); count > 0; count--) {
+      String name = new String(Frame.readKey(in).toBytes(), UTF_8);
+      members.remember(name).drops.putIfAbsent(section, new Cursor(section.newest));
+    }
+    for (int count = 0; in.hasRemaining(); count++) {
+      Frame.checkCount(count);
+      Key key = Frame.readKey(in);
+      long nanos = nowNanos - in.getLong();
+      held.add(section.backendId, key, /* repeat= */ in.get() != 0, nanos);
+    }
+  }
+}
