@@ -1,13 +1,8 @@
 package io.tailblame;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
 import io.tailblame.engine.Miss;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>One of its backend's callback threads, otherwise.
  * </ul>
  */
-final class MissFuture<T> extends CompletableFuture<T> {
+final class MissFuture<T> extends AwaitedFuture<T> {
   @SuppressWarnings("rawtypes") // A class literal has no type arguments.
   private static final AtomicIntegerFieldUpdater<MissFuture> STATE =
       AtomicIntegerFieldUpdater.newUpdater(MissFuture.class, "state");
@@ -42,7 +37,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   private volatile int state;
 
   /** What waiting threads block on. The first of them makes it. */
-  private volatile @Nullable CompletableFuture<Boolean> gate;
+  private volatile @Nullable AwaitedFuture<Boolean> gate;
 
   MissFuture(
       Page page,
@@ -144,12 +139,12 @@ final class MissFuture<T> extends CompletableFuture<T> {
   }
 
   /** Returns a future that completes once this one is ready, or is done in some other way. */
-  private CompletableFuture<Boolean> gate() {
-    CompletableFuture<Boolean> made;
+  private AwaitedFuture<Boolean> gate() {
+    AwaitedFuture<Boolean> made;
     synchronized (decode) { // Not this, which the app can lock.
       made = gate;
       if (made == null) {
-        made = new CompletableFuture<>();
+        made = new AwaitedFuture<>();
         gate = made;
       }
     }
@@ -160,7 +155,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   }
 
   private void openGate() {
-    CompletableFuture<Boolean> made = gate;
+    AwaitedFuture<Boolean> made = gate;
     if (made != null) {
       made.complete(true);
     }
@@ -171,7 +166,8 @@ final class MissFuture<T> extends CompletableFuture<T> {
   }
 
   /** Returns once it is ready or done, or the time is up. */
-  private void sendAndWait(long limitNanos) throws InterruptedException {
+  @Override
+  void beforeWait(long limitNanos) throws InterruptedException {
     if (!mustWait()) {
       page.send();
       finishIfFree();
@@ -194,43 +190,7 @@ final class MissFuture<T> extends CompletableFuture<T> {
   }
 
   private boolean opensWithin(long nanos) throws InterruptedException {
-    try {
-      return !mustWait() || gate().get(nanos, NANOSECONDS);
-    } catch (ExecutionException | TimeoutException e) {
-      return false;
-    }
-  }
-
-  @Override
-  public T join() {
-    boolean interrupted = false;
-    do {
-      try {
-        sendAndWait(Long.MAX_VALUE);
-      } catch (InterruptedException e) {
-        interrupted = true;
-      }
-    } while (mustWait());
-    finishIfFree();
-    if (interrupted) {
-      Thread.currentThread().interrupt();
-    }
-    return super.join();
-  }
-
-  @Override
-  public T get() throws InterruptedException, ExecutionException {
-    sendAndWait(Long.MAX_VALUE);
-    return super.get();
-  }
-
-  @Override
-  public T get(long timeout, TimeUnit unit)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    long startNanos = System.nanoTime();
-    sendAndWait(unit.toNanos(timeout));
-    long waitedNanos = System.nanoTime() - startNanos;
-    return super.get(Math.max(unit.toNanos(timeout), 0) - waitedNanos, NANOSECONDS);
+    return !mustWait() || gate().isDoneWithin(Math.max(0, nanos));
   }
 
   private void poll() {

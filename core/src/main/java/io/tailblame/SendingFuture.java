@@ -1,12 +1,9 @@
 package io.tailblame;
 
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /** A future derived from a miss's. It sends its page's misses before anyone waits for it. */
-final class SendingFuture<T> extends CompletableFuture<T> {
+final class SendingFuture<T> extends AwaitedFuture<T> {
   private final Page page;
 
   SendingFuture(Page page) {
@@ -19,21 +16,7 @@ final class SendingFuture<T> extends CompletableFuture<T> {
   }
 
   @Override
-  public T join() {
+  void beforeWait(long limitNanos) {
     page.send();
-    return super.join();
-  }
-
-  @Override
-  public T get() throws InterruptedException, ExecutionException {
-    page.send();
-    return super.get();
-  }
-
-  @Override
-  public T get(long timeout, TimeUnit unit)
-      throws InterruptedException, ExecutionException, TimeoutException {
-    page.send();
-    return super.get(timeout, unit);
   }
 }

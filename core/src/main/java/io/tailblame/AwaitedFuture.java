@@ -1,0 +1,78 @@
+package io.tailblame;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+
+/**
+ * A future whose waiter only waits. A plain one's runs tasks of the common pool meanwhile, on its
+ * own stack and for as long as they take, so a lookup would come back late and with an old value.
+ */
+class AwaitedFuture<T> extends CompletableFuture<T> {
+  /** A waiter helps only an executor that is itself a pool. */
+  @Override
+  public final Executor defaultExecutor() {
+    return super.defaultExecutor()::execute;
+  }
+
+  /** Does what must come before a wait, within this time. */
+  void beforeWait(long limitNanos) throws InterruptedException {}
+
+  /** Returns whether it is done, once it is or the time is up. */
+  final boolean isDoneWithin(long limitNanos) throws InterruptedException {
+    long startNanos = System.nanoTime();
+    beforeWait(limitNanos);
+    while (!super.isDone()) {
+      long leftNanos = limitNanos - (System.nanoTime() - startNanos);
+      if (leftNanos <= 0) {
+        return false;
+      }
+      try {
+        super.get(leftNanos, NANOSECONDS);
+      } catch (RejectedExecutionException e) {
+        MILLISECONDS.sleep(1); // This thread's pool has none left to stand in for it.
+      } catch (ExecutionException | CancellationException | TimeoutException e) {
+        // The caller asks for the outcome.
+      }
+    }
+    return true;
+  }
+
+  @Override
+  public final T join() {
+    boolean interrupted = false;
+    for (boolean done = false; !done; ) {
+      try {
+        done = isDoneWithin(Long.MAX_VALUE);
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    return super.join();
+  }
+
+  @Override
+  public final T get() throws InterruptedException, ExecutionException {
+    var unused = isDoneWithin(Long.MAX_VALUE);
+    return super.get();
+  }
+
+  @Override
+  public final T get(long timeout, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    if (!isDoneWithin(Math.max(0, unit.toNanos(timeout)))) {
+      throw new TimeoutException();
+    }
+    return super.get();
+  }
+}

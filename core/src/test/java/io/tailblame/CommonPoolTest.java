@@ -1,0 +1,96 @@
+package io.tailblame;
+
+import static java.util.concurrent.CompletableFuture.runAsync;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.engine.LookupException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Lookups that wait on threads of the common pool. The JDK uses it from three cores up. */
+@Timeout(60)
+class CommonPoolTest {
+  @AutoClose private final Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
+
+  private final BackendCache<String> prices =
+      cache
+          .backend("prices", Codec.utf8())
+          .buildBulk(
+              keys -> {
+                MILLISECONDS.sleep(200);
+                return Map.of();
+              });
+
+  @Test
+  void aWaitForALookupRunsNoOtherTask() {
+    assertThat(runsAnotherTask(() -> prices.get("k"))).isFalse();
+  }
+
+  @Test
+  void norDoesAWaitForAStageOfOne() {
+    assertThat(runsAnotherTask(() -> prices.getAsync("k").thenApply(it -> it).join())).isFalse();
+  }
+
+  @Test
+  void moreLookupsMayWaitThanThePoolHasSpareThreads() {
+    List<CompletableFuture<Void>> lookups =
+        supplyAsync(
+                () ->
+                    IntStream.range(0, 600)
+                        .mapToObj(key -> runAsync(() -> evenIfLate(() -> prices.get("k" + key))))
+                        .toList())
+            .join();
+
+    assertThat(lookups).allMatch(lookup -> lookup.handle((none, e) -> e == null).join());
+  }
+
+  /** Leaves more tasks in the waiter's queue than the other threads can take. */
+  private static boolean runsAnotherTask(Runnable lookup) {
+    AtomicBoolean ranInside = new AtomicBoolean();
+    Semaphore over = new Semaphore(0);
+    int tasks = 2 * ForkJoinPool.getCommonPoolParallelism() + 300;
+    try {
+      return supplyAsync(
+              () -> {
+                Thread waiter = Thread.currentThread();
+                for (int i = 0; i < tasks; i++) {
+                  var unused =
+                      runAsync(
+                          () -> {
+                            if (waiter.equals(Thread.currentThread())) {
+                              ranInside.set(true);
+                            } else {
+                              over.acquireUninterruptibly();
+                            }
+                          });
+                }
+                evenIfLate(lookup);
+                return ranInside.get();
+              })
+          .join();
+    } finally {
+      over.release(tasks);
+    }
+  }
+
+  private static void evenIfLate(Runnable lookup) {
+    try {
+      lookup.run();
+    } catch (LookupException busyMachine) {
+      // It has waited all the same.
+    } catch (CompletionException e) {
+      assertThat(e).hasCauseInstanceOf(LookupException.class);
+    }
+  }
+}
