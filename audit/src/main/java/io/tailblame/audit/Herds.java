@@ -89,20 +89,34 @@ final class Herds {
 
   /**
    * A query that comes late may have waited for a connection, or be a spot check, and the database
-   * cannot tell which. So none is excused: it tries again until a pile-up leaves no doubt.
+   * cannot tell which. So a trial may have one late query for each spot check, but is then repeated
+   * until one needs no such excuse. The last trial is given none.
    */
   private void pileUp(Backend backend, Child database) throws Exception {
     for (int trial = 1; ; trial++) {
       Trial seen = pileUpOnce(backend, database, UNREAD_RANK + 20 * trial * fleet.servers.size());
-      if (!seen.spotChecked() || seen.inAll().equals(seen.atOnce()) || trial == MOST_PILEUPS) {
+      if (seen.spotChecks() == 0 || seen.inAll().equals(seen.atOnce()) || trial == MOST_PILEUPS) {
         history.pileups.addAll(seen.inAll());
         return;
       }
-      history.pileups.addAll(seen.atOnce());
+      history.pileups.addAll(seen.lessSpotChecks());
     }
   }
 
-  private record Trial(List<Pileup> atOnce, List<Pileup> inAll, boolean spotChecked) {}
+  /** The queries that a woken database found waiting, and those that it had in the end. */
+  record Trial(List<Pileup> atOnce, List<Pileup> inAll, long spotChecks) {
+    List<Pileup> lessSpotChecks() {
+      List<Pileup> counted = new ArrayList<>();
+      long excuses = spotChecks;
+      for (int i = 0; i < inAll.size(); i++) {
+        Pileup all = inAll.get(i);
+        long excused = Math.min(excuses, all.queries() - atOnce.get(i).queries());
+        excuses -= excused;
+        counted.add(new Pileup(all.key(), all.pooled(), all.queries() - excused));
+      }
+      return counted;
+    }
+  }
 
   /**
    * Each server is asked again and again for a key of its own, while the database is paused. All
@@ -130,7 +144,7 @@ final class Herds {
     Threads.sleep(DRAIN_MS);
     List<Pileup> atOnce = queries(keys);
     Threads.sleep(PageJudge.RECOVERY_MS);
-    return new Trial(atOnce, queries(keys), spotChecks(backend) > checksBefore);
+    return new Trial(atOnce, queries(keys), spotChecks(backend) - checksBefore);
   }
 
   private List<Pileup> queries(List<Key> keys) throws IOException {

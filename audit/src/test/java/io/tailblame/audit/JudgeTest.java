@@ -346,6 +346,17 @@ class JudgeTest {
   }
 
   @Test
+  void aSpotCheckExcusesOnlyOneLateQuery() {
+    var once = new History.Pileup(KEY, false, 1);
+    var twice = new History.Pileup(KEY, false, 2);
+    history.pileups.addAll(new Herds.Trial(List.of(once), List.of(twice), 1).lessSpotChecks());
+    assertBroken();
+    history.pileups.addAll(
+        new Herds.Trial(List.of(once, once), List.of(twice, twice), 1).lessSpotChecks());
+    assertBroken(Promise.ONE_QUERY);
+  }
+
+  @Test
   void aCellThatFetchesAKeyOnEachServer() {
     herd(0, "a", "a", "b");
     history.fetches.add(new Fetch("b.1", KEY, 5, 6));
