@@ -9,7 +9,6 @@
 **Fix.** The list of servers travels with what the allocator has learned, which servers keep for the next controller. Each has the time since it
 was heard, so it is still forgotten after 10 minutes. The file's seeds would not do, since one name may stand for many servers.
 
-**Cost.** The control link is in format 4. A server that stops cleanly while no controller runs is shown as unheard until its 10 minutes are
-up, since nobody heard it leave.
+**Cost.** The control link is in format 4. A server that [stops cleanly with nobody to hear it](stopped-server-haunts-status.md) is shown as unheard.
 
 **Test.** `LostServerTest.aRestartedControllerStillMissesASilentServer` and the three after it.

@@ -6,8 +6,12 @@
 
 **Cause.** Its last report reached nobody, and the next controller [inherits the list of servers](restart-forgets-lost-server.md).
 
-**Open.** To that controller it looks the same as a server that died with the last one. Leaving out servers that were not yet silent would end
-this, and hide that death, which is worse. Peers that saw it hand over could pass the news on, but that was not built, and would not help a server that
-does not pool. A second controller prevents it.
+**Fix.** Its peers saw it begin to hand over. They strike it from the list that they give to the next controller.
 
-**Test.** `LostServerTest.norIsOneThatStopsCleanlyWhileNoControllerRuns`, which is expected to fail.
+**Open.** A server that does not pool has no peers, and the list may come from another cell. That controller then hears just what it would
+if the server had died with the last controller, and it must warn of a death. A second controller prevents it.
+
+**Cost.** None.
+
+**Test.** `FleetTest.peersTellTheNextControllerOfAServerThatStoppedWhileNoneRan`. `LostServerTest.norIsOneWithNoPeerThatStopsCleanlyWhileNoControllerRuns` is
+expected to fail.

@@ -16,6 +16,7 @@ import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.peer.Cell;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Policy;
@@ -25,13 +26,13 @@ import io.tailblame.time.Tasks;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,7 +62,7 @@ final class ControlLink implements AutoCloseable {
   private final Engine engine;
   private final PolicyKeeper keeper;
   private final Reporter reporter;
-  private final Consumer<ServerId> peers;
+  private final @Nullable Cell cell;
   private final List<Link> links = new CopyOnWriteArrayList<>();
   private final ScheduledExecutorService thread =
       new ScheduledThreadPoolExecutor(
@@ -72,18 +73,18 @@ final class ControlLink implements AutoCloseable {
   private final CompletableFuture<@Nullable Void> caughtUp = new CompletableFuture<>();
   private boolean left;
 
-  /** Starts to dial, and will close the keeper. Each peer that is named goes to {@code peers}. */
+  /** Starts to dial, and will close the keeper. The cell is told of each peer that is named. */
   ControlLink(
       Network network,
       List<Address> controllers,
       ServerId self,
       Engine engine,
       PolicyKeeper keeper,
-      Consumer<ServerId> peers) {
+      @Nullable Cell cell) {
     this.engine = engine;
     this.reporter = new Reporter(self);
     this.keeper = keeper;
-    this.peers = peers;
+    this.cell = cell;
     keeper.onApplied(this::applied);
     this.dialer =
         network.dial(
@@ -167,10 +168,19 @@ final class ControlLink implements AutoCloseable {
   private Report nextReport(boolean last) {
     Measurements measurements = engine.measure();
     Policy policy = engine.policy();
+    Set<String> stopped = cell == null ? Set.of() : cell.stopped();
     synchronized (reporter) {
+      reporter.stopped(stopped);
       return last
           ? reporter.lastReport(policy, measurements, Clock.SYSTEM.nanos())
           : reporter.report(policy, measurements, Clock.SYSTEM.nanos());
+    }
+  }
+
+  private void discover(ServerId peer) {
+    Address address = peer.peerAddress();
+    if (cell != null && address != null) {
+      cell.discover(peer.name(), address);
     }
   }
 
@@ -206,7 +216,7 @@ final class ControlLink implements AutoCloseable {
       if (directive.informed()) {
         keeper.directed(ControlLink.this::catchUp);
       }
-      directive.cell().forEach(peers);
+      directive.cell().forEach(ControlLink.this::discover);
     }
 
     @Override

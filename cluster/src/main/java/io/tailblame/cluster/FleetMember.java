@@ -48,8 +48,7 @@ public final class FleetMember implements AutoCloseable {
             new SecureRandom().nextLong(),
             pooling == null ? "" : pooling.name(),
             cell == null ? null : cell.advertised());
-    control =
-        new ControlLink(network, settings.controllers(), self, engine, keeper, this::discover);
+    control = new ControlLink(network, settings.controllers(), self, engine, keeper, cell);
   }
 
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
@@ -67,13 +66,6 @@ public final class FleetMember implements AutoCloseable {
     }
   }
 
-  private void discover(ServerId peer) {
-    Address address = peer.peerAddress();
-    if (cell != null && address != null) {
-      cell.discover(peer.name(), address);
-    }
-  }
-
   /** Returns the names of the controllers that it has a link to. */
   public List<String> controllers() {
     return control.controllers();
@@ -85,8 +77,16 @@ public final class FleetMember implements AutoCloseable {
   }
 
   /**
+   * Completes when it has caught up with the policy of its controllers or its peers, or has given
+   * up on them: after 2 s if no controller answers, and 6 s at most.
+   */
+  public CompletionStage<Void> caughtUp() {
+    return control.caughtUp().thenRun(() -> {});
+  }
+
+  /**
    * Completes when the server should be sent pages: it has found its peers, taken its keys, and
-   * caught up with the policy of its controllers or its peers.
+   * {@linkplain #caughtUp caught up}.
    */
   public CompletionStage<Void> ready() {
     CompletionStage<Void> pooled =

@@ -1,6 +1,7 @@
 package io.tailblame.cluster;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -418,21 +419,10 @@ class FleetTest {
 
   @Test
   void oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts() throws IOException {
-    List<Address> gone = goneController();
-    List<Server> servers = new ArrayList<>();
-    for (String name : List.of("stray", "p", "q")) {
-      var version =
-          servers.isEmpty() ? new PolicyVersion(9, "loser", 1) : new PolicyVersion(3, "c", 1);
-      Path own = directory.resolve(name);
-      new PolicyFile(own).save(new Policy(version, Allocation.SHARED));
-      List<Address> seeds = servers.stream().map(it -> it.member.cell().advertised()).toList();
-      FleetSettings settings = FleetSettings.of(name, gone).withStateDirectory(own);
-      servers.add(new Server(settings.withCell(EAST.withSeeds(seeds)), 8 << 20));
-    }
+    var stray = new PolicyVersion(9, "loser", 1);
+    var good = new PolicyVersion(3, "c", 1);
 
-    assertThat(servers)
-        .map(server -> server.policyWhenReady().version().controller())
-        .containsExactly("loser", "c", "c");
+    assertThat(versionsAfterStartingOn(stray, good, good)).containsExactly(stray, good, good);
   }
 
   @Test
@@ -464,6 +454,49 @@ class FleetTest {
     after.member.ready().toCompletableFuture().join();
 
     assertThat(after.engine.policy().version()).isEqualTo(before.engine.policy().version());
+  }
+
+  @Test
+  @ExpectedToFail("they look just like a majority with good disks, beside the loser of a split")
+  void norWhenMostOfACellHasOldDisksFromAnEarlierController() throws IOException {
+    var newest = new PolicyVersion(9, "later", 1);
+    var old = new PolicyVersion(3, "c", 1);
+
+    assertThat(versionsAfterStartingOn(newest, old, old)).containsOnly(newest);
+  }
+
+  @Test
+  void peersTellTheNextControllerOfAServerThatStoppedWhileNoneRan() {
+    ControllerNode first = controller("c", 0.25);
+    List<Address> controllers = List.of(first.address());
+    Server p = new Server("p", controllers, EAST);
+    Server q = new Server("q", controllers, EAST.withSeeds(List.of(p.member.cell().advertised())));
+    Await.until("the cell forms", () -> p.readsFrom(q) && q.readsFrom(p) && p.runs(250_000));
+    long listedNanos = first.status().nanos() + SECONDS.toNanos(3);
+    Await.until("both have been given the list", () -> first.status().nanos() > listedNanos);
+    first.close();
+    q.member.close();
+
+    ControllerNode next = new ControllerNode(network, controllers.get(0), "c", wanting(0.25));
+    opened.add(next);
+    Await.until("it leads", () -> next.status().role() == Role.LEADING);
+
+    assertThat(next.status().servers()).map(server -> server.id().name()).containsExactly("p");
+  }
+
+  /** Starts a cell on disks with these policies, while no controller answers. */
+  private List<PolicyVersion> versionsAfterStartingOn(PolicyVersion... saved) throws IOException {
+    List<Address> gone = goneController();
+    List<Server> servers = new ArrayList<>();
+    for (PolicyVersion version : saved) {
+      String name = "s" + servers.size();
+      Path own = directory.resolve(name);
+      new PolicyFile(own).save(new Policy(version, Allocation.SHARED));
+      List<Address> seeds = servers.stream().map(it -> it.member.cell().advertised()).toList();
+      FleetSettings settings = FleetSettings.of(name, gone).withStateDirectory(own);
+      servers.add(new Server(settings.withCell(EAST.withSeeds(seeds)), 8 << 20));
+    }
+    return servers.stream().map(server -> server.policyWhenReady().version()).toList();
   }
 
   private List<Address> goneController() {

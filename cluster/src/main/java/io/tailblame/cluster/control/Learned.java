@@ -1,6 +1,7 @@
 package io.tailblame.cluster.control;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * What a controller has learned. Servers keep it for the next one.
@@ -13,6 +14,13 @@ import java.util.List;
 public record Learned(String allocator, long steps, byte[] state, List<Sighting> servers) {
   /** A server, and how long ago it last reported. */
   public record Sighting(ServerId server, long agoNanos) {}
+
+  /** Returns it with these servers struck from its list. */
+  Learned without(Set<String> names) {
+    List<Sighting> rest =
+        servers.stream().filter(it -> !names.contains(it.server().name())).toList();
+    return new Learned(allocator, steps, state, rest);
+  }
 
   /** Returns it as it stands after being kept for a time. */
   Learned after(long nanos) {

@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +49,7 @@ public final class Reporter {
   private @Nullable Learned learned;
   private long learnedNanos;
   private boolean learnedWanted;
+  private Set<String> stoppedPeers = Set.of();
 
   public Reporter(ServerId self) {
     this.self = self;
@@ -110,6 +112,11 @@ public final class Reporter {
     controllers.keySet().removeIf(id -> id.name().equals(controller));
   }
 
+  /** Names the peers that have stopped cleanly, in case no controller was there to hear them. */
+  public void stopped(Set<String> peers) {
+    stoppedPeers = peers;
+  }
+
   /** Returns how long to wait before the next report. */
   public long reportEveryNanos() {
     long wanted = controllers.values().stream().mapToLong(Heard::reportEveryNanos).max().orElse(0);
@@ -134,7 +141,9 @@ public final class Reporter {
             .map(entry -> echo(entry.getKey(), entry.getValue(), nowNanos))
             .toList();
     Learned handedOver =
-        learnedWanted && learned != null ? learned.after(nowNanos - learnedNanos) : null;
+        learnedWanted && learned != null
+            ? learned.without(stoppedPeers).after(nowNanos - learnedNanos)
+            : null;
     learnedWanted = false;
     return new Report(
         self,

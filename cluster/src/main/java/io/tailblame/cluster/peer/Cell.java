@@ -152,6 +152,11 @@ public final class Cell implements AutoCloseable {
     return members;
   }
 
+  /** See {@link Pool#stopped}. */
+  public Set<String> stopped() {
+    return pool.stopped();
+  }
+
   /** Returns the bytes of all the messages sent to peers so far. */
   public long sentBytes() {
     return router.sentBytes();

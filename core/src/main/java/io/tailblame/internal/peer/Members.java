@@ -2,6 +2,7 @@ package io.tailblame.internal.peer;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.tailblame.data.Key;
 import java.nio.ByteBuffer;
@@ -10,6 +11,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,14 @@ final class Members {
   /** Returns the peers, and the servers that were peers and may come back. */
   List<Peer> known() {
     return Stream.concat(peers.values().stream(), departed.values().stream()).toList();
+  }
+
+  /** Returns the names of the servers that were last heard to be stopping cleanly. */
+  Set<String> stopped() {
+    return Stream.concat(peers.values().stream(), departed.values().stream())
+        .filter(peer -> peer.phase == Phase.LEAVING)
+        .map(peer -> peer.name)
+        .collect(toSet());
   }
 
   /** Returns whether a peer has left, or has been silent for too long to wait for. */

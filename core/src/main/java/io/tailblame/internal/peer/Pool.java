@@ -10,6 +10,7 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 
@@ -90,6 +91,13 @@ public final class Pool {
     }
     synchronized (lock) {
       members.set(peers, scheduler.nanos());
+    }
+  }
+
+  /** Returns the names of the servers that were last heard to be stopping cleanly. */
+  public Set<String> stopped() {
+    synchronized (lock) {
+      return members.stopped();
     }
   }
 

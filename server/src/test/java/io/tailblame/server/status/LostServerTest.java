@@ -59,8 +59,8 @@ class LostServerTest {
   }
 
   @Test
-  @ExpectedToFail("no controller heard it leave, so it looks like one that died")
-  void norIsOneThatStopsCleanlyWhileNoControllerRuns() {
+  @ExpectedToFail("no controller or peer heard it leave, so it looks like one that died")
+  void norIsOneWithNoPeerThatStopsCleanlyWhileNoControllerRuns() {
     fleet.run(10);
     fleet.stop("s3");
     fleet.restartController();
