@@ -18,6 +18,7 @@ import java.util.concurrent.TimeoutException;
 class AwaitedFuture<T> extends CompletableFuture<T> {
   /** A waiter helps only an executor that is itself a pool. */
   @Override
+  @SuppressWarnings("UnnecessaryMethodReference") // It hides the pool.
   public final Executor defaultExecutor() {
     return super.defaultExecutor()::execute;
   }
