@@ -41,6 +41,13 @@ public final class Round {
   private final PageTrace trace;
   private final long beganNanos;
   private final long oldestNanos;
+
+  /**
+   * The same for a value that may be second-hand. It was built from one that had the longest
+   * deadline left to live, so that is how long it lasts.
+   */
+  private final long oldestSecondHandNanos;
+
   private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable List<Refresh> refreshes;
   private @Nullable MeasuringSink measured;
@@ -63,6 +70,7 @@ public final class Round {
     this.fallbacks = fallbacks;
     this.beganNanos = beganNanos;
     this.oldestNanos = Math.max(beganNanos - maxAgeNanos, scheduler.wokeNanos());
+    this.oldestSecondHandNanos = Math.max(oldestNanos, beganNanos - (Lease.NANOS - maxAgeNanos));
     this.oldestHitNanos = beganNanos;
   }
 
@@ -100,7 +108,7 @@ public final class Round {
     }
     Tier tier = backend.pooled.tierOf(key);
     Reading entry = backend.freshness.read(key, measuring);
-    if (entry.satisfies(oldestNanos)) {
+    if (entry.satisfies(oldestNanos) && !isSpentSecondHand(backend, key, entry)) {
       oldestHitNanos = Math.min(oldestHitNanos, entry.evidenceNanos());
       trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
       if (backend.pooled.needsRefresh(entry, beganNanos)) {
@@ -113,11 +121,20 @@ public final class Round {
     }
     long leaseAgoNanos = beganNanos - Lease.NANOS;
     long droppedNanos = backend.freshness.droppedAfter(key, leaseAgoNanos);
+    boolean secondHand = backend.shortensLease(key, oldestNanos, beganNanos);
+    long neededNanos = secondHand ? oldestSecondHandNanos : oldestNanos;
     OpenMiss miss =
-        miss(backend, key, tier, Math.max(droppedNanos, oldestNanos), droppedNanos > leaseAgoNanos);
+        miss(backend, key, tier, Math.max(droppedNanos, neededNanos), droppedNanos > leaseAgoNanos);
     miss.revivable = entry.renewed();
     miss.newCopy = tier == Tier.COPY && !entry.present();
     return miss;
+  }
+
+  private boolean isSpentSecondHand(Backend backend, Key key, Reading entry) {
+    long nanos = entry.evidenceNanos();
+    return nanos < oldestSecondHandNanos
+        && !entry.renewed()
+        && backend.shortensLease(key, nanos, nanos);
   }
 
   /**

@@ -23,9 +23,13 @@ import java.util.function.Predicate;
  * it. Once the key has settled it is named again, which lines it up for a fetch that will be kept.
  */
 public final class SettlingKeys {
-  /** The keys of one answer, as sorted hashes. */
+  /** The keys of one answer, as sorted hashes. A reset has none, and stands for every key. */
   @SuppressWarnings("ArrayRecordComponent") // Answers are never compared or changed.
-  private record Named(long[] hashes, long nanos) {}
+  private record Named(long[] hashes, long nanos) {
+    boolean has(Key key) {
+      return hashes.length == 0 || Arrays.binarySearch(hashes, key.hash()) >= 0;
+    }
+  }
 
   private final Clock clock;
   private final Predicate<Changes> heeded;
@@ -46,14 +50,21 @@ public final class SettlingKeys {
 
   /** Returns a feed whose answers are noted here before the caller sees them. */
   public ChangeFeed watch(ChangeFeed feed) {
-    return since -> ChangeFeed.askThen(feed, since, all -> heeded.test(all) ? note(all) : all);
+    return since ->
+        ChangeFeed.askThen(
+            feed,
+            since,
+            all -> heeded.test(all) ? note(all, since != null && all.from() == null) : all);
   }
 
-  private Changes note(Changes changes) {
+  private Changes note(Changes changes, boolean reset) {
     long[] hashes = changes.keys().stream().mapToLong(Key::hash).sorted().toArray();
     synchronized (this) {
-      forgetSettled();
-      if (hashes.length > 0) {
+      forgetOld();
+      if (reset) {
+        fetchedEarly.clear();
+      }
+      if (reset || hashes.length > 0) {
         oldestFirst.add(new Named(hashes, clock.nanos()));
       }
       List<Key> named = takeSettled();
@@ -73,7 +84,7 @@ public final class SettlingKeys {
 
   /** Returns the indexes of the keys that are settling. Call it as their fetch begins. */
   public synchronized BitSet among(List<Key> keys) {
-    forgetSettled();
+    forgetOld();
     BitSet settling = new BitSet(0);
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
@@ -88,17 +99,23 @@ public final class SettlingKeys {
   }
 
   private boolean isSettling(Key key) {
+    long nowNanos = clock.nanos();
+    return wasSettling(key, nowNanos, nowNanos);
+  }
+
+  /** Returns whether the key was settling at any time between these, of the last 2 s. */
+  public synchronized boolean wasSettling(Key key, long fromNanos, long toNanos) {
     for (Named named : oldestFirst) {
-      if (Arrays.binarySearch(named.hashes(), key.hash()) >= 0) {
+      if (named.nanos() >= fromNanos - Lease.NANOS && named.nanos() <= toNanos && named.has(key)) {
         return true;
       }
     }
     return false;
   }
 
-  private void forgetSettled() {
-    long settledNanos = clock.nanos() - Lease.NANOS;
-    while (!oldestFirst.isEmpty() && oldestFirst.element().nanos() < settledNanos) {
+  private void forgetOld() {
+    long oldNanos = clock.nanos() - 2 * Lease.NANOS;
+    while (!oldestFirst.isEmpty() && oldestFirst.element().nanos() < oldNanos) {
       oldestFirst.remove();
     }
   }
