@@ -192,11 +192,41 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("an old primary that takes no more writes looks just like a quiet one")
-  void anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt() {
-    letTheBoundPass(); // The other has taken a write.
+  void aPromotedStandbyIsReadOnceOurAddressLeadsToIt() {
+    try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
+      name.moveTo(standby);
+      letTheBoundPass();
 
-    assertThat(Outcomes.of("1").from(source)).containsExactly("new");
+      assertThat(Outcomes.of("1").from(source)).containsExactly("new");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("an old primary that takes no more writes looks just like a quiet one")
+  @SuppressWarnings("try")
+  void anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt() {
+    try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
+      letTheBoundPass();
+
+      assertThat(Outcomes.of("1").from(source)).doesNotContain("old");
+    }
+  }
+
+  private ScratchPostgres promoteAStandbyAndWriteToIt() {
+    ScratchPostgres standby = new ScratchPostgres();
+    standby.shutDown();
+    old.shutDown();
+    standby.copy(old.directory().resolve("data").toString(), "data");
+    old.restart();
+    standby.restartAsStandby();
+    String primary = "host=127.0.0.1 port=%d user=%s".formatted(old.port(), ScratchPostgres.USER);
+    Shop.set(standby, "primary_conninfo", primary);
+    old.sql("INSERT INTO p VALUES (4, 'streamed')");
+    eventually().until(() -> standby.sql("SELECT v FROM p WHERE id = 4"), "streamed"::equals);
+    eventually().until(() -> Outcomes.of("1").from(source), List.of("old")::equals);
+    standby.sql("SELECT pg_promote()");
+    standby.sql("UPDATE p SET v = 'new'");
+    return standby;
   }
 
   @Test

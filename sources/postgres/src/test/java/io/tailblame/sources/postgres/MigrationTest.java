@@ -29,6 +29,13 @@ class MigrationTest extends EachVersion {
   private static final String SESSIONS =
       "SELECT string_agg(pid::text, ' ') FROM pg_stat_activity WHERE application_name = 'migrant'";
 
+  private static final String DIVIDES = "SELECT id, 1 / (id % 20) FROM p WHERE id = ANY(?)";
+  private static final String DIVIDES_WITH_JSONB = DIVIDES + " AND '{}'::jsonb ?? v IS NOT NULL";
+  private static final String DIVIDES_IN_PARTITIONS =
+      "SELECT id, 1 / (id % 20) FROM parted WHERE id = ANY(?)";
+  private static final String HALVED =
+      "a batch is halved until its bad rows are alone, at two round trips a step";
+
   @AutoClose private OpenSource source;
 
   @BeforeEach
@@ -75,20 +82,27 @@ class MigrationTest extends EachVersion {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT id, 1 / (id % 20) FROM p WHERE id = ANY(?) AND '{}'::jsonb ?? v IS NOT NULL",
-        "SELECT id, 1 / (id % 20) FROM parted WHERE id = ANY(?)"
-      })
-  void severalBadRowsFailAlone(String query) throws Exception {
-    roundTripsWithFiveBadKeys(query);
+  @ValueSource(strings = {DIVIDES, DIVIDES_WITH_JSONB, DIVIDES_IN_PARTITIONS})
+  void severalBadRowsFailAloneAndCostNoMoreThanHalving(String query) throws Exception {
+    assertThat(roundTripsWithFiveBadKeys(query)).isLessThanOrEqualTo(88);
   }
 
   @Test
-  @ExpectedToFail("a batch is halved until its bad rows are alone, at two round trips a step")
+  @ExpectedToFail(HALVED)
   void severalBadRowsCostTheirBatchFewRoundTrips() throws Exception {
-    String query = "SELECT id, 1 / (id % 20) FROM p WHERE id = ANY(?)";
-    assertThat(roundTripsWithFiveBadKeys(query)).isLessThan(9);
+    assertThat(roundTripsWithFiveBadKeys(DIVIDES)).isLessThan(9);
+  }
+
+  @Test
+  @ExpectedToFail(HALVED)
+  void soDoTheyInAQueryWithAQuestionMark() throws Exception {
+    assertThat(roundTripsWithFiveBadKeys(DIVIDES_WITH_JSONB)).isLessThan(9);
+  }
+
+  @Test
+  @ExpectedToFail(HALVED)
+  void soDoTheyInAPartitionedTable() throws Exception {
+    assertThat(roundTripsWithFiveBadKeys(DIVIDES_IN_PARTITIONS)).isLessThan(9);
   }
 
   @Test
@@ -134,8 +148,22 @@ class MigrationTest extends EachVersion {
   }
 
   @Test
+  void valuesWithBackslashesAndQuotesComeThroughBesideABadRow() {
+    assertThat(fetchTwentyWithOneBad()).filteredOn("\\\""::equals).hasSize(19);
+  }
+
+  @Test
   @ExpectedToFail("a key is worked out again in each half that it shares with the bad row")
-  void afterABadRowEachKeyIsWorkedOutOnceMore() throws Exception {
+  void afterABadRowEachKeyIsWorkedOutOnceMore() {
+    fetchTwentyWithOneBad();
+
+    String mostRuns =
+        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' GROUP BY classid ORDER BY 1 DESC";
+    assertThat(db.sql(mostRuns)).isEqualTo("2");
+  }
+
+  /** Each time that a key is worked out leaves an advisory lock. */
+  private List<String> fetchTwentyWithOneBad() {
     db.sql(
         """
         INSERT INTO p SELECT i, 'old' FROM generate_series(4, 20) i;
@@ -145,14 +173,7 @@ class MigrationTest extends EachVersion {
         END$$
         """);
     open("SELECT id, counted(id) FROM p WHERE id = ANY(?)");
-
-    List<String> outcomes =
-        fetch(IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).toArray(String[]::new));
-
-    assertThat(outcomes).filteredOn("\\\""::equals).hasSize(19);
-    String mostRuns =
-        "SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' GROUP BY classid ORDER BY 1 DESC";
-    assertThat(db.sql(mostRuns)).isEqualTo("2");
+    return fetch(IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).toArray(String[]::new));
   }
 
   /** The planner calls an immutable function once for each plan. */
