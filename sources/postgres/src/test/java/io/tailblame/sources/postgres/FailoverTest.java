@@ -79,7 +79,6 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("a round does not wait for a login that takes over 50 ms")
   void norDoesOneWhoseLoginsAreSlow() throws Exception {
     for (int failover = 0; failover < 10; failover++) { // A look may happen to come between.
       name.moveTo(old);

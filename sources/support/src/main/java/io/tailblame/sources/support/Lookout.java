@@ -31,7 +31,7 @@ public final class Lookout<T> {
   /** How long looks are waited for. After that they also start no oftener than this. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A feed's evidence can be this much older, and still leave hits at the longest deadline. */
+  /** A round that waited longer would hold up the next, and the changes that it brings. */
   private static final long ROUND_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
   /** If nobody has asked for this long, the process may have stood still, and its looks with it. */
@@ -114,7 +114,7 @@ public final class Lookout<T> {
 
   /**
    * Does the same for a feed's round, which takes a look from within the last period. It waits only
-   * briefly for that. If looks are slower, it vouches for the present on one that is recent.
+   * briefly for that. If looks are slower, it takes an earlier one, and vouches only up to that.
    */
   public synchronized long checkRound(long beganNanos) throws InterruptedException {
     long sinceNanos = beganNanos - periodNanos;
@@ -122,8 +122,7 @@ public final class Lookout<T> {
     while (checkedNanos < sinceNanos) {
       long leftNanos = beganNanos + ROUND_WAIT_NANOS - clock.nanos();
       if (leftNanos <= 0) {
-        checkSince(sinceNanos - PATIENCE_NANOS);
-        return clock.nanos();
+        return checkSince(sinceNanos - PATIENCE_NANOS);
       }
       NANOSECONDS.timedWait(this, leftNanos);
     }

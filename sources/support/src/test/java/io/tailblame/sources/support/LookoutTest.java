@@ -95,12 +95,12 @@ class LookoutTest {
   }
 
   @Test
-  void aSlowLookDoesNotAgeARoundsEvidence() throws InterruptedException {
+  void aRoundWhoseLookIsSlowGoesOnAndVouchesOnlyUpToTheLast() throws InterruptedException {
     var lookout = new Lookout<>(clock::get, 60 * MILLI, hung::get);
     lookout.saw("old", 0);
     clock.set(350 * MILLI);
 
-    assertThat(lookout.checkRound(300 * MILLI)).isEqualTo(350 * MILLI);
+    assertThat(lookout.checkRound(300 * MILLI)).isZero();
   }
 
   private @Nullable String askAfter(long millis, Lookout<String> lookout) {
