@@ -7,7 +7,7 @@
 **Cause.** A connection that stays open cannot tell that a proxy or an address has moved.
 
 **Fix.** A relay logs in anew in each round, and each server once a second, to see which server a new connection reaches. A round vouches
-only up to the start of the last such look, [if that is quick](slow-login-loses-feed-hits.md). So a relay that dies, or resumes from a
+only up to the start of the last such look, [however slow](slow-login-loses-feed-hits.md). So a relay that dies, or resumes from a
 pause, has vouched for nothing since the move. On a server, a fetch waits for a look if the last is over 1.5 s old. A hit that rests on its
 own fetch is a miss then too, and so is one that was fetched up to 1.5 s after a move was seen, since a peer may not have seen it yet.
 

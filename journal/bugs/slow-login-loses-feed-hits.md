@@ -6,12 +6,13 @@
 
 **Cause.** Each round waited for [its look](known-R6-old-primary.md), and vouched only for when that began.
 
-**Fix.** A round waits 50 ms. After that it vouches for its own start, if a look that began in the last 560 ms has ended. So a relay that
-resumes from a pause still waits.
+**Fix.** None: it is the price of a right answer. Only a login shows that the address has not moved, so evidence is at least as old as a login is
+slow, and a deadline of 1.5 s leaves it 500 ms. A round now waits 50 ms, and then vouches up to the last look that has ended.
 
-**Open.** With such logins, a feed can vouch for the old primary for one login and 100 ms after a move. The reader's deadline could decide
-between that and the hits, but a feed does not know it.
+**Tried and failed.** Vouching for the round's own start when its look was slow. That kept the hits, but after a failover it vouched for the
+old primary for one login and 100 ms, so it is undone.
 
-**Cost.** None.
+**Cost.** With logins of 250 ms, 5,367 fetches for 15,740 reads at a deadline of 1.5 s, and at most 2 at 1.2 s and at the default. With
+Redis 30 ms away, 47 fetches for 241 reads at 1.5 s, and 1 at 1.2 s. Each is one run.
 
-**Test.** `LookoutTest.aSlowLookDoesNotAgeARoundsEvidence`. `FailoverTest.norDoesOneWhoseLoginsAreSlow` is expected to fail.
+**Test.** `FailoverTest.norDoesOneWhoseLoginsAreSlow` and `LookoutTest.aRoundWhoseLookIsSlowGoesOnAndVouchesOnlyUpToTheLast`.

@@ -42,9 +42,14 @@ final class Results implements AutoCloseable {
     return queries.removeFirst();
   }
 
-  /** Takes the one row of the last query, out of turn. */
+  /** Takes the rows of the last query, out of turn. */
+  ResultSet last() {
+    return queries.removeLast();
+  }
+
+  /** Takes its one row. */
   ResultSet lastRow() throws SQLException {
-    ResultSet row = queries.removeLast();
+    ResultSet row = last();
     row.next();
     return row;
   }

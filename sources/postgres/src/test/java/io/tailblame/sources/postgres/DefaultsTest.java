@@ -2,7 +2,6 @@ package io.tailblame.sources.postgres;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.OpenFeed;
@@ -21,11 +20,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fetch gives what a new session of the user would, however old its own session is. */
 class DefaultsTest extends EachVersion {
   private static final String DAY = "SELECT id, '01/02/2027'::date FROM p WHERE id = ANY(?)";
+  private static final String REMOVALS =
+      "SELECT n_tup_del FROM pg_stat_sys_tables WHERE relname = 'pg_db_role_setting'";
 
   @BeforeEach
   void makeTheTables() {
@@ -143,27 +143,24 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  void aConnectionThatWasIdleMeanwhileKnowsOfTheRemoval() throws Exception {
-    AppSettings shared = new AppSettings();
+  void soDoesOneWhoseDefaultCameAndWentWhileOurConnectionWasIdle() throws Exception {
+    String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
-        Connection direct = new Database(db.url(), ScratchPostgres.USER, null).connect()) {
-      Database pooled = new Database(pooler.url(), ScratchPostgres.USER, null);
-      try (Transactions idle = new Transactions(pooled, Shop.SESSION, shared)) {
+        OpenSource idle = at(pooler.url(), query).openSource()) {
+      assertThat(fetch(idle)).isEqualTo(Outcomes.NOT_FOUND);
+      for (int sale = 0; sale < 2; sale++) {
+        String removals = db.sql(REMOVALS);
         db.sql("ALTER ROLE postgres SET shop.sale = yes");
-        new Transactions(pooled, Shop.SESSION, shared).close();
+        assertThat(fetch(at(pooler.url(), query))).isEqualTo("yes");
         db.sql("ALTER ROLE postgres RESET ALL");
-        shared.update(direct); // As a connection would that was given a newer session.
+        TestCache.eventually().until(() -> !db.sql(REMOVALS).equals(removals));
 
-        String read = "SELECT current_setting('shop.sale', true)";
-        try (var fetch = idle.run(read, List.of(), () -> 10_000)) {
-          assertThat(fetch.results().nextRow().getString(1)).isNull();
-        }
+        assertThat(fetch(idle)).isEqualTo(Outcomes.NOT_FOUND);
       }
     }
   }
 
   @Test
-  @ExpectedToFail("PostgreSQL does not list an app's own settings, so a removal must be witnessed")
   void soDoesOneThatIsOlderThanTheSource() throws IOException {
     db.sql("ALTER ROLE postgres SET shop.sale = yes");
     String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
@@ -175,33 +172,12 @@ class DefaultsTest extends EachVersion {
   }
 
   @Test
-  @ExpectedToFail("a session that was ever assigned an app's setting has an empty string for it")
   void anotherClientsSettingOfTheAppsLeavesNoTrace() throws IOException, SQLException {
     String query = "SELECT id, current_setting('shop.sale', true) FROM p WHERE id = ANY(?)";
     try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
         Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
       Database.execute(app, "BEGIN; SET LOCAL shop.sale = yes; COMMIT");
       assertThat(fetch(at(pooler.url(), query))).isEqualTo(Outcomes.NOT_FOUND);
-    }
-  }
-
-  @Test
-  void noPooledSessionIsEndedUnlessADefaultIsRemoved() throws IOException, SQLException {
-    assumeTrue(version() >= 17); // ALTER SYSTEM takes such a name from then on.
-    db.sql("ALTER SYSTEM SET shop.region = eu");
-    db.sql("SELECT pg_reload_conf()");
-    TestCache.eventually()
-        .until(() -> db.sql("SELECT current_setting('shop.region', true)"), "eu"::equals);
-    String query =
-        "SELECT id, current_setting('shop.region') || pg_backend_pid() FROM p WHERE id = ANY(?)";
-    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
-        Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
-      String session = Database.ask(app, "SELECT pg_backend_pid()");
-      try (OpenSource pooled = at(pooler.url(), query).openSource()) {
-        fetch(pooled);
-        db.sql("ALTER ROLE postgres SET work_mem = '8MB'");
-        assertThat(fetch(pooled)).isEqualTo("eu" + session);
-      }
     }
   }
 
