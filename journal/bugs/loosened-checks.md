@@ -13,7 +13,7 @@
 | The audit's `ONE_QUERY` excused late queries as spot checks | A trial that needs that excuse is repeated, up to five times, and the last gets none. For a while the earlier trials' late queries were not counted at all. It [found a bug](hung-backend-asked-by-three.md). |
 | No audit upgraded an unnamed fleet | `--unnamed` does, and kept every line. |
 | A fault excused an error while connecting | It breaks `ADMITTED`. `POOLED` is still judged within one release, since releases may not pool. |
-| `SpotCheckTest`'s bounds and its case with no misses | Restored, and the cell's bound needed news to be sent at once. The bound for 20 unpooled servers is a matter of chance: it holds at five seeds of six. |
+| `SpotCheckTest`'s bounds and its case with no misses | Restored, and the cell's bound needed news to be sent at once. The bound for 20 unpooled servers is a matter of chance, so `SpotCheckSpreadTest` judges it over 500 fleets, of which 490 keep it. |
 | `FleetStatusTest`'s outage | A healthy share may not rise once settled. Before that, a twin with no outage bounds it. |
 | The allocator's step, from a quarter to a half | A quarter for the first step. Five steps stay at a half, since the model's cap slows only the fully heard fleet. |
 | `AdmissionQueueTest`'s longest wait | Restored but for the first 100 pages. See [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md). |
@@ -22,8 +22,9 @@
 | `FetchBudgetControllerTest`'s building queue, from 180 to 300 ms | 180 ms again. |
 | `ArchitectureTest`, `NameWatchTest`, `DropNewsTest`, `MirrorTest`, `SheddingTest` and both `FailoverTest`s | Tightened as the reviews proposed. |
 
-**Open.** One judge is looser than in 0.5.0. The virtual-time tests hold a [late-joined value](late-join-ages-in-page.md) to 500 ms on the way, not to the rest of its deadline. That was changed after
-`CellSimulationTest` failed, and the old rule stays as a test that is expected to fail. PostgreSQL's `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` stages no promotion, so no fix could pass it.
+**Open.** One judge is looser than in 0.5.0, where a lookup failed if no value could last until its deadline. [Serving it and meeting that rule is not possible](late-join-ages-in-page.md).
+The virtual-time tests hold such a reply to the moment of serving and 500 ms more, and all others to their deadline. The judge at first let the engine say which replies those were. It now
+tells from its own record of fetches. PostgreSQL's `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` stages no promotion, so no fix could pass it.
 No test shows a loader's second load after its lifetime, or a framework's own HTTP cache.
 
 **Cost.** None.

@@ -21,10 +21,13 @@ final class Origin {
 
   private record Write(long acknowledgedNanos, String content) {}
 
+  private record Answer(long beganNanos, long endedNanos) {}
+
   final String name;
   private final Time time;
   private final Map<String, List<Write>> writes = new HashMap<>();
   private final Map<String, ChangeLog> ownLogs = new HashMap<>();
+  private final Map<String, List<Answer>> answers = new HashMap<>();
   private long epoch;
   private ChangeLog log;
 
@@ -97,6 +100,26 @@ final class Origin {
       }
     }
     return false;
+  }
+
+  /** Notes that some server has just got the answer to a fetch. */
+  void answered(String key, long beganNanos) {
+    answers
+        .computeIfAbsent(key, unused -> new ArrayList<>())
+        .add(new Answer(beganNanos, time.now()));
+  }
+
+  /**
+   * Returns whether a lookup came during a fetch of its key that had begun too early to stay fresh
+   * until its deadline, and was so slow that a second would end in the last half of that, or later.
+   */
+  boolean joinedTooLate(String key, long sentNanos, long deadlineNanos) {
+    return answers.getOrDefault(key, List.of()).stream()
+        .anyMatch(
+            fetch ->
+                fetch.endedNanos() >= sentNanos
+                    && fetch.beganNanos() + 2 * Time.SECOND < sentNanos + deadlineNanos
+                    && 2 * fetch.endedNanos() - fetch.beganNanos() > sentNanos + deadlineNanos / 2);
   }
 
   private void put(String key, String content) {

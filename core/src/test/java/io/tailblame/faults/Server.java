@@ -54,9 +54,6 @@ final class Server {
     boolean hit;
     long tookNanos;
 
-    /** Its value is promised only 500 ms on the way, which is a known issue. */
-    private boolean joinedLate;
-
     /** It must reflect every write up to this instant, beyond the usual 2 s. */
     private long notBeforeNanos;
 
@@ -71,7 +68,7 @@ final class Server {
     }
   }
 
-  private record Fetch(long untilNanos) {}
+  private record Fetch(long beganNanos, long untilNanos) {}
 
   final String name;
   final Host host;
@@ -237,10 +234,6 @@ final class Server {
       read.notBeforeNanos =
           read.skipsCache ? sentNanos : droppedNanos.getOrDefault(slot(read.origin, read.key), 0L);
       read.hit = miss == null;
-      if (miss != null) {
-        // The engine asks this only as it hands over the value of a fetch that was joined late.
-        miss.awaitedIf(() -> read.joinedLate = true);
-      }
       replies.add(
           () -> reply(read, read.hit ? sink.value() : miss.value(), sentNanos, deadlineNanos));
     }
@@ -258,7 +251,8 @@ final class Server {
     if (value != null) {
       // A timely reply may yet spend the rest of its deadline on the way to the client.
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
-      if (read.joinedLate && deadlineNanos > 500 * Time.MS) {
+      if (!read.hit && read.origin.joinedTooLate(read.key, sentNanos, deadlineNanos)) {
+        // No value could last that long. It must be fresh now, and for 500 ms on the way.
         servedNanos = Math.min(servedNanos, cell.time.now() + 500 * Time.MS);
       }
       cell.require(read.content != null, "the right key's value", read);
@@ -298,7 +292,7 @@ final class Server {
       int index = i;
       String key = batch.keys().get(index).toString();
       String slot = slot(origin, key);
-      Fetch fetch = new Fetch(cell.time.now() + lifetimeNanos);
+      Fetch fetch = new Fetch(cell.time.now(), cell.time.now() + lifetimeNanos);
       Fetch other = outstanding.put(slot, fetch);
       cell.require(
           other == null || other.untilNanos() <= cell.time.now(),
@@ -308,7 +302,7 @@ final class Server {
       fetchRequests.carry(
           () -> {
             Value value = origin.value(key);
-            fetchReplies.carry(() -> host.run(() -> endFetch(batch, index, value, slot, fetch)));
+            fetchReplies.carry(() -> host.run(() -> endFetch(origin, batch, index, value, fetch)));
           });
     }
     Backend backend = backend(origin);
@@ -316,15 +310,17 @@ final class Server {
         backend.fetchesInFlight() <= backend.settings().maxFetches(), "fetches are capped", name);
   }
 
-  private void endFetch(Batch batch, int index, Value value, String slot, Fetch fetch) {
+  private void endFetch(Origin origin, Batch batch, int index, Value value, Fetch fetch) {
+    String key = batch.keys().get(index).toString();
     if (cell.random.nextDouble() < broken) {
       batch.lose("the connection broke");
       return;
     }
-    outstanding.remove(slot, fetch);
-    if (cell.random.nextDouble() < refused || badKeys.test(batch.keys().get(index).toString())) {
+    outstanding.remove(slot(origin, key), fetch);
+    if (cell.random.nextDouble() < refused || badKeys.test(key)) {
       batch.fail(index, "refused");
     } else {
+      origin.answered(key, fetch.beganNanos());
       batch.answer(index, value);
     }
   }
