@@ -7,11 +7,8 @@
 **Cause.** The fix of [dropper-takes-old-value-back](dropper-takes-old-value-back.md) kept a dropped key from the pool for a minute, though
 every peer had heard within milliseconds.
 
-**Fix.** That now ends 2 to 4 s after every peer has acknowledged the drop.
+**Fix.** That rule [is gone](dropper-forgets-absent-peer.md).
 
-**Tried and failed.** Going by the time in the log alone. A drop is logged just after it is made, so the first of a batch counted as heard, and the earlier bug's
-script showed one old value. Only that script holds this case, since virtual time has no such gap.
-
-**Cost.** The dropping server still fetches those keys itself for up to 4 s, and for up to a minute while any peer is silent.
+**Cost.** The dropping server still fetches those keys itself for 3 s.
 
 **Test.** `DropNewsTest.onceAllHaveHeardTheDropperReadsFromItsPeersAgain`.

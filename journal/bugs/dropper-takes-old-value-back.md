@@ -6,10 +6,8 @@
 
 **Cause.** After 2 s its misses went to peers again, and one of them had taken the old value from the home, which had not heard.
 
-**Fix.** [Until every peer has heard](dropped-keys-bypass-pool.md), and for a minute at most, a dropped key's next entry comes only from the backend.
+**Fix.** That of [dropper-forgets-absent-peer](dropper-forgets-absent-peer.md), which also has what is open.
 
-**Open.** If the home is cut off for longer, or the new entry is evicted meanwhile, the old value can come back until the home hears.
+**Tried and failed.** Taking a dropped key's next entry only from the backend: first [for a minute](dropped-keys-bypass-pool.md), and then until every peer had heard.
 
-**Cost.** One fetch for each drop, which a peer might have saved. Up to 65,536 keys a backend are remembered.
-
-**Test.** `DropNewsTest.theDropperTakesNoOldValueBackMeanwhile`. The open part is that of `orOneThatIsCutOffFromThemAll`.
+**Test.** `DropNewsTest.theDropperTakesNoOldValueBackMeanwhile`.

@@ -119,12 +119,16 @@ public final class Round {
     if (entry.present()) {
       backend.recorder.count(Counter.EXPIRED);
     }
-    long leaseAgoNanos = beganNanos - Lease.NANOS;
-    long droppedNanos = backend.freshness.droppedAfter(key, leaseAgoNanos);
+    long droppedNanos = backend.freshness.droppedLately(key, beganNanos);
     boolean secondHand = backend.shortensLease(key, oldestNanos, beganNanos);
     long neededNanos = secondHand ? oldestSecondHandNanos : oldestNanos;
     OpenMiss miss =
-        miss(backend, key, tier, Math.max(droppedNanos, neededNanos), droppedNanos > leaseAgoNanos);
+        miss(
+            backend,
+            key,
+            tier,
+            Math.max(droppedNanos, neededNanos),
+            droppedNanos != Long.MIN_VALUE);
     miss.revivable = entry.renewed();
     miss.newCopy = tier == Tier.COPY && !entry.present();
     return miss;
@@ -201,8 +205,6 @@ public final class Round {
       router.dispatch().later(() -> miss.fail(LookupException.shed(miss.backend.name())));
     } else if (miss.skipsCaches()) {
       miss.stuck = router.direct(miss.backend.pooled, miss);
-    } else if (miss.backend.freshness.needsFetch(miss.key)) {
-      miss.fetchHere(router.dispatch());
     } else if (!miss.revivable || !miss.backend.catchUp.hold(miss)) {
       router.viaHome(miss.backend.pooled, miss);
     }

@@ -143,7 +143,6 @@ class DropNewsTest {
 
   @Test
   void butNotAsSoonAsAStalledHomeHears() {
-    loseDeputies();
     Wire stalled = cell.peerWire("a", "b");
     stalled.hold();
     writeAndDrop();
@@ -158,7 +157,6 @@ class DropNewsTest {
 
   @Test
   void theDropperTakesNoOldValueBackMeanwhile() {
-    loseDeputies();
     cell.peerWire("a", "b").hold();
     writeAndDrop();
     time.pass(1400 * MS);
@@ -166,6 +164,72 @@ class DropNewsTest {
     time.pass(3 * SECOND);
 
     assertThat(read(dropper)).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail("A home that no holder of a drop can reach hands the old value to the others")
+  void norWhenItsDeputiesCannotReachTheHomeEither() {
+    List.of("c", "d").forEach(name -> cell.peerWire(name, "b").lose(1));
+
+    norOnceItsLinkToTheHomeHasClosed();
+  }
+
+  @Test
+  void norOnceItsLinkToTheHomeHasClosed() {
+    cell.peerWire("a", "b").lose(1);
+    dropper.pool.setMembers(List.of("c", "d", "e", "f", "g"));
+    writeAndDrop();
+    time.pass(5 * SECOND);
+    List.of("c", "d", "e", "f", "g").forEach(name -> cell.servers.get(name).send(origin, KEYS));
+    time.pass(6 * SECOND);
+
+    assertThat(read(dropper)).containsOnly("v1");
+  }
+
+  @Test
+  void norFromAHomeThatAnswersBeforeItHasHeard() {
+    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    writeAndDrop();
+    time.pass(70 * SECOND);
+
+    assertThat(read(dropper)).containsOnly("v1");
+  }
+
+  @Test
+  void aLateHomeThatHoldsOnlyCopiesTakesThemBackToo() {
+    loseDeputies();
+    for (int round = 0; round < 20; round++) {
+      read(cell.servers.get("b"));
+    }
+    List.of("d", "e", "f", "g").forEach(name -> cell.servers.remove(name).host.kill());
+    cell.join();
+    Wire stalled = cell.peerWire("a", "b");
+    stalled.hold();
+    writeAndDrop();
+    time.pass(1400 * MS);
+    assertThat(read(cell.servers.get("c"))).contains("v0");
+    stalled.heal();
+    time.pass(2 * SECOND);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  void aServerThatMissedTooManyDropsIsFilledAgain() {
+    Server leaver = cell.servers.get("b");
+    leaver.pool.handOver();
+    time.pass(SECOND);
+    ArenaStore kept = leaver.stop();
+    dropManyOthers();
+    time.pass(SECOND);
+    Server back = cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(5 * SECOND);
+    int before = fetches();
+
+    read(back);
+
+    assertThat(fetches() - before).isLessThan(2);
   }
 
   @Test

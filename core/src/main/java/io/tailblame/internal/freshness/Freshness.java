@@ -54,7 +54,6 @@ public final class Freshness {
   private final Clock clock;
   private final RecentChanges changes;
   private final RecentDrops drops = new RecentDrops();
-  private final UnfetchedDrops unfetched = new UnfetchedDrops();
   private final RecentDrops peersDrops = new RecentDrops();
   private final Refill refill;
 
@@ -137,8 +136,7 @@ public final class Freshness {
 
   private synchronized Evidenced admit(
       Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
-    boolean needsFetch = unfetched.contains(key);
-    if (drops.bars(key, arrival) || (needsFetch && arrival.isFromCache())) {
+    if (drops.bars(key, arrival)) {
       return arrival.unrenewable();
     }
     FeedState before = feed;
@@ -158,9 +156,6 @@ public final class Freshness {
       partition.takeOver(key, arrival.value(), stamp);
     } else {
       partition.write(key, arrival.value(), stamp, tier);
-    }
-    if (needsFetch && partition.stamp(key) != Partition.ABSENT) {
-      unfetched.remove(key);
     }
     listener.settled(key);
     recorder.filled(key.hash(), tier, arrival.value().sizeBytes());
@@ -373,9 +368,6 @@ public final class Freshness {
   /** Removes the key's entry, and bars any value that was fetched before now. */
   public synchronized void drop(Key key) {
     drops.add(key, clock.nanos());
-    if (feed.position() != null) {
-      unfetched.add(key, clock.nanos());
-    }
     partition.remove(key);
     listener.settled(key);
   }
@@ -413,25 +405,19 @@ public final class Freshness {
         || nanos > Math.min(firstNanos, clock.nanos()) - Lease.NANOS;
   }
 
-  /** Returns whether the key was dropped here, so that no peer's value will do for it yet. */
-  public boolean needsFetch(Key key) {
-    return unfetched.contains(key);
-  }
-
-  /** Notes that peers' values will do again for those keys, once their old leases have run out. */
-  public void peersHeardDropsBefore(long nanos) {
-    unfetched.heardBefore(nanos, clock.nanos());
-  }
-
-  /** Returns when the key was last dropped here, or {@code nanos} if that is later. */
-  public long droppedAfter(Key key, long nanos) {
-    return drops.latest(key, nanos);
+  /**
+   * Returns when the key was dropped here, if a peer may yet hold a value from before then that is
+   * within its lease. Otherwise it returns the least long.
+   */
+  public long droppedLately(Key key, long nowNanos) {
+    long sinceNanos = nowNanos - RecentDrops.KEEP_NANOS;
+    long nanos = drops.latest(key, sinceNanos);
+    return nanos > sinceNanos ? nanos : Long.MIN_VALUE;
   }
 
   /** Lets go of the drops that no longer bear on any value. */
   public void forgetOldDrops() {
     drops.trim(clock.nanos());
     peersDrops.trim(clock.nanos());
-    unfetched.trim(clock.nanos());
   }
 }

@@ -17,7 +17,7 @@ final class RecentDrops {
   /** The rest of the cell has been told of a drop by this much later. */
   static final long HEARD_NANOS = Lease.NANOS / 2;
 
-  private static final long KEEP_NANOS = Lease.NANOS + HEARD_NANOS;
+  static final long KEEP_NANOS = Lease.NANOS + HEARD_NANOS;
 
   /** By the key's hash, oldest first. */
   private Map<Long, Long> droppedNanos = new LinkedHashMap<>();

@@ -99,7 +99,8 @@ final class Deputies {
     Section section = held.open(in.getLong());
     for (int count = in.getShort(); count > 0; count--) {
       String name = new String(Frame.readKey(in).toBytes(), UTF_8);
-      members.remember(name).drops.putIfAbsent(section, new Cursor(section.newest));
+      members.remember(name).drops.computeIfAbsent(section, it -> new Cursor(it.newest)).due =
+          Long.MAX_VALUE;
     }
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);

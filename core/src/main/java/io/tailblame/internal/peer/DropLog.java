@@ -32,6 +32,9 @@ final class DropLog {
     long waitingSinceNanos;
     boolean silent;
 
+    /** It should by now have heard those up to here. */
+    long due;
+
     Cursor(long start) {
       sent = start;
       heard = start;

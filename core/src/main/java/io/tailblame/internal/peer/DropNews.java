@@ -35,9 +35,6 @@ final class DropNews {
   /** By then, the servers that heard at once will soon store a home's value again. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A drop is made first, and logged here a moment later. */
-  private static final long LOGGED_WITHIN_NANOS = MILLISECONDS.toNanos(200);
-
   private final Members members;
   private final PeerNetwork network;
   private final Frame frame;
@@ -96,41 +93,20 @@ final class DropNews {
   }
 
   /** Probes the peers that owe an answer, and catches up those that have joined. */
-  void tick(BackendTable backends, long nowNanos) {
-    for (Section section : log.sections()) {
-      PooledBackend backend = backends.get(section.backendId);
-      if (backend != null) {
-        backend.freshness.peersHeardDropsBefore(heardBeforeNanos(section, nowNanos));
-      }
-    }
+  void tick(long nowNanos) {
     forEachCursor(
         (section, peer, cursor) -> {
           cursor.silent |=
               cursor.heard < cursor.sent
                   && nowNanos - cursor.waitingSinceNanos > SILENT_AFTER_NANOS;
           if (cursor.silent) {
+            cursor.due = section.newest;
             begin(MessageKind.DROP, section.backendId, cursor.sent, cursor.sent);
             network.send(peer.name, frame);
           }
           sendRest(section, peer, cursor, nowNanos);
         });
     deputies.lodge(log, cursor -> cursor.silent, nowNanos);
-  }
-
-  /** Returns the instant before which every peer has acknowledged every drop. */
-  private long heardBeforeNanos(Section section, long nowNanos) {
-    long nanos = nowNanos;
-    for (Peer peer : members.peers()) {
-      long heard = peer.knowsFormatTwo() ? cursorOf(peer, section).heard : section.newest;
-      if (heard < section.newest) {
-        Drop next = section.get(heard + 1);
-        if (next == null) {
-          return Long.MIN_VALUE;
-        }
-        nanos = Math.min(nanos, next.nanos());
-      }
-    }
-    return nanos - LOGGED_WITHIN_NANOS;
   }
 
   private interface CursorAction {
@@ -148,7 +124,7 @@ final class DropNews {
     for (Section section : deputies.held.sections()) {
       for (Peer peer : members.peers()) {
         Cursor cursor = peer.drops.get(section);
-        if (cursor != null) {
+        if (cursor != null && peer.knowsFormatTwo()) {
           action.run(section, peer, cursor);
         }
       }
@@ -204,7 +180,7 @@ final class DropNews {
     network.send(from, frame);
   }
 
-  /** Returns the numbers of the drops whose old values it may have given to others, as a home. */
+  /** Returns the numbers of the drops whose old values it may have given to others. */
   private List<Long> apply(ByteBuffer in, Freshness freshness, long through, long nowNanos) {
     long droppedNanos = nowNanos - in.getLong();
     if (in.get() != 0) {
@@ -219,9 +195,7 @@ final class DropNews {
     long number = through - keys.size();
     for (Key key : keys) {
       number++;
-      if (members.self.phase.holds()
-          && freshness.peek(key, ValueSink.DISCARD).present()
-          && !freshness.holdsCopy(key)) {
+      if (members.self.phase.holds() && freshness.peek(key, ValueSink.DISCARD).present()) {
         handedOut.add(number);
       }
       freshness.droppedByPeer(key, droppedNanos);

@@ -110,7 +110,14 @@ final class Lifecycle {
         && backends.stream().allMatch(backend -> backend.feedIsCurrent(nowNanos))) {
       gatheringNanos = nowNanos;
     }
-    return gatheringNanos != NOT_YET && nowNanos - gatheringNanos >= GATHER_NANOS;
+    return gatheringNanos != NOT_YET
+        && nowNanos - gatheringNanos >= GATHER_NANOS
+        && backends.stream().allMatch(backend -> renewsWhatItPulls(backend, nowNanos));
+  }
+
+  /** A feed's run may have begun again meanwhile, and renews nothing with evidence from before. */
+  private static boolean renewsWhatItPulls(PooledBackend backend, long nowNanos) {
+    return !backend.hasFeed || backend.freshness.feed().firstNanos() <= nowNanos - GATHER_NANOS;
   }
 
   /** Returns how many peers have entries yet to give it. */

@@ -49,6 +49,16 @@ final class Peer {
     return prompt && phase.holds();
   }
 
+  /** Returns whether it is overdue to hear of a drop, so that its values may be from before it. */
+  boolean isBehindOnDrops(long backendId) {
+    return knowsFormatTwo()
+        && !drops.isEmpty()
+        && drops.entrySet().stream()
+            .anyMatch(
+                it ->
+                    it.getKey().backendId == backendId && it.getValue().heard < it.getValue().due);
+  }
+
   /** Format 2 has drops and busy outcomes, and makes a real fetch for a second ask. */
   boolean knowsFormatTwo() {
     return format >= 2;

@@ -209,7 +209,7 @@ final class PeerClient {
       long nowNanos,
       Dispatch dispatch) {
     Value value = outcome.value();
-    if (value == null) {
+    if (value == null || ask.peer.isBehindOnDrops(search.pooled.id)) {
       return false;
     }
     // If the clock has stood still since the ask, the time that the peer took says nothing.

@@ -281,7 +281,7 @@ public final class Pool {
     members.tick(nowNanos);
     client.tick(nowNanos);
     spares.tick();
-    drops.tick(backends, nowNanos);
+    drops.tick(nowNanos);
     backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
     advance(nowNanos, dispatch);
   }
