@@ -3,6 +3,7 @@ package io.tailblame.source;
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -34,13 +35,22 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       "more keys were announced in 10 s than its log can repeat. Say so of those that have"
           + " committed, with appendCommitted or committed, or give the log more room";
 
+  private sealed interface Entry {
+    long offset();
+
+    /** Returns its place in the {@link LogWindow}. */
+    long stamp();
+  }
+
   /**
    * A change.
    *
    * @param earlierOffset that of an earlier one to its key, or {@link #NEVER} if none is known
-   * @param stamp its place in the {@link LogWindow}
    */
-  private record Entry(long offset, Key key, long earlierOffset, long stamp) {}
+  private record One(long offset, Key key, long earlierOffset, long stamp) implements Entry {}
+
+  /** All the changes at one offset, which came packed. An answer ends with them. */
+  private record Bulk(long offset, PackedKeys keys, long stamp) implements Entry {}
 
   /** A request from beyond a mirror's head, which waits to learn whether that position exists. */
   private record EarlyPoll(Position since, long askedNanos, CompletableFuture<Changes> answer) {}
@@ -58,7 +68,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private final List<EarlyPoll> earlyPolls = new ArrayList<>();
 
   /** The latest entry for each hash. A collision only lets a repeat through. */
-  private final @Nullable Entry[] recent = new Entry[RECENT_SLOTS];
+  private final @Nullable One[] recent = new One[RECENT_SLOTS];
 
   private final Repeats repeats;
 
@@ -207,10 +217,10 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   private Position add(long offset, Collection<Key> keys) {
     Position end = new Position(started().epoch(), offset);
-    long addedBytes = 0;
-    for (Key key : keys) {
-      addedBytes += weight(key);
-    }
+    long addedBytes =
+        keys instanceof PackedKeys packed
+            ? packed.bytes()
+            : keys.stream().mapToLong(ChangeLog::weight).sum();
     if (addedBytes > Math.min(capacityBytes, window.bytes())) {
       // What this log cannot keep must not take memory, nor push out the others' changes.
       restartAt(end);
@@ -219,17 +229,23 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     long stamp = window.add(addedBytes);
     heldBytes += addedBytes;
     trim();
-    for (Key key : keys) {
-      Entry earlier = recent[slot(key)];
-      Entry entry =
-          earlier != null && earlier.key().equals(key)
-              ? new Entry(offset, earlier.key(), earlier.offset(), stamp)
-              : new Entry(offset, key, NEVER, stamp);
-      recent[slot(key)] = entry;
-      entries.add(entry);
+    if (keys instanceof PackedKeys packed && !packed.isEmpty()) {
+      entries.add(new Bulk(offset, packed, stamp));
+    } else {
+      keys.forEach(key -> addOne(offset, key, stamp));
     }
     head = end;
     return end;
+  }
+
+  private void addOne(long offset, Key key, long stamp) {
+    One earlier = recent[slot(key)];
+    One entry =
+        earlier != null && earlier.key().equals(key)
+            ? new One(offset, earlier.key(), earlier.offset(), stamp)
+            : new One(offset, key, NEVER, stamp);
+    recent[slot(key)] = entry;
+    entries.add(entry);
   }
 
   /** Says that a mirror holds every write acknowledged before this reading of its clock. */
@@ -306,11 +322,13 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     List<Key> keys = new ArrayList<>();
     for (int i = firstAfter(since.offset()); i < entries.size(); i++) {
       Entry entry = entries.get(i);
-      if (entry.earlierOffset() <= since.offset()) {
-        keys.add(entry.key());
+      if (entry instanceof Bulk bulk) {
+        keys = PackedKeys.join(List.of(PackedKeys.of(keys), bulk.keys()));
+      } else if (entry instanceof One one && one.earlierOffset() <= since.offset()) {
+        keys.add(one.key());
       }
       boolean canStop = i + 1 < entries.size() && entries.get(i + 1).offset() > entry.offset();
-      if (keys.size() >= Changes.MAX_KEYS && canStop) {
+      if ((keys.size() >= Changes.MAX_KEYS || entry instanceof Bulk) && canStop) {
         Position to = new Position(latest.epoch(), entry.offset());
         return new Changes(since, to, keys, Changes.NO_EVIDENCE, true);
       }
@@ -358,10 +376,14 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     int count = 0;
     while (exceeds(count, threeQuarters(capacityBytes), threeQuarters(window.bytes()))) {
       Entry entry = entries.get(count++);
-      heldBytes -= weight(entry.key());
       oldestOffset = entry.offset();
-      if (entry.equals(recent[slot(entry.key())])) {
-        recent[slot(entry.key())] = null;
+      if (entry instanceof Bulk bulk) {
+        heldBytes -= bulk.keys().bytes();
+      } else if (entry instanceof One one) {
+        heldBytes -= weight(one.key());
+        if (one.equals(recent[slot(one.key())])) {
+          recent[slot(one.key())] = null;
+        }
       }
     }
     entries.subList(0, count).clear();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.PackedKeys;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +41,25 @@ class ChangeLogTest {
         .isInstanceOf(IOException.class);
 
     assertThat(log.read(start).keys()).containsExactly(Key.of("a"));
+  }
+
+  @Test
+  void packedKeysEndAnAnswerAndTakeOnlyTheirBytes() {
+    ChangeLog log = new ChangeLog(() -> 0, 4 * CHANGE_BYTES, new LogWindow(Long.MAX_VALUE));
+    log.restartAt(new Position(7, 0));
+    List<Key> bulk = Collections.nCopies(50, B);
+    log.append(1, List.of(A));
+    log.append(2, PackedKeys.of(bulk));
+    log.append(3, List.of(A));
+
+    Changes first = log.read(new Position(7, 0));
+    assertThat(first.keys()).hasSize(51).startsWith(A).endsWith(B);
+    assertThat(first.more()).isTrue();
+    assertThat(log.read(first.to()).keys()).containsExactly(A);
+
+    log.append(4, PackedKeys.of(bulk));
+    assertThat(log.read(new Position(7, 1)).from()).isNull();
+    assertThat(log.read(new Position(7, 3)).keys()).isEqualTo(bulk);
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
+import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
@@ -221,7 +222,7 @@ final class FeedCodec {
       if (changes == null) {
         Wire.writeText(out.writeByte(FAILED), answer.failure());
       } else if (answer.isPart()) {
-        PackedKeys.of(changes.keys()).write(out.writeByte(PART));
+        writeKeys(out.writeByte(PART), changes.keys());
       } else {
         writeChanges(out, changes);
       }
@@ -239,7 +240,13 @@ final class FeedCodec {
     writeDifference(out, changes.to().offset() - from.offset());
     long ageMillis = changes.ageNanos() == 0 ? 0 : NANOSECONDS.toMillis(changes.ageNanos() - 1) + 1;
     Wire.writeCount(out, (int) Math.min(ageMillis, MAX_AGE_MILLIS));
-    PackedKeys.of(changes.keys()).write(out);
+    writeKeys(out, changes.keys());
+  }
+
+  private static void writeKeys(ByteBuf out, List<Key> keys) {
+    PackedKeys packed = PackedKeys.of(keys);
+    Wire.writeCount(out, packed.size());
+    packed.writeTo(out::writeBytes);
   }
 
   /** Takes what gives the position that a poll asked from, by its id. */

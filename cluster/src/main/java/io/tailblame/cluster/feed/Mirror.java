@@ -3,6 +3,7 @@ package io.tailblame.cluster.feed;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;

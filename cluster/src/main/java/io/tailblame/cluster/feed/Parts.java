@@ -2,6 +2,7 @@ package io.tailblame.cluster.feed;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.internal.memory.Tally;
 import io.tailblame.source.Changes;
 import java.util.ArrayList;
@@ -9,10 +10,8 @@ import java.util.List;
 
 /** The keys that have come so far of an answer that is sent in parts. One thread at a time. */
 final class Parts implements AutoCloseable {
-  private static final int KEY_OVERHEAD_BYTES = 64;
-
   private final Tally tally;
-  private List<Key> keys = new ArrayList<>();
+  private final List<PackedKeys> parts = new ArrayList<>();
   private boolean refused;
 
   Parts(Allowance allowance) {
@@ -20,9 +19,9 @@ final class Parts implements AutoCloseable {
   }
 
   void add(List<Key> more) {
-    long bytes = more.stream().mapToLong(key -> key.length() + KEY_OVERHEAD_BYTES).sum();
-    if (!refused && tally.tryAdd(bytes)) {
-      keys.addAll(more);
+    PackedKeys packed = PackedKeys.of(more);
+    if (!refused && tally.tryAdd(packed.weight())) {
+      parts.add(packed);
     } else {
       refused = true;
       close();
@@ -35,16 +34,16 @@ final class Parts implements AutoCloseable {
       return Changes.startAt(
           last.to(), "more keys changed at once than fit in memory; spread out bulk writes");
     }
-    if (keys.isEmpty()) {
+    if (parts.isEmpty()) {
       return last;
     }
-    keys.addAll(last.keys());
-    return last.withKeys(keys);
+    parts.add(PackedKeys.of(last.keys()));
+    return last.withKeys(PackedKeys.join(parts));
   }
 
   @Override
   public void close() {
-    keys = new ArrayList<>();
+    parts.clear();
     tally.clear();
   }
 }

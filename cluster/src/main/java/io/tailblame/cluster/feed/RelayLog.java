@@ -1,6 +1,7 @@
 package io.tailblame.cluster.feed;
 
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;

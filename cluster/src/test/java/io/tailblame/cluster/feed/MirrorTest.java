@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.cluster.VirtualTime;
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;

@@ -113,8 +113,7 @@ final class Tracking implements Follower.Session {
     Position end = requireNonNull(runId).run().position(history, now.commands());
     String gap = gapBefore(now, earlier);
     if (gap == null) {
-      earlier.keys().addAll(heard.keys());
-      log.append(end.offset(), earlier.keys());
+      log.append(end.offset(), earlier.keysWith(heard));
     } else {
       log.restartAt(end, gap);
     }

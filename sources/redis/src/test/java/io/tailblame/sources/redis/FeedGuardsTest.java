@@ -28,6 +28,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.List;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -35,7 +36,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
@@ -69,7 +69,7 @@ class FeedGuardsTest {
   void moreKeysThanFitResetTheFeedWhichThenGoesOn() throws Exception {
     tracking.start();
 
-    Changes load = round(() -> redis.eval("for i = 1, 50000 do redis.call('set', i, 1) end"));
+    Changes load = round(() -> redis.eval("for i = 1, 150000 do redis.call('set', i, 1) end"));
     assertThat(load.from()).isNull();
     assertThat(load.reason()).isEqualTo(Heard.TOO_MANY);
     assertThat(budget.freeBytes()).isEqualTo(BUDGET_BYTES);
@@ -82,7 +82,6 @@ class FeedGuardsTest {
   }
 
   @Test
-  @ExpectedToFail("a feed that falls behind takes its whole backlog as one round, which must fit")
   void manySmallWritesThatTheFeedFallsBehindOnAreAllNamed() throws Exception {
     tracking.start();
 
@@ -95,6 +94,7 @@ class FeedGuardsTest {
             });
 
     assertThat(load.reason()).isEmpty();
+    assertThat(Set.copyOf(load.keys())).hasSize(50_000);
   }
 
   @Test
