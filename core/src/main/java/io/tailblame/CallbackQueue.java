@@ -20,6 +20,9 @@ final class CallbackQueue implements Executor {
   private final Queue<Runnable> queue = new ArrayDeque<>();
   private boolean threadComing;
 
+  /** Whether the system has refused the last thread that was sent for. */
+  private volatile boolean refused;
+
   /** Takes what gives each of its tasks a thread at once. */
   CallbackQueue(Executor threads) {
     this.threads = threads;
@@ -31,6 +34,17 @@ final class CallbackQueue implements Executor {
       queue.add(task);
     }
     sendForThread();
+  }
+
+  /** Returns how many tasks wait because the system has refused them a thread. It asks again. */
+  int stranded() {
+    if (!refused) {
+      return 0;
+    }
+    sendForThread();
+    synchronized (this) {
+      return refused ? queue.size() : 0;
+    }
   }
 
   private void work() {
@@ -53,11 +67,13 @@ final class CallbackQueue implements Executor {
         return;
       }
       threadComing = true;
+      refused = false;
     }
     try {
       threads.execute(work);
     } catch (OutOfMemoryError noThread) {
       synchronized (this) {
+        refused = true;
         threadComing = false; // The tasks stay queued for a thread that is at work, or the next.
       }
     }

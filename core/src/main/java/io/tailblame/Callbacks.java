@@ -10,17 +10,20 @@ import java.util.concurrent.atomic.AtomicInteger;
  * <p>No callback ever waits for a blocked one's thread. Any number of them could be waiting for the
  * last in the queue, so any limit here could be a deadlock. The threads are bounded where the work
  * begins instead: while many are blocked, the backend's futures take no new stages. {@code allOf}
- * adds its own without asking, so while far more are, its misses are refused.
+ * adds its own without asking, so while far more are, its misses are refused. Those for which the
+ * system has no thread count as blocked, which bounds the queue.
  */
 final class Callbacks implements Executor {
   static final int MAX_BLOCKED_FOR_STAGES = 512;
   static final int MAX_BLOCKED_FOR_MISSES = 2048;
 
+  private final CallbackQueue queue;
   private final Lane lane;
   private final AtomicInteger running = new AtomicInteger();
 
   Callbacks(AppThreads threads) {
-    lane = new Lane(new CallbackQueue(threads::start), threads.classLoader, Integer.MAX_VALUE);
+    queue = new CallbackQueue(threads::start);
+    lane = new Lane(queue, threads.classLoader, Integer.MAX_VALUE);
   }
 
   @Override
@@ -37,11 +40,15 @@ final class Callbacks implements Executor {
   }
 
   boolean takesStages() {
-    return running.get() < MAX_BLOCKED_FOR_STAGES;
+    return blocked() < MAX_BLOCKED_FOR_STAGES;
   }
 
   boolean takesMisses() {
-    return running.get() < MAX_BLOCKED_FOR_MISSES;
+    return blocked() < MAX_BLOCKED_FOR_MISSES;
+  }
+
+  private int blocked() {
+    return running.get() + queue.stranded();
   }
 
   static RejectedExecutionException refusal() {
