@@ -1,6 +1,7 @@
 package io.tailblame.spring;
 
 import static org.springframework.transaction.support.TransactionSynchronizationManager.getSynchronizations;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isSynchronizationActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
 
@@ -8,10 +9,9 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
-import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
-import org.springframework.transaction.support.DefaultTransactionStatus;
+import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
 
 /**
@@ -28,12 +28,11 @@ final class OpenTransaction implements TransactionSynchronization {
         @Override
         public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
           if (failure == null) {
-            hookCurrent(/* atItsStart= */ true, hasSuspendedAnother(transaction));
+            hookCurrent(/* atItsStart= */ true, EmptyScopes.hasSuspendedARealOne(transaction));
           }
         }
       };
 
-  private static final String WAS_ACTIVE = "wasActive";
   private static final ThreadLocal<@Nullable OpenTransaction> INNERMOST = new ThreadLocal<>();
 
   private final @Nullable OpenTransaction outer;
@@ -66,21 +65,6 @@ final class OpenTransaction implements TransactionSynchronization {
       registerSynchronization(hooked);
       INNERMOST.set(hooked);
     }
-  }
-
-  /**
-   * Returns whether it began inside a real transaction, and not just a scope such as {@code
-   * NOT_SUPPORTED}. Spring notes that in a field with no getter.
-   */
-  private static boolean hasSuspendedAnother(TransactionExecution transaction) {
-    Object suspended =
-        transaction instanceof DefaultTransactionStatus status
-            ? status.getSuspendedResources()
-            : null;
-    DirectFieldAccessor fields = suspended == null ? null : new DirectFieldAccessor(suspended);
-    return fields != null
-        && fields.isReadableProperty(WAS_ACTIVE)
-        && Boolean.TRUE.equals(fields.getPropertyValue(WAS_ACTIVE));
   }
 
   /** Forgets those that have ended, and returns the next. */
@@ -121,8 +105,13 @@ final class OpenTransaction implements TransactionSynchronization {
 
   /** Lets go of the tasks. An outer transaction that has no hook may still need them. */
   private void passOn() {
-    if (!tasks.isEmpty() && maybeNested && (outer == null || !hookedAtItsStart)) {
-      UnseenTransactions.repeatIfInMoreThan(outerCount(), List.copyOf(tasks));
+    if (!tasks.isEmpty() && (outer == null || !hookedAtItsStart)) {
+      // An empty scope that ends with an exception would find itself among them.
+      List<TransactionStatus> empty =
+          isActualTransactionActive() ? EmptyScopes.annotated() : List.of();
+      if (maybeNested || empty.stream().anyMatch(EmptyScopes::hasSuspendedARealOne)) {
+        UnseenTransactions.repeatIfInMoreThan(outerCount() + empty.size(), List.copyOf(tasks));
+      }
     }
     tasks.clear();
   }

@@ -16,11 +16,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
 import org.springframework.transaction.PlatformTransactionManager;
 import org.springframework.transaction.TransactionDefinition;
+import org.springframework.transaction.TransactionManager;
 import org.springframework.transaction.TransactionStatus;
+import org.springframework.transaction.interceptor.DefaultTransactionAttribute;
+import org.springframework.transaction.interceptor.MatchAlwaysTransactionAttributeSource;
+import org.springframework.transaction.interceptor.TransactionInterceptor;
 import org.springframework.transaction.support.AbstractPlatformTransactionManager;
 import org.springframework.transaction.support.DefaultTransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
@@ -122,6 +127,37 @@ class NestedTransactionsTest {
                 .executeWithoutResult(chunk -> Transactions.afterAny(runs::release)));
 
     assertThat(runs.tryAcquire(2, 1, SECONDS)).isFalse();
+  }
+
+  @Test
+  void norIsItAroundATransactionWhoseManagerIsNoBean() throws InterruptedException {
+    Semaphore runs = new Semaphore(0);
+    Runnable chunk =
+        () ->
+            new TransactionTemplate(catalog)
+                .executeWithoutResult(status -> Transactions.afterAny(runs::release));
+    notSupported(notSupported(chunk)).run();
+    runs.drainPermits();
+
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+  }
+
+  @Test
+  void butATransactionThatItHasSuspendedIs() throws InterruptedException {
+    orders.addListener(OpenTransaction.LISTENER);
+    Runnable job = notSupported(() -> announceIn(orders, PROPAGATION_REQUIRES_NEW));
+    new TransactionTemplate(catalog).executeWithoutResult(outer -> job.run());
+
+    assertThat(announcedAfterCommit.await(20, SECONDS)).isTrue();
+  }
+
+  /** Wraps it as the annotation would. */
+  private Runnable notSupported(Runnable method) {
+    MatchAlwaysTransactionAttributeSource always = new MatchAlwaysTransactionAttributeSource();
+    always.setTransactionAttribute(new DefaultTransactionAttribute(PROPAGATION_NOT_SUPPORTED));
+    ProxyFactory proxies = new ProxyFactory(method);
+    proxies.addAdvice(new TransactionInterceptor((TransactionManager) catalog, always));
+    return (Runnable) proxies.getProxy();
   }
 
   @Test
