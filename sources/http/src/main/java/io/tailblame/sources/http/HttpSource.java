@@ -156,6 +156,11 @@ final class HttpSource implements OpenSource {
   }
 
   @Override
+  public boolean doubts(long evidenceNanos) {
+    return log.doubts(evidenceNanos);
+  }
+
+  @Override
   public boolean distrustsFeed() {
     return log.hasRivals();
   }

@@ -46,6 +46,9 @@ final class ServiceLog {
   /** When the service first said that it may announce a write before it commits. */
   private final AtomicLong provisionalNanos = new AtomicLong(NOT_YET);
 
+  /** Whether a copy that lags has lately answered, as of the last answer. */
+  private volatile boolean lags;
+
   /** Takes the service's own feed, if it has one. */
   ServiceLog(@Nullable ChangeFeed direct, Clock clock) {
     this.direct = direct;
@@ -121,14 +124,20 @@ final class ServiceLog {
     if (!answer.covers(floor.in(answer.epoch()))) {
       positions.noteLag(answer.epoch(), nowNanos);
     }
+    boolean hasLagged = positions.hasLagged(answer.epoch(), nowNanos);
+    lags = hasLagged;
     floor.check(answer, feed);
     positions.note(answer);
-    if (headNanos.get() < sentNanos - UNKNOWN_HEAD_NANOS
-        && positions.hasLagged(answer.epoch(), nowNanos)) {
+    if (hasLagged && headNanos.get() < sentNanos - UNKNOWN_HEAD_NANOS) {
       throw new Refusal(
           "the service has answered from a copy that lags, and its feed is silent, so nothing shows"
               + " that this answer is current; read from the primary");
     }
+  }
+
+  /** Returns whether a value that was fetched then may be from a copy, and past the bound. */
+  boolean doubts(long fetchedNanos) {
+    return lags && clock.nanos() - fetchedNanos > BOUND_NANOS - UNKNOWN_HEAD_NANOS;
   }
 
   /** Returns which of these keys, whose values the service calls provisional, may yet change. */

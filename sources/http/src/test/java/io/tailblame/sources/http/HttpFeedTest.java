@@ -20,6 +20,7 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.TestCache;
+import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -141,6 +142,19 @@ class HttpFeedTest {
       write("7", "third");
       TestCache.eventually().until(() -> cache.tryGet("7").contains("a copy that lags"));
     }
+  }
+
+  @Test
+  void whatSuchACopyGaveIsNoHitForLongUnlessTheFeedVouchesForIt() {
+    long secondAgoNanos = Clock.SYSTEM.nanos() - 1_000_000_000;
+    Replica behind = new Replica(changes.headersFor("7"), "old");
+    write("7", "second");
+    assertThat(Outcomes.of("7").from(source)).containsExactly("second");
+    assertThat(source.doubts(secondAgoNanos)).isFalse();
+
+    lagging = behind;
+    assertThat(Outcomes.of("7").from(source)).singleElement().asString().startsWith("failed: ");
+    assertThat(source.doubts(secondAgoNanos)).isTrue();
   }
 
   @Test

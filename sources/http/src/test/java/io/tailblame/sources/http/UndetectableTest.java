@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -53,6 +54,29 @@ class UndetectableTest {
     String caching = "proxy_cache answers; proxy_cache_valid 200 10m; proxy_cache_key $uri;";
     try (ScratchNginx nginx = new ScratchNginx(upstream, caching);
         OpenSource source = HttpBackend.at(nginx.url() + "/v/{key}").openSource()) {
+      Outcomes.of("a").from(source);
+      value.set("new");
+      assertThat(Outcomes.of("a").from(source))
+          .singleElement()
+          .asString()
+          .matches("new|failed: a cache on the way.*");
+    }
+  }
+
+  @Test
+  @ExpectedToFail("a cache inside the service sends no sign of itself, so it gets no nonce")
+  void soIsAFrameworksOwnCache() {
+    AtomicReference<String> value = new AtomicReference<>("old");
+    Map<URI, String> cached = new ConcurrentHashMap<>();
+    String url =
+        service.on(
+            "/v/",
+            exchange -> {
+              exchange.getResponseHeaders().set("Cache-Control", "max-age=600");
+              URI asked = exchange.getRequestURI();
+              reply(exchange, 200, cached.computeIfAbsent(asked, first -> value.get()));
+            });
+    try (OpenSource source = HttpBackend.at(url + "{key}").openSource()) {
       Outcomes.of("a").from(source);
       value.set("new");
       assertThat(Outcomes.of("a").from(source))
