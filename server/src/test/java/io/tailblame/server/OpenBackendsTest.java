@@ -65,6 +65,20 @@ class OpenBackendsTest {
   }
 
   @Test
+  void anOlderBackendKeepsItsEntriesIfItStillReadsTheSameData() {
+    String web =
+        "cache: 8MB\nbackends:\n- name: a\n  type: http\n  source:\n    url: http://a/{key}\n";
+    edit(Duration.ZERO, Fleets.writtenInPlace(web));
+    edit(Duration.ofSeconds(5), Fleets.writtenInPlace(web + "    connections: 8\n"));
+    assertThat(opened).as("a new one may lack its password").containsExactly("a", "a");
+
+    edit(
+        Duration.ofMinutes(2),
+        Fleets.writtenInPlace(web + "    connections: 8\n    cache_buster: never\n"));
+    assertThat(opened).containsExactly("a", "a");
+  }
+
+  @Test
   void unlessAnotherBackendHasFollowedIt() {
     edit(Duration.ZERO, Fleets.writtenInPlace(FIRST));
     edit(Duration.ofSeconds(5), Fleets.writtenInPlace(FIRST + NEXT));
