@@ -1,17 +1,18 @@
 package io.tailblame;
 
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.ThreadPoolExecutor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Threads for the app's own code, which may block for any time. One is started whenever none is
  * idle, so no task waits for another. {@link Lane}s limit how many each backend may take.
+ *
+ * <p>Its callers never park, for the reason that {@link io.tailblame.time.SystemScheduler} gives.
  */
 final class AppThreads {
   private static final int IDLE_SECONDS = 10;
@@ -20,23 +21,36 @@ final class AppThreads {
   final ClassLoader classLoader = Thread.currentThread().getContextClassLoader();
 
   private final Set<Thread> threads = ConcurrentHashMap.newKeySet();
-  private final ThreadPoolExecutor pool;
+  private final SynchronousQueue<Runnable> toIdle = new SynchronousQueue<>();
+  private final ThreadFactory factory;
+  private volatile boolean retired;
 
   AppThreads(ThreadFactory factory) {
-    ThreadFactory tracked =
-        worker -> {
-          Thread thread = factory.newThread(worker);
-          threads.removeIf(each -> each.getState() == Thread.State.TERMINATED);
-          threads.add(thread);
-          return thread;
-        };
-    pool =
-        new ThreadPoolExecutor(
-            0, Integer.MAX_VALUE, IDLE_SECONDS, SECONDS, new SynchronousQueue<>(), tracked);
+    this.factory = factory;
   }
 
   void start(Runnable task) {
-    pool.execute(task);
+    if (!toIdle.offer(task)) {
+      Thread thread = factory.newThread(() -> work(task));
+      thread.start();
+      threads.removeIf(each -> !each.isAlive());
+      threads.add(thread);
+    }
+  }
+
+  private void work(Runnable first) {
+    for (Runnable task = first; task != null; task = next()) {
+      task.run();
+    }
+  }
+
+  private @Nullable Runnable next() {
+    Thread.interrupted();
+    try {
+      return retired ? null : toIdle.poll(IDLE_SECONDS, SECONDS);
+    } catch (InterruptedException e) {
+      return null;
+    }
   }
 
   /**
@@ -44,15 +58,23 @@ final class AppThreads {
    * System#nanoTime}. Later tasks still run, so that no future is left incomplete.
    */
   void retire(long untilNanos) {
-    pool.setKeepAliveTime(0, SECONDS);
+    retired = true;
+    wakeTheIdle();
     try {
       for (Thread thread : threads) {
-        if (!thread.equals(Thread.currentThread())) {
-          NANOSECONDS.timedJoin(thread, untilNanos - System.nanoTime());
+        while (thread.isAlive()
+            && !thread.equals(Thread.currentThread())
+            && untilNanos - System.nanoTime() > 0) {
+          thread.join(1);
+          wakeTheIdle(); // One may have been just about to wait.
         }
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void wakeTheIdle() {
+    while (toIdle.offer(() -> {})) {}
   }
 }

@@ -27,7 +27,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -57,7 +57,7 @@ final class Dialer implements AutoCloseable {
   final Resolver resolver;
   private final DeadAddresses dead = new DeadAddresses();
 
-  /** Its queue holds at most one task for each connection. */
+  /** Its queue holds at most one task for each connection, and never parks a caller. */
   private final ThreadPoolExecutor helper;
 
   private Dialer(
@@ -74,7 +74,7 @@ final class Dialer implements AutoCloseable {
             1,
             60,
             SECONDS,
-            new LinkedBlockingQueue<>(),
+            new LinkedTransferQueue<>(),
             new DefaultThreadFactory("tailblame-http-dial", true),
             new ThreadPoolExecutor.DiscardPolicy()) {
           @Override

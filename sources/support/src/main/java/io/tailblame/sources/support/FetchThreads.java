@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.function.LongPredicate;
@@ -108,7 +108,7 @@ public final class FetchThreads implements OpenSource {
             maxLinks,
             0,
             MILLISECONDS,
-            new LinkedBlockingQueue<>(maxLinks),
+            new LinkedTransferQueue<>(), // It never parks a caller, and working bounds it.
             factory,
             // Work is refused only after close, which has failed its batch.
             new ThreadPoolExecutor.DiscardPolicy());
