@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicInteger;
  *
  * <p>No callback ever waits for a blocked one's thread. Any number of them could be waiting for the
  * last in the queue, so any limit here could be a deadlock. The threads are bounded where the work
- * begins instead: while many are blocked, the backend's futures take no new stages. {@code allOf}
- * adds its own without asking, so while far more are, its misses are refused. Those for which the
- * system has no thread count as blocked, which bounds the queue.
+ * begins instead: while many are blocked, the backend's lookups take no new stages. Those of {@code
+ * allOf} and {@link Page#ready} cannot be refused, so while far more are, its misses are refused.
+ * Those for which the system has no thread count as blocked, which bounds the queue.
  */
 final class Callbacks implements Executor {
   static final int MAX_BLOCKED_FOR_STAGES = 512;

@@ -33,6 +33,9 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   private final Callbacks callbacks;
   private final Supplier<T> decode;
 
+  /** Only a lookup may be refused. Nobody handles a failure of {@link Page#ready}. */
+  private boolean isLookup;
+
   /** How many of its misses have yet to end, which falls to READY, and then becomes CLAIMED. */
   private volatile int state;
 
@@ -56,6 +59,7 @@ final class MissFuture<T> extends AwaitedFuture<T> {
 
   /** Follows one of its misses, which has not been sent yet. */
   void follow(Miss miss) {
+    isLookup = true;
     miss.whenEnded(this::missEnded);
     miss.awaitedIf(this::isAwaited);
   }
@@ -96,7 +100,7 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   }
 
   private void refuse(Throwable cause) {
-    if (getNumberOfDependents() == 0) {
+    if (!isLookup || getNumberOfDependents() == 0) {
       finish(); // Its caller may yet come for the value.
     } else {
       completeExceptionally(cause);
@@ -222,7 +226,7 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
     finishIfFree();
-    if (!callbacks.takesStages() && !super.isDone() && getNumberOfDependents() == 0) {
+    if (isLookup && !callbacks.takesStages() && !super.isDone() && getNumberOfDependents() == 0) {
       // The stage then runs on its caller's thread, and is not left to queue.
       completeExceptionally(Callbacks.refusal());
     }

@@ -175,6 +175,39 @@ class AppCodeCasesTest {
   }
 
   @Test
+  void butAPageStillBecomesReady() throws Exception {
+    BackendCache<String> slow = healthy("slow");
+    blockCallbacks(slow, Callbacks.MAX_BLOCKED_FOR_STAGES);
+
+    assertBecomesReady(slow);
+  }
+
+  @Test
+  void asItDoesWhenTheAppsExecutorIsFull() {
+    useAFullExecutor();
+
+    assertBecomesReady(healthy());
+  }
+
+  private void assertBecomesReady(BackendCache<String> from) {
+    for (String key : keys(100)) {
+      try (Page page = cache.openPage()) {
+        page.get(from, key);
+        assertThat(page.ready().thenApply(page::equals)).succeedsWithin(Duration.ofSeconds(20));
+      }
+    }
+  }
+
+  private void useAFullExecutor() {
+    cache.close();
+    Executor full =
+        task -> {
+          throw new RejectedExecutionException();
+        };
+    cache = Tailblame.builder().capacityBytes(16 << 20).executor(full).build();
+  }
+
+  @Test
   void handlersThatWereAddedAtOnceAndWaitForLookupsOfTheirOwnAllEnd() {
     CompletableFuture<Boolean> added = new CompletableFuture<>();
     BackendCache<String> slow = answeringAfter(added);
@@ -348,12 +381,7 @@ class AppCodeCasesTest {
 
   @Test
   void aFullExecutorFailsNoLookupThatHasNoCallback() {
-    cache.close();
-    Executor full =
-        task -> {
-          throw new RejectedExecutionException();
-        };
-    cache = Tailblame.builder().capacityBytes(16 << 20).executor(full).build();
+    useAFullExecutor();
     CompletableFuture<Optional<String>> value = healthy().getAsync("a");
     while (value.toString().contains("Not completed")) { // Any other question would complete it.
       Thread.onSpinWait();
