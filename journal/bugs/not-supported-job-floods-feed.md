@@ -8,6 +8,10 @@
 
 **Fix.** A transaction that was hooked as it began looks at the stack only if Spring suspended a real one for it. That is read from a private field, and taken as no if the field is missing.
 
+That left two faults where a manager is no bean. Its transactions inside such a job were still repeated. And one of its transactions around such a job missed its repeat, since the transaction inside had suspended only the empty scope. Scopes that come from annotations are now read from Spring's own list of them, which says which are empty and what each suspended.
+
+**Open.** Both remain for an empty scope that is made with a `TransactionTemplate`, which is in no list. The missed repeat is then [a commit that the cache cannot see](known-S3-change-before-commit.md).
+
 **Cost.** None.
 
-**Test.** `NestedTransactionsTest.aScopeWithNoTransactionIsNotWatched`.
+**Test.** `NestedTransactionsTest.aScopeWithNoTransactionIsNotWatched`, `norIsItAroundATransactionWhoseManagerIsNoBean` and `butATransactionThatItHasSuspendedIs`.

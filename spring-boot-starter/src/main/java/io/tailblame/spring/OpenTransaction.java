@@ -38,6 +38,10 @@ final class OpenTransaction implements TransactionSynchronization {
   private final @Nullable OpenTransaction outer;
   private final boolean hookedAtItsStart;
   private final boolean maybeNested;
+
+  /** Spring also takes hooks in a scope with no transaction, such as {@code NOT_SUPPORTED}. */
+  private final boolean real = isActualTransactionActive();
+
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
   /** JTA may end it on another thread. */
@@ -53,7 +57,7 @@ final class OpenTransaction implements TransactionSynchronization {
   /** Runs the task at the end of every transaction that the calling thread is in. */
   static void afterEach(Runnable task) {
     hookCurrent(/* atItsStart= */ false, /* maybeNested= */ true);
-    for (OpenTransaction each = innermost(); each != null; each = each.outer) {
+    for (OpenTransaction each = innermost(); each != null; each = each.realOuter()) {
       each.tasks.add(task);
     }
   }
@@ -105,10 +109,9 @@ final class OpenTransaction implements TransactionSynchronization {
 
   /** Lets go of the tasks. An outer transaction that has no hook may still need them. */
   private void passOn() {
-    if (!tasks.isEmpty() && (outer == null || !hookedAtItsStart)) {
+    if (!tasks.isEmpty() && (realOuter() == null || !hookedAtItsStart)) {
       // An empty scope that ends with an exception would find itself among them.
-      List<TransactionStatus> empty =
-          isActualTransactionActive() ? EmptyScopes.annotated() : List.of();
+      List<TransactionStatus> empty = real ? EmptyScopes.annotated() : List.of();
       if (maybeNested || empty.stream().anyMatch(EmptyScopes::hasSuspendedARealOne)) {
         UnseenTransactions.repeatIfInMoreThan(outerCount() + empty.size(), List.copyOf(tasks));
       }
@@ -117,6 +120,12 @@ final class OpenTransaction implements TransactionSynchronization {
   }
 
   private int outerCount() {
-    return outer == null ? 0 : 1 + outer.outerCount();
+    OpenTransaction next = realOuter();
+    return next == null ? 0 : 1 + next.outerCount();
+  }
+
+  /** Passes over empty scopes, which hold no write of an inner transaction. */
+  private @Nullable OpenTransaction realOuter() {
+    return outer == null || outer.real ? outer : outer.realOuter();
   }
 }

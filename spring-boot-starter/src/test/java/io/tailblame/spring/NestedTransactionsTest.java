@@ -151,6 +151,21 @@ class NestedTransactionsTest {
     assertThat(announcedAfterCommit.await(20, SECONDS)).isTrue();
   }
 
+  @Test
+  void aScopeWithNoTransactionDoesNotKeepTheChangesOfThoseInside() {
+    catalog.addListener(OpenTransaction.LISTENER);
+    Semaphore runs = new Semaphore(0);
+    Runnable job =
+        () -> {
+          announce();
+          new TransactionTemplate(catalog)
+              .executeWithoutResult(chunk -> Transactions.afterAny(runs::release));
+        };
+    notSupported(job).run();
+
+    assertThat(runs.availablePermits()).isOne();
+  }
+
   /** Wraps it as the annotation would. */
   private Runnable notSupported(Runnable method) {
     MatchAlwaysTransactionAttributeSource always = new MatchAlwaysTransactionAttributeSource();
