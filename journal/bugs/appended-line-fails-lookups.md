@@ -10,4 +10,13 @@
 
 **Cost.** Such text still empties the backend if it changes what is read, since the entries may be another source's, or if the backend is under a minute old, since it may lack its password. A file that is cut at a line's end, and otherwise mended by a rename, keeps its half source until a restart. The log says so.
 
-**Test.** `ReplacedBackendTest`, and `OperationsTest.textThatIsAddedInPlaceFailsNoLookupInFlight` and `aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`. `aLineThatIsAddedInPlaceLeavesItsBackendOpen` is expected to fail.
+**Open.** A writer that stalls before `prefix:` and an operator who appends that line leave the same bytes at the same times. The first needs the new source at once, and without the old one's entries. Simpler rules were weighed, and each brings a bug back:
+
+| reopen a backend | what comes back |
+| --- | --- |
+| At any edit of its source | This bug, for every backend and every way of editing. |
+| Only in its first minute | Wrong values until a restart, after a longer stall. |
+| Only at a write in place | The same, when a write fails and an editor mends the file. |
+| Only if it reads other data | Failed lookups until a restart, when the missing line was the password. |
+
+**Test.** `ReplacedBackendTest`, `OpenBackendsTest`, and `OperationsTest.textThatIsAddedInPlaceFailsNoLookupInFlight` and `aLineThatIsAddedByRenamingAWholeFileWaitsForTheRestart`. `aLineThatIsAddedInPlaceLeavesItsBackendOpen` is expected to fail.

@@ -4,10 +4,12 @@
 
 **Showed as** 1,000 of 1,000 unchanged keys fetched again, while 3 million others were loaded.
 
-Its cause, fix and test are those of [redis-bulk-load-resets](redis-bulk-load-resets.md). Here the answer passed the limit on keys, and there the limit on bytes.
+**Cause.** First, that of [redis-bulk-load-resets](redis-bulk-load-resets.md). After that fix it still showed on busy cores. The relays fell behind, a round ends only at a reply that is queued behind the whole backlog, and the objects of over a million keys did not fit.
 
-**Open.** With Redis, two relays and a server on three cores, the same load still drops every entry, and says why. The relays fall behind, a round ends only at a reply that is queued behind the whole backlog, and over a million keys do not fit.
+**Fix.** A round's keys are packed 8,192 at a time, and stay packed in the log, in the relay and on the server. A key is charged 16 bytes more than its packed size, so about five million short ones fit. That is more than Redis buffers for a subscriber by default, which is 32 MB.
 
-**Tried and failed.** Charging a key 96 bytes more than its length, not 160, which is kept but was not enough. Asking for the count again in mid-backlog was not built: a round is complete only at the reply to a request that was sent after its count arrived, and that reply is again at the end of the backlog.
+**Tried and failed.** Charging a key's objects 96 bytes, not 160, was not enough. Cutting the backlog into rounds would not help a relay that was paused, and positions inside a round mean nothing to another relay.
 
-**Test.** `FeedGuardsTest.manySmallWritesThatTheFeedFallsBehindOnAreAllNamed`, expected to fail.
+**Cost.** In a round of over 8,192 keys, one may be named more than once. Past its buffer's limit Redis closes the connection, and then entries are dropped unless another relay kept up.
+
+**Test.** `FeedGuardsTest.manySmallWritesThatTheFeedFallsBehindOnAreAllNamed`, `PackedKeysTest` and `ChangeLogTest.packedKeysEndAnAnswerAndTakeOnlyTheirBytes`.

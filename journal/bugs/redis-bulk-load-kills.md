@@ -8,6 +8,6 @@
 
 **Fix.** The feed reads a key at a time, and charges it to the process's one memory budget. A feed that is refused lets its keys go and resets, with the reason.
 
-**Cost.** A round of more than about a million short keys drops that backend's entries, and fewer do when many feeds are loaded at once.
+**Cost.** A round of more than about five million short keys drops that backend's entries, and fewer do when many feeds are loaded at once.
 
 **Test.** `FeedGuardsTest.moreKeysThanFitResetTheFeedWhichThenGoesOn`, and `TallyTest`.

@@ -8,6 +8,6 @@
 
 **Fix.** The server leaves before its relays are closed, and before Spring destroys any bean that is a feed, a feed client or a source. 106 keys are loaded again.
 
-**Cost.** None.
+**Cost.** None. The app that showed it has a loader with no version, which is [no longer pooled](known-R8-codec-changed-without-version.md), and so has nothing to hand over until it is given one. Pooling loaders whose classes are the same would not be safe: one class gives other values under other settings, and the cache cannot see those.
 
 **Test.** `StopOrderTest`.
