@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.time.Tasks;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -43,6 +44,10 @@ public final class FleetWatcher implements AutoCloseable {
   private byte[] seen;
   private byte[] tried;
   private @Nullable Object appliedFrom;
+
+  /** That file, kept open so that no later one can be given its key. */
+  private volatile InputStream held = InputStream.nullInputStream();
+
   private volatile String problem = "";
 
   /** Takes whether this process reads its backends' {@code source} sections. */
@@ -54,6 +59,7 @@ public final class FleetWatcher implements AutoCloseable {
     this.appliedFrom = fileKey(file);
     this.first = Fleet.parse(file, seen, System.getenv());
     this.inForce = first;
+    holdFile();
   }
 
   /** Returns the file as it was at the start. */
@@ -82,6 +88,7 @@ public final class FleetWatcher implements AutoCloseable {
       if (Arrays.equals(seen, before) && !Arrays.equals(seen, tried)) {
         tried = seen;
         applyEdit(fileKey(file), apply, checkStart);
+        holdFile();
       }
     } catch (RuntimeException | Error e) {
       String message = e instanceof ConfigException ? String.valueOf(e.getMessage()) : e.toString();
@@ -157,6 +164,16 @@ public final class FleetWatcher implements AutoCloseable {
     }
   }
 
+  /** Lets go of the last file, and holds the one that is there now unless this is closed. */
+  private void holdFile() {
+    InputStream earlier = held;
+    try (earlier) {
+      held = thread.isShutdown() ? InputStream.nullInputStream() : Files.newInputStream(file);
+    } catch (IOException e) {
+      LOG.debug("Cannot keep {} open: {}", file, e.toString());
+    }
+  }
+
   private static String problemAtRestart(Fleet edited, Consumer<Fleet> checkStart) {
     try {
       checkStart.accept(edited);
@@ -174,5 +191,6 @@ public final class FleetWatcher implements AutoCloseable {
   @Override
   public synchronized void close() {
     thread.shutdown();
+    holdFile();
   }
 }

@@ -1,5 +1,6 @@
 package io.tailblame.server.config;
 
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -91,6 +92,27 @@ class FleetWatcherTest {
 
     assertThat(watcher.problem()).contains("lable: unknown field");
     assertThat(applied).isEmpty();
+  }
+
+  /** A file system such as ext4 soon gives a new file the number of one that has gone. */
+  @Test
+  void noNumberOfRenamesIsTakenForAWriteInPlace() throws IOException {
+    String text = "cache: 16MB\nbackends:\n- name: a\n  type: shelf\n  source:\n    label: a\n";
+    Path file = Files.writeString(directory.resolve("fleet.yaml"), text);
+    Object first = Files.getAttribute(file, "fileKey");
+    List<Fleet> applied = new ArrayList<>();
+    try (FleetWatcher watcher = new FleetWatcher(file, true)) {
+      int renames = 0;
+      do {
+        Path draft = Files.writeString(directory.resolve("draft"), text + "    offers: none\n");
+        Files.move(draft, file, ATOMIC_MOVE);
+      } while (++renames < 100 && !first.equals(Files.getAttribute(file, "fileKey")));
+      watcher.poll(applied::add, fleet -> {});
+      watcher.poll(applied::add, fleet -> {});
+
+      BackendConfig before = watcher.first().backends().get("a");
+      assertThat(applied.get(0).backends().get("a").continues(before, true)).isFalse();
+    }
   }
 
   private FleetWatcher watcher(boolean readsSources) throws IOException {
