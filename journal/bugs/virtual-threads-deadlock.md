@@ -8,6 +8,6 @@
 
 **Fix.** Starting a lookup takes no lock that parks, so it does not matter whose monitors are held. The timer and the pool of threads for the app's code are now our own, and the connectors' queues are free of locks. Netty's buffer pool still has such a lock. A lookup takes it only inside a monitor, so no lookup waits there without a carrier.
 
-**Cost.** None that was measured.
+**Cost.** Its effect on speed was not measured.
 
 **Test.** `NoParkingTest`, which counts parks, and so also runs on Java 17.
