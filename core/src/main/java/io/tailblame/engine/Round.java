@@ -17,6 +17,7 @@ import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,8 @@ public final class Round {
   private @Nullable MeasuringSink measured;
   private long oldestHitNanos;
   private long lostNanos;
-  private long stallNanos;
+  private @Nullable LongUnaryOperator stallForecast;
+  private long firstStallNanos;
 
   private final AtomicInteger unanswered = new AtomicInteger();
   private @Nullable Runnable allAnswered;
@@ -88,11 +90,13 @@ public final class Round {
   }
 
   /**
-   * Widens the margin of each later miss to this, in case the caller stalls for that long. It is
-   * only a guess, so a miss keeps half its deadline whatever this says.
+   * Widens the margin of each later miss to the stall that the caller expects at a given instant.
+   * That is only a guess, so a miss keeps half its deadline whatever it says. In the second half it
+   * is asked again and again, since stalls may have begun meanwhile.
    */
-  public void allowForStalls(long stallNanos) {
-    this.stallNanos = stallNanos;
+  public void allowForStalls(LongUnaryOperator stallForecast) {
+    this.stallForecast = stallForecast;
+    this.firstStallNanos = stallForecast.applyAsLong(beganNanos);
   }
 
   /**
@@ -150,13 +154,17 @@ public final class Round {
 
   private OpenMiss miss(Backend backend, Key key, Tier tier, long neededNanos, boolean direct) {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
-    long deadlineNanos = backend.settings.deadlineNanos();
-    long marginNanos =
-        Math.min(Math.max(deadlineNanos / DEADLINE_MARGIN_DIVISOR, stallNanos), deadlineNanos / 2);
-    long expiresNanos = beganNanos - lostNanos + deadlineNanos - marginNanos;
+    long expiresNanos = expiryNanos(backend, firstStallNanos);
     OpenMiss miss = new OpenMiss(this, backend, key, neededNanos, expiresNanos, direct);
     misses.add(miss);
     return miss;
+  }
+
+  private long expiryNanos(Backend backend, long stallNanos) {
+    long deadlineNanos = backend.settings.deadlineNanos();
+    long marginNanos =
+        Math.min(Math.max(deadlineNanos / DEADLINE_MARGIN_DIVISOR, stallNanos), deadlineNanos / 2);
+    return beganNanos - lostNanos + deadlineNanos - marginNanos;
   }
 
   private void addRefresh(Backend backend, Key key) {
@@ -240,14 +248,24 @@ public final class Round {
     fallbacks.missEnded();
   }
 
-  /** Returns when the first of its open misses is to fail, or the largest long if none is. */
+  /** Returns when the first of its open misses may have to fail, or the largest long if none is. */
   private long firstExpiryNanos() {
     long firstNanos = Long.MAX_VALUE;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
-      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, miss.expiresNanos);
+      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, nextCheckNanos(miss));
     }
     return firstNanos;
+  }
+
+  private long nextCheckNanos(OpenMiss miss) {
+    if (stallForecast == null) {
+      return miss.expiresNanos;
+    }
+    long halfwayNanos = expiryNanos(miss.backend, Long.MAX_VALUE);
+    long soonNanos =
+        scheduler.nanos() + miss.backend.settings.deadlineNanos() / DEADLINE_MARGIN_DIVISOR;
+    return Math.min(miss.expiresNanos, Math.max(halfwayNanos, soonNanos));
   }
 
   /** One timer serves all its misses. */
@@ -284,8 +302,10 @@ public final class Round {
       return Long.MAX_VALUE;
     }
     long nowNanos = scheduler.nanos();
+    long stallNanos = stallForecast == null ? 0 : stallForecast.applyAsLong(nowNanos);
     for (OpenMiss miss : misses) {
-      if (miss.expiresNanos <= nowNanos && !miss.ended()) {
+      long dueNanos = Math.min(miss.expiresNanos, expiryNanos(miss.backend, stallNanos));
+      if (dueNanos <= nowNanos && !miss.ended()) {
         miss.fail(overdue(miss, nowNanos - beganNanos + lostNanos));
       }
     }

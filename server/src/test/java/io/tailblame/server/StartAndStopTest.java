@@ -90,6 +90,14 @@ class StartAndStopTest {
   }
 
   @Test
+  void theKernelHasRoomForACrowdOfClientsBeforeTheFirstComes() throws Exception {
+    Process server = launch("ulimit -n 1024; exec \"$@\" 2>&1", "--id=s");
+
+    assertThat(connect().call("GET", "a:1")).isNull();
+    assertThat(Path.of("/proc/" + server.pid() + "/status")).content().contains("FDSize:\t1024");
+  }
+
+  @Test
   @ExpectedToFail("it is ready before its code is compiled, so its first pages cost far more")
   void aServerThatIsReadyHasLittleLeftToCompile() throws Exception {
     Child redis = running.own(new Child());

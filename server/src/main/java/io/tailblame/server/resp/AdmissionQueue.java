@@ -19,7 +19,8 @@ import java.util.function.LongSupplier;
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
  * sheds nothing, since those who sat through it get a slice first. A loop that keeps stalling sheds
  * sooner, once it is shedding or its queue has sat through a stall, because a page that it leaves
- * for the next turn will lose that much again.
+ * for the next turn will lose that much again. When it does shed, it leaves none: behind each page
+ * that waits, a pooling client opens another connection, which costs more than several refusals.
  *
  * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
  * shedding so few would free next to nothing. They get longer slices, and all the time there is.
@@ -67,7 +68,8 @@ final class AdmissionQueue {
   /**
    * @param stallNanos tells how much time a page should expect to lose to stalls
    * @param thisTurn runs a task once the loop has read the sockets that it knows to be ready
-   * @param nextTurn runs a task once it has polled them again
+   * @param nextTurn runs a task once it has polled them again, and dealt with the timers that are
+   *     due
    */
   AdmissionQueue(Clock clock, LongSupplier stallNanos, Executor thisTurn, Executor nextTurn) {
     this.clock = clock;
@@ -77,10 +79,11 @@ final class AdmissionQueue {
   }
 
   void join(Member member) {
-    places.add(new Place(member, clock.nanos()));
+    long nowNanos = clock.nanos();
+    places.add(new Place(member, nowNanos));
     if (!scheduled) {
       scheduled = true;
-      thisTurn.execute(turn);
+      (nowNanos < overloadedUntilNanos ? nextTurn : thisTurn).execute(turn);
     }
   }
 
@@ -131,9 +134,9 @@ final class AdmissionQueue {
 
     boolean satThroughStall = !few && leftWaitingNanos < nowNanos - STANDING_NANOS;
     long stalledNanos = overloaded || satThroughStall ? stallNanos.getAsLong() : 0;
-    long hopelessNanos = Math.max(0, HOPELESS_NANOS - stalledNanos);
     long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
-    long shedBeforeNanos = nowNanos - Math.min(limitNanos, hopelessNanos);
+    long shedBeforeNanos =
+        nowNanos - Math.min(limitNanos, Math.max(0, HOPELESS_NANOS - stalledNanos));
     if (firstJoinedBefore(shedBeforeNanos)) {
       overloadedUntilNanos = nowNanos + BURST_NANOS + stallNanos.getAsLong();
       beginSlice(Service.HITS, clock.nanos());
@@ -141,7 +144,9 @@ final class AdmissionQueue {
         serveFirst();
       } while (firstJoinedBefore(shedBeforeNanos) && sliceLasts());
       beginSlice(Service.NONE, clock.nanos());
-      while (firstJoinedBefore(nowNanos - hopelessNanos)) {
+      long refusedBeforeNanos =
+          stalledNanos > STANDING_NANOS ? nowNanos : nowNanos - HOPELESS_NANOS;
+      while (firstJoinedBefore(refusedBeforeNanos)) {
         serveFirst();
       }
     }

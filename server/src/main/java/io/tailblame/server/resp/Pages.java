@@ -70,7 +70,7 @@ final class Pages {
     }
     Page page = page();
     Round round = page.round();
-    round.allowForStalls(sidecar.stalls().expectedNanos(round.beganNanos()));
+    round.allowForStalls(sidecar.stalls()::expectedNanos);
     long waitedNanos = round.beganNanos() - deadlinesFromNanos;
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
       round.shortenDeadlines(waitedNanos);

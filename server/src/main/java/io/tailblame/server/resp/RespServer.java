@@ -50,6 +50,7 @@ public final class RespServer implements AutoCloseable {
         .map(loop -> loop.submit(RespServer::takeBuffers))
         .toList()
         .forEach(Future::syncUninterruptibly);
+    DescriptorTable.growFor(sidecar.limits().connections());
     this.port = new Port(network, address, this::accept);
   }
 

@@ -66,6 +66,10 @@ final class Sidecar {
     return engine.scheduler().nanos();
   }
 
+  /**
+   * A turn that may shed goes behind the timers that are due, and then behind the tasks that they
+   * leave. So the replies of misses that have timed out do not wait for it.
+   */
   @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
   AdmissionQueue queueOf(EventLoop loop) {
     return queues.computeIfAbsent(
@@ -75,7 +79,7 @@ final class Sidecar {
                 engine.scheduler(),
                 () -> stalls().expectedNanos(now()),
                 loop,
-                turn -> loop.schedule(turn, 0, NANOSECONDS)));
+                turn -> loop.schedule(() -> loop.execute(turn), 0, NANOSECONDS)));
   }
 
   LoopPlacement placement() {

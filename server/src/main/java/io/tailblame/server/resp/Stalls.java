@@ -9,8 +9,9 @@ import io.tailblame.time.Scheduler;
  *
  * <p>A loop that is short of processor time, or held by the collector, stalls. What a page lost to
  * that before it started can be measured, but not what it will lose at its end. So while pages
- * arrive a short timer is kept going, to see how late it runs. One pause foretells nothing, so it
- * is the second longest of the recent stalls that stands for the next, and for one to spare.
+ * arrive or wait, a short timer is kept going, to see how late it runs. One pause foretells
+ * nothing, so it is the second longest of the recent stalls that stands for the next, and for one
+ * to spare.
  */
 final class Stalls {
   static final long PROBE_NANOS = MILLISECONDS.toNanos(20);
@@ -35,7 +36,7 @@ final class Stalls {
     this.scheduler = scheduler;
   }
 
-  /** Returns the forecast for a page that starts at {@code nowNanos}. */
+  /** Returns the forecast as of {@code nowNanos}. */
   long expectedNanos(long nowNanos) {
     if (dueNanos == IDLE) {
       dueNanos = nowNanos + PROBE_NANOS;

@@ -97,6 +97,23 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aStallingLoopThatShedsLeavesNoPageWaiting() {
+    offer(3000, 1);
+    stallNanos = MILLISECONDS.toNanos(80);
+    served.clear();
+    for (int i = 0; i < 200; i++) {
+      arrive(nowNanos);
+    }
+    nowNanos += MILLISECONDS.toNanos(40);
+
+    tasks.remove().run();
+
+    assertThat(served).hasSize(200);
+    assertThat(count(Service.FULL)).isPositive();
+    assertThat(count(Service.HITS)).isPositive();
+  }
+
+  @Test
   void atThreeTimesCapacityTheExcessSoonGetsItsHitsAndTheRestAreServedAsBefore() {
     offer(3000, 5);
     assertThat(count(Service.FULL)).isGreaterThan(4400);

@@ -1,15 +1,20 @@
 package io.tailblame.server.resp;
 
 import static io.tailblame.server.RawClient.frame;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoop;
+import io.tailblame.cluster.link.Network;
+import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.server.RawClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +76,49 @@ class DeadlineTest {
       rig.time.advance(Duration.ofMillis(fetchMillis));
       rig.slow.release();
       assertThat(client.read()).asString().startsWith(reply);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, late", "2, -TIMEOUT"})
+  void aMissThatIsWaitingFailsEarlyOnceItsLoopHasStalledTwice(int stalls, String reply)
+      throws IOException {
+    try (Rig rig = new Rig()) {
+      rig.slow.hold();
+      RawClient client = rig.connect();
+      client.send(frame("GET", "slow:1"));
+      rig.awaitSlowFetches(1);
+      for (int i = 0; i < stalls; i++) {
+        rig.connect().call("GET", "reviews:1");
+        rig.time.pause(Duration.ofMillis(160));
+        rig.time.advance(Duration.ZERO);
+      }
+
+      rig.time.advance(Duration.ofMillis(400 - 160L * stalls));
+      rig.slow.release();
+
+      assertThat(client.read()).asString().startsWith(reply);
+    }
+  }
+
+  @Test
+  void whatADueTimerLeavesToDoComesBeforeABacklogOfPages() throws Exception {
+    try (Rig rig = new Rig();
+        Network network = new Network(Security.NONE, 1)) {
+      EventLoop loop = network.firstLoop();
+      List<String> done = new CopyOnWriteArrayList<>();
+
+      AdmissionQueue queue = rig.sidecar.queueOf(loop);
+      AdmissionQueue.Member usingUpItsTurn =
+          () -> {
+            var unused = loop.schedule(() -> loop.execute(() -> done.add("timeout")), 0, SECONDS);
+            rig.time.pause(Duration.ofMillis(10));
+          };
+
+      loop.execute(() -> List.of(usingUpItsTurn, () -> done.add("page")).forEach(queue::join));
+
+      await().until(() -> done.size() == 2);
+      assertThat(done).containsExactly("timeout", "page");
     }
   }
 
