@@ -309,6 +309,24 @@ class DropNewsTest {
   }
 
   @Test
+  void butOneThatWasFilledBeforeItHeardHeedsThem() {
+    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    writeAndDrop();
+    time.pass(3 * SECOND);
+    Server newcomer = cell.start("h", settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+    List.of("b", "c", "d", "e", "f", "g").forEach(name -> cell.servers.remove(name).host.kill());
+    cell.join();
+    assertThat(newcomer.peek(origin, KEYS)).contains("v0");
+
+    dropper.lostFrames.clear();
+    time.pass(SECOND);
+
+    assertThat(read(newcomer)).containsOnly("v1");
+  }
+
+  @Test
   void aBackendThatIsAddedLateToAKeptCacheIsToldToo() {
     loseDeputies();
     ArenaStore kept = cell.servers.get("b").stop();

@@ -65,6 +65,7 @@ public final class Freshness {
 
   private volatile FeedState feed = FeedState.NONE;
   private volatile boolean lostEntries;
+  private volatile boolean tookPeersValue;
 
   /**
    * Starts with no feed position.
@@ -138,6 +139,9 @@ public final class Freshness {
       Key key, Evidenced arrival, long spanNanos, Tier tier, boolean handedOver) {
     if (drops.bars(key, arrival)) {
       return arrival.unrenewable();
+    }
+    if (!tookPeersValue && arrival.isFromCache()) {
+      tookPeersValue = true;
     }
     FeedState before = feed;
     boolean mayHaveEnded =
@@ -398,10 +402,11 @@ public final class Freshness {
     wasReset("this server was out of a peer's reach for more drops than the peer remembers");
   }
 
-  /** Returns whether it may yet serve a value that was fetched before this instant. */
+  /** Returns whether it may yet serve a value fetched before this instant, as any peer's may be. */
   public boolean mayHoldValuesFrom(long nanos) {
     long firstNanos = feed.firstNanos();
-    return firstNanos == Lease.NO_EVIDENCE
+    return tookPeersValue
+        || firstNanos == Lease.NO_EVIDENCE
         || nanos > Math.min(firstNanos, clock.nanos()) - Lease.NANOS;
   }
 
