@@ -10,6 +10,6 @@ a quick key. A slow key then looked like a lost one, and renewed the doubt.
 **Fix.** A server does not fetch early beside a home while its own slowest fetch of the last minute took as long. A second fetch that is in
 vain thus ends the doubt.
 
-**Cost.** At a backend with some slow keys, a lost fetch is made again only at 80% of the deadline.
+**Cost.** At a backend with some slow keys, a lost fetch is made again only [at the last moment](slow-tail-unshields-lossy-home.md).
 
 **Test.** `SickHomeTest.aHerdOnASlowKeyIsNotTakenForALostBackend`, with nearly late keys first.

@@ -1,4 +1,4 @@
-# At a backend with a slow tail, one server's lossy route still fails the others' lookups
+# At a backend with a slow tail, one server's lossy route still failed the others' lookups
 
 **Found by** an independent, model-run check of clients' requests under faults.
 
@@ -6,9 +6,13 @@
 once in 200.
 
 **Cause.** Since [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md), one slow fetch in the last minute stops the
-early second fetch. The late one leaves a tenth of the deadline, which is too little for this backend. So
-[lossy-home-fails-cell](lossy-home-fails-cell.md) is mended only for backends that are very quick or have no tail.
+early second fetch. The late one left a tenth of the deadline, which is too little for this backend.
 
-**Open.** No fix has been tried. It should weigh how rare slow fetches are.
+**Fix.** An ask to a home that has been late is also looked at after 60% of the deadline. The asker fetches at the last look that leaves it twice its own
+latest fetch's time. The script went to 4 failed pages of 3,040.
 
-**Test.** `SickHomeTest.soAreTheyAtABackendThatIsSometimesSlow` is expected to fail.
+**Open.** A lookup still fails if the second fetch is one of the slow ones, or follows one. So does the first whose fetch is lost.
+
+**Cost.** For 10 s after a home was late, at a backend that usually takes 25 to 100 ms, a key that takes over 300 ms is fetched by its askers too.
+
+**Test.** `SickHomeTest.soAreTheyAtABackendThatIsSometimesSlow`.

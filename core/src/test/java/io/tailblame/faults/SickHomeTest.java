@@ -10,6 +10,7 @@ import io.tailblame.source.Fault;
 import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -111,7 +112,6 @@ class SickHomeTest {
   }
 
   @Test
-  @ExpectedToFail("After one slow fetch, a server leaves too little time to make a home's lost one")
   void soAreTheyAtABackendThatIsSometimesSlow() {
     Server home = start("b");
     cell.join();
@@ -167,6 +167,28 @@ class SickHomeTest {
     }
 
     assertThat(fetchesOfEach).allMatch(fetches -> fetches <= 2);
+  }
+
+  @Test
+  @ExpectedToFail("At a slow backend, a fetch that dies with its home leaves no time for another")
+  void itCrashesInTheMiddleOfSlowFetches() {
+    assertServedThrough(home -> home.host.kill());
+  }
+
+  @Test
+  @ExpectedToFail("At a slow backend, a home's lost route is noticed too late for another fetch")
+  void itsRouteIsCutInTheMiddleOfSlowFetches() {
+    assertServedThrough(home -> home.fetchReplies.hold());
+  }
+
+  private void assertServedThrough(Consumer<Server> fault) {
+    Server home = start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(280 * MS, 0));
+    readFor(SECOND, step -> "first" + step);
+    time.after(SECOND, () -> fault.accept(home));
+
+    assertThat(readFor(3 * SECOND, step -> "k" + step)).allMatch(this::served);
   }
 
   @Test

@@ -28,6 +28,10 @@ final class Ask {
   private int unanswered;
   private long deadlineNanos = Long.MAX_VALUE;
   private boolean repeat = true;
+
+  /** Whether it asks again of a home that has been losing fetches. */
+  private boolean doubted;
+
   private long acknowledgedNanos = NOT_YET;
 
   Ask(long id, MessageKind kind, Peer peer, long sentNanos) {
@@ -48,17 +52,19 @@ final class Ask {
     if (search.asks++ == 0) {
       search.firstAskedNanos = sentNanos;
       repeat = false;
+    } else {
+      doubted |= peer.wasLateLately(search.pooled.id, sentNanos);
     }
   }
 
   /**
    * Returns when to give it up, even if the peer seems well. That leaves over half of the shortest
    * deadline for a second try. A repeat that gets no reply at all must leave time for a third, but
-   * is not missed before a healthy peer could have replied.
+   * is not missed before a healthy peer could have replied. So must one to a home that is in doubt.
    */
   long dueNanos(long patienceNanos) {
     long waitNanos = deadlineNanos * 2 / 5;
-    if (repeat && !acknowledged()) {
+    if (repeat && (doubted || !acknowledged())) {
       waitNanos = Math.min(waitNanos, Math.max(deadlineNanos / 5, patienceNanos));
     }
     return sentNanos + waitNanos;

@@ -49,6 +49,12 @@ final class Peer {
     return prompt && phase.holds();
   }
 
+  /** Returns whether a fetch from this backend that is taking long there may well be lost. */
+  boolean wasLateLately(long backendId, long nowNanos) {
+    LateFetches late = lateFetches.get(backendId);
+    return late != null && late.lately(nowNanos);
+  }
+
   /** Returns whether it is overdue to hear of a drop, so that its values may be from before it. */
   boolean isBehindOnDrops(long backendId) {
     return knowsFormatTwo()

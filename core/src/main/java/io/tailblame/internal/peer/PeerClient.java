@@ -327,15 +327,19 @@ final class PeerClient {
 
   /**
    * Notes a home's fetch that is late, and returns whether one here would do better. A home that
-   * has been late is not waited for as long again, unless some keys take as long here.
+   * has been late is not waited for as long again. If some keys take as long here, it is waited for
+   * until a fetch here would soon be too late.
    */
   private static boolean judgeOverdue(Peer home, Search search, long nowNanos) {
     long waitedNanos = nowNanos - search.firstAskedNanos;
     long quickNanos = Math.min(waitedNanos / 2, search.pooled.deadlineNanos() / 5);
     Fetcher fetcher = search.pooled.fetcher();
-    boolean quickHere = fetcher.answersWithin(quickNanos) && !fetcher.maySoonAnswer(waitedNanos);
-    LateFetches late = home.lateFetches.get(search.pooled.id);
-    if (waitedNanos >= lateNanos(search) || (quickHere && late != null && late.lately(nowNanos))) {
+    long leftAtNextLookNanos = search.expiresNanos - nowNanos - search.pooled.deadlineNanos() / 5;
+    boolean lastChance = leftAtNextLookNanos > 0 && !fetcher.answersWithin(leftAtNextLookNanos / 2);
+    boolean quickHere =
+        fetcher.answersWithin(quickNanos) && (lastChance || !fetcher.maySoonAnswer(waitedNanos));
+    if (waitedNanos >= lateNanos(search)
+        || (quickHere && home.wasLateLately(search.pooled.id, nowNanos))) {
       home.lateFetches.computeIfAbsent(search.pooled.id, id -> new LateFetches()).late(nowNanos);
       return quickHere;
     }
