@@ -1,5 +1,6 @@
 package io.tailblame.policy;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.Collections;
@@ -19,6 +20,14 @@ public record Allocation(Mode mode, Map<String, Share> shares, Map<String, Float
 
   /** Only a controller can tell that a budget is wrong, so it lapses unless one renews it. */
   public static final long BUDGETS_LAST_NANOS = SECONDS.toNanos(5);
+
+  /**
+   * Returns the mean wait that is not worth failing a lookup to shorten, whatever the goal. Servers
+   * hold nothing back below it.
+   */
+  public static long briefWaitNanos(long deadlineNanos) {
+    return Math.min(deadlineNanos / 10, MILLISECONDS.toNanos(50));
+  }
 
   /** How a store holds backends to their shares. */
   public enum Mode {

@@ -5,6 +5,7 @@ import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.policy.Allocation;
 
 /**
  * Finds one backend's fetch budget: how many fetches each server may have in flight.
@@ -171,10 +172,9 @@ final class FetchBudgetController {
   /** Takes the fleet's goal, and the backend's deadline or 0. */
   void aimAt(long fleetGoalNanos, long deadlineNanos) {
     boolean known = deadlineNanos > 0;
-    goalNanos =
-        known
-            ? Math.min((double) fleetGoalNanos, SAFE_OF_DEADLINE * deadlineNanos)
-            : fleetGoalNanos;
+    // Steering toward a wait at which servers give way would flood the backend and then starve it.
+    long aimNanos = Math.max(fleetGoalNanos, 2 * Allocation.briefWaitNanos(deadlineNanos));
+    goalNanos = known ? Math.min((double) aimNanos, SAFE_OF_DEADLINE * deadlineNanos) : aimNanos;
     failingNanos = known ? FAILING_OF_DEADLINE * deadlineNanos : goalNanos;
   }
 
@@ -197,6 +197,9 @@ final class FetchBudgetController {
     Limit was = budget > 0 ? limit : Limit.NONE;
     limit = Limit.STEERED;
     if (fetches.perSecond() * heardSeconds < FEWEST_FETCHES) {
+      if (stuck) {
+        uncut = Load.NONE; // The first answers after this are part of a round, and prove no loss.
+      }
       if (stuck && (budget > 0 || (stuckSeconds > BLIP_SECONDS && isTimingOut(backend)))) {
         limit = was == Limit.STEERED ? was : Limit.TRIAL;
         double trial = backend.lostLookupsPerSecond() * trialNanos() / 1e9 / fleet.serversKnown();
@@ -234,7 +237,7 @@ final class FetchBudgetController {
     if (vainRounds >= (flat ? 1 : 2)) {
       // A flat delay limits no throughput, so all that is wanted may go.
       double regained = flat ? MARGIN / (1 - load.heldPart) : uncut.perSecond / load.perSecond;
-      ownNanos = MARGIN * load.meanNanos;
+      ownNanos = MARGIN * Math.max(load.meanNanos, uncut.meanNanos);
       vain = load;
       uncut = load;
       vainRounds = 0;
@@ -243,7 +246,7 @@ final class FetchBudgetController {
     if (was != Limit.NONE && was != Limit.GUARD) {
       return steer(budget, load, room, each);
     }
-    if (room >= 1) {
+    if (room >= 1 || answersManyAsUsual(fetches)) {
       return 0;
     }
     // Late answers with few fetches left in flight are from a stall that is over.
@@ -273,6 +276,16 @@ final class FetchBudgetController {
       return each * (skew > MARGIN ? skew : 1) * failingNanos / load.meanNanos;
     }
     return 0;
+  }
+
+  /**
+   * A queue delays every fetch that needs a worker, where a slow shard or route leaves the rest as
+   * they were. Answers that are far quicker than usual may have skipped the queue.
+   */
+  private boolean answersManyAsUsual(Latencies fetches) {
+    double slowest = Math.min(RAISED * speed.usualNanos(), goalNanos);
+    return fetches.perSecondOver(speed.usualNanos() / RAISED) - fetches.perSecondOver(slowest)
+        > LOSING * fetches.perSecond();
   }
 
   /** Returns whether fetches fail only after outlasting their lookups, unlike refusals. */
@@ -321,9 +334,10 @@ final class FetchBudgetController {
 
   /** A round is vain if cuts have cost throughput, or answers are late with nothing left to cut. */
   private void countVainRounds(Load load, double goalRoom, double room, double heardSeconds) {
-    // If latency has risen, throughput may have fallen because the backend is slower.
+    // If a rise in latency explains most of the fall in throughput, the backend is slower.
+    double slower = Math.max(MARGIN, Math.sqrt(uncut.perSecond / load.perSecond));
     boolean cutting =
-        load.heldPart > 0 && goalRoom < 1 && load.meanNanos < MARGIN * uncut.meanNanos;
+        load.heldPart > 0 && goalRoom < 1 && load.meanNanos < slower * uncut.meanNanos;
     if (!cutting || load.perSecond > uncut.perSecond) {
       uncut = load;
     }

@@ -40,9 +40,6 @@ final class FetchLimiter {
   /** An answer in this part of the deadline met no queue worth shortening. */
   private static final double PROMPT = 0.01;
 
-  /** Nor is a mean wait of this part worth failing a lookup for, whatever the goal. */
-  private static final double BRIEF = 0.1;
-
   private final Clock clock;
   private volatile boolean on;
   private double budget;
@@ -53,8 +50,9 @@ final class FetchLimiter {
   private int settledInFlight;
 
   /**
-   * The fetches that may be in flight past the budget, while waits are {@link #BRIEF}. It doubles
-   * each round trip. Lifting the limit at once would flood a backend whose queue had just drained.
+   * The fetches that may be in flight past the budget, while waits are {@linkplain
+   * Allocation#briefWaitNanos brief}. It doubles each round trip. Lifting the limit at once would
+   * flood a backend whose queue had just drained.
    */
   private int briefWindow;
 
@@ -100,7 +98,8 @@ final class FetchLimiter {
       double news = latencyNanos == 0 ? 1 : LATENCY_NEWS;
       latencyNanos += news * (Math.max(1, tookNanos) - latencyNanos);
     }
-    boolean brief = (on && latencyNanos > 0 ? latencyNanos : tookNanos) < BRIEF * deadlineNanos;
+    double meanNanos = on && latencyNanos > 0 ? latencyNanos : tookNanos;
+    boolean brief = meanNanos < Allocation.briefWaitNanos(deadlineNanos);
     briefWindow = brief ? Math.min(briefWindow + 1, 2 * settledInFlight + 1) : 0;
     promptAnswers = tookNanos < PROMPT * deadlineNanos ? promptAnswers + 1 : 0;
   }

@@ -44,6 +44,13 @@ class OverloadOrFaultTest {
     return (fleet.failedLookups - before) / MISSES_PER_SECOND / seconds;
   }
 
+  private void aimAt(int goalMillis, int deadlineMillis) {
+    BackendRule rule = BackendRule.FREE.withDeadlineNanos(MILLISECONDS.toNanos(deadlineMillis));
+    AllocatorSettings settings = AllocatorSettings.of(MILLISECONDS.toNanos(goalMillis));
+    fleet.configure(new ControllerSettings(SETTINGS.policy(), settings.withRule("a", rule), false));
+    fleet.setDeadline("a", deadlineMillis);
+  }
+
   private double excess() {
     return 1 - backend.workers * 1000 / (backend.millis * MISSES_PER_SECOND);
   }
@@ -74,14 +81,8 @@ class OverloadOrFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "a server's limit gives way below a tenth of the deadline, floods, and then idles")
   void soDoesOneWhoseDeadlineIsTenTimesTheGoal() {
-    BackendRule patient = BackendRule.FREE.withDeadlineNanos(MILLISECONDS.toNanos(1500));
-    fleet.configure(
-        new ControllerSettings(
-            SETTINGS.policy(), SETTINGS.allocator().withRule("a", patient), false));
-    fleet.setDeadline("a", 1500);
+    aimAt(150, 1500);
     fleet.silence("s2");
     fleet.silence("s3");
     backend.workers = 4;
@@ -93,8 +94,25 @@ class OverloadOrFaultTest {
     assertThat(failedOver(16)).isCloseTo(excess(), within(0.08));
   }
 
+  @ParameterizedTest
+  @CsvSource({"6, 1500, 150, 4, 60", "9, 1000, 150, 4, 60", "7, 500, 50, 2, 20"})
+  void aServerThatGivesWayForBriefWaitsLeavesNoWorkerIdle(
+      int calmSeconds, int deadlineMillis, int goalMillis, int workers, int millis) {
+    aimAt(goalMillis, deadlineMillis);
+    fleet.silence("s2");
+    fleet.silence("s3");
+    backend.workers = workers;
+    backend.spread = 0.5;
+    backend.millis = 5;
+    fleet.run(calmSeconds);
+    backend.millis = millis;
+    fleet.run(12);
+
+    assertThat(failedOver(16)).isCloseTo(excess(), within(0.08));
+  }
+
   @Test
-  @ExpectedToFail("more than the excess fails if half of the backend's answers come at once")
+  @ExpectedToFail("a server cannot tell which keys will be quick before it has sent them")
   void soDoesOneThatHalfTheKeysSkip() {
     backend.workers = 2;
     backend.quickPart = 0.5;
@@ -129,6 +147,26 @@ class OverloadOrFaultTest {
     backend.hungPart = 0.33;
 
     assertThat(failedOver(20)).isCloseTo(0.33, within(0.04));
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.5, 0.6})
+  void aSlowShardStartsNoBudget(double slowPart) {
+    fleet.run(10);
+    backend.slowPart = slowPart;
+
+    for (int second = 0; second < 20; second++) {
+      assertThat(fleet.run(1).backends().get("a").fetchBudget()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {6, 7, 8, 9})
+  void oneThatHoldsMostKeysIsSoonLeftAlone(int calmSeconds) {
+    fleet.run(calmSeconds);
+    backend.slowPart = 0.9;
+
+    assertThat(fleet.run(20).backends().get("a").fetchBudget()).isZero();
   }
 
   @ParameterizedTest

@@ -66,6 +66,9 @@ public final class VirtualFleet implements Scheduler {
     /** The part of its keys that it answers at once, with no worker. */
     public double quickPart;
 
+    /** The part of its keys that it answers after about a second, with no worker. */
+    public double slowPart;
+
     /** A server whose fetches never arrive. */
     public String cutOff = "";
 
@@ -87,6 +90,9 @@ public final class VirtualFleet implements Scheduler {
         int index = i;
         if (refusing) {
           schedule(serve(), () -> batch.fail(index, Fault.OVERLOAD, "it answered 503", null));
+        } else if (Math.floorMod(batch.keys().get(i).hash() >> 32, 100) < 100 * slowPart) {
+          long takesNanos = MS * random.nextLong(500, 1500);
+          schedule(takesNanos, () -> batch.answer(index, Value.wrap(new byte[1000])));
         } else if (Math.floorMod(batch.keys().get(i).hash() >> 16, 100) < 100 * quickPart) {
           schedule(MS, () -> batch.answer(index, Value.wrap(new byte[1000])));
         } else if (Math.floorMod(batch.keys().get(i).hash(), 100) >= 100 * hungPart) {
