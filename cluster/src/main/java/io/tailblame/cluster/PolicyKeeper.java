@@ -83,11 +83,13 @@ final class PolicyKeeper implements AutoCloseable {
 
   /**
    * Says that the policy in force has been offered, if this server lacked it. The first time, it
-   * runs {@code caughtUp} once that offer has had its turn.
+   * runs {@code caughtUp} once that offer has had its turn. Peers still have their vote, since the
+   * controller may have heard none of them.
    */
   synchronized void directed(Runnable caughtUp) {
     if (!directed && !thread.isShutdown()) {
       directed = true;
+      offer(withoutBudgets(peers.elect(waiting == null ? applied : waiting)));
       thread.execute(caughtUp);
     }
   }

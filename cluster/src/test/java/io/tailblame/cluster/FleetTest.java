@@ -37,6 +37,7 @@ import io.tailblame.time.Scheduler;
 import io.tailblame.time.SystemScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -415,6 +416,19 @@ class FleetTest {
     assertThat(q.policyWhenReady()).isEqualTo(p.engine.policy());
     assertThat(new PolicyFile(own).load()).isEqualTo(p.engine.policy());
     assertThat(p.engine.policy().version().counter()).isEqualTo(3);
+  }
+
+  @Test
+  void soDoesOneWhoseNewControllerHasHeardNoneOfItsPeers() throws IOException {
+    save(18);
+    FleetSettings cutOff = FleetSettings.of("p", goneController()).withStateDirectory(directory);
+    Server p = new Server(cutOff.withCell(EAST), 8 << 20);
+    CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
+    Server q = new Server("q", List.of(controller("new", 0.25).address()), seeded);
+
+    assertThat(q.member.caughtUp().thenApply(unused -> q.engine.policy().version()))
+        .succeedsWithin(Duration.ofSeconds(30))
+        .matches(version -> version.counter() >= 18);
   }
 
   @Test

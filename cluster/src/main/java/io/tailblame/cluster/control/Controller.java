@@ -111,6 +111,9 @@ public final class Controller {
       return;
     }
     running.add(report.applied());
+    if (election.role() == Role.LEADING && isFromLongerHistory(report)) {
+      adopt(report.applied(), nowNanos);
+    }
     Learned learned = report.learned();
     if (learned != null && learned.steps() > learner.steps()) {
       learner.adopt(learned);
@@ -141,6 +144,17 @@ public final class Controller {
       direct(
           server, report.applied().version(), null, wantsLearned, roster.cells(nowNanos), nowNanos);
     }
+  }
+
+  /**
+   * A controller that first hears only new servers starts from nothing. It goes on from the fleet's
+   * policy when the rest arrive. Both sides of a split share most of their history.
+   */
+  private boolean isFromLongerHistory(Report report) {
+    PolicyVersion version = report.applied().version();
+    return report.learnedSteps() > 2 * learner.steps()
+        && !version.equals(PolicyVersion.NONE)
+        && !ControllerId.issuerOf(version).equals(self);
   }
 
   /** Reconsiders its role, and runs a round if one is due. Returns whether it ran one. */

@@ -146,6 +146,33 @@ class OldPolicyTest {
   }
 
   @Test
+  void aControllerThatFirstHearsOnlyANewServerGoesOnFromTheFleetsPolicy() {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = new SimulatedFleet(seed, 1, 4);
+      ControllerProcess controller = fleet.controllers.get(0);
+      fleet.time.runMillis(60_000);
+      List<ServerProcess> rest = fleet.servers.subList(1, 4);
+      Allocation before = rest.get(0).policy.allocation();
+      rest.forEach(server -> fleet.cutBothWays(server, controller));
+      rest.forEach(server -> server.ran.clear());
+      var equalShares = SimulatedFleet.wanting(0.5).allocator();
+      controller.settings = new ControllerSettings("robinhood", equalShares, false);
+      controller.start();
+      fleet.servers.get(0).policy = Policy.INITIAL;
+      fleet.servers.get(0).start();
+      fleet.time.runMillis(10_000);
+      fleet.cuts.clear();
+      fleet.time.runMillis(5000);
+
+      fleet.assertSettled();
+      assertThat(rest)
+          .flatExtracting(server -> server.ran)
+          .extracting(Policy::allocation)
+          .containsOnly(before);
+    }
+  }
+
+  @Test
   void aFetchBudgetThatNobodyRenewsIsNoLongerShown() {
     SimulatedFleet fleet = settled(1, 2);
     fleet.controllers.forEach(
