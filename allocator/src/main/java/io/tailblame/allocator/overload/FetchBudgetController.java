@@ -232,12 +232,17 @@ final class FetchBudgetController {
     }
 
     boolean flat = speed.relativeSpread(fetches) < FLAT_SPREAD;
-    countVainRounds(load, goalRoom, room, heardSeconds);
+    if (budget > 0 && each * (1 + load.failedPerAnswer) > 2 * budget + 1) {
+      // So many were not sent under this budget. They are an old queue's, and cannot judge the cut.
+      uncut = load.perSecond > uncut.perSecond ? load : uncut;
+    } else {
+      countVainRounds(load, goalRoom, room, heardSeconds);
+    }
     // But for a flat delay, one such round can be a backend that is still slowing down.
     if (vainRounds >= (flat ? 1 : 2)) {
       // A flat delay limits no throughput, so all that is wanted may go.
       double regained = flat ? MARGIN / (1 - load.heldPart) : uncut.perSecond / load.perSecond;
-      ownNanos = MARGIN * Math.max(load.meanNanos, uncut.meanNanos);
+      ownNanos = MARGIN * load.meanNanos;
       vain = load;
       uncut = load;
       vainRounds = 0;

@@ -111,6 +111,20 @@ class OverloadOrFaultTest {
     assertThat(failedOver(16)).isCloseTo(excess(), within(0.08));
   }
 
+  @ParameterizedTest
+  @CsvSource({"500, 76", "1000, 76", "1500, 56", "1500, 68"})
+  void aQueueThatTimesOutAsItDrainsDoesNotUndoTheCut(int deadlineMillis, int millis) {
+    aimAt(150, deadlineMillis);
+    backend.workers = 8;
+    backend.spread = 0.5;
+    backend.cutsOff = true;
+    fleet.run(8);
+    backend.millis = millis;
+    fleet.run(12);
+
+    assertThat(failedOver(12)).isCloseTo(excess(), within(0.1));
+  }
+
   @Test
   @ExpectedToFail("a server cannot tell which keys will be quick before it has sent them")
   void soDoesOneThatHalfTheKeysSkip() {

@@ -69,6 +69,9 @@ public final class VirtualFleet implements Scheduler {
     /** The part of its keys that it answers after about a second, with no worker. */
     public double slowPart;
 
+    /** Whether a fetch is cut off after 2 s, and skipped if it has no worker by then. */
+    public boolean cutsOff;
+
     /** A server whose fetches never arrive. */
     public String cutOff = "";
 
@@ -90,6 +93,8 @@ public final class VirtualFleet implements Scheduler {
         int index = i;
         if (refusing) {
           schedule(serve(), () -> batch.fail(index, Fault.OVERLOAD, "it answered 503", null));
+        } else if (cutsOff) {
+          serveOrCutOff(batch, index);
         } else if (Math.floorMod(batch.keys().get(i).hash() >> 32, 100) < 100 * slowPart) {
           long takesNanos = MS * random.nextLong(500, 1500);
           schedule(takesNanos, () -> batch.answer(index, Value.wrap(new byte[1000])));
@@ -99,6 +104,17 @@ public final class VirtualFleet implements Scheduler {
           schedule(
               serve() + MS * delayMillis, () -> batch.answer(index, Value.wrap(new byte[1000])));
         }
+      }
+    }
+
+    private void serveOrCutOff(Batch batch, int index) {
+      long mostNanos = 2000 * MS;
+      boolean skipped = !busyUntilNanos.isEmpty() && busyUntilNanos.peek() - nanos > mostNanos;
+      long takesNanos = skipped ? Long.MAX_VALUE : serve();
+      if (takesNanos > mostNanos) {
+        schedule(mostNanos, () -> batch.fail(index, Fault.OVERLOAD, "it timed out", null));
+      } else {
+        schedule(takesNanos, () -> batch.answer(index, Value.wrap(new byte[1000])));
       }
     }
 
