@@ -8,6 +8,6 @@
 
 **Fix.** Such an edit is first read whole, with a stand-in for each variable that is not set. A mistake refuses it, unless the mistake is in a stand-in.
 
-**Cost.** A stand-in does not pass for a URL, a number or a path. What would be read after such a field, in its source or outside the sources, is not checked until the restart.
+**Cost.** A stand-in does not pass for a number or a path, though [a URL has its own](url-variable-hides-typo.md). What would be read after such a field, in its source or outside the sources, is not checked until the restart.
 
 **Test.** `FleetWatcherTest.aMistakeBesideANewVariableIsStillRefused`.

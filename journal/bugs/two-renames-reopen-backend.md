@@ -7,11 +7,7 @@
 **Cause.** The fix for [half-written files](half-written-source.md) tells a write in place by the file's inode. The second rename got the
 first file's inode back.
 
-**Fix.** The watcher keeps the file that is in force open, so its inode cannot be given to another.
-
-Simpler rules than the minute and the check for a cut line were weighed and not built, since each gives up a case that works.
-Trusting every rename leaves a write that died, and is then mended in an editor, on the wrong source. Trusting none empties a backend at an
-ordinary edit. Never reopening a backend that reads the same data leaves a new one without its password.
+**Fix.** The watcher keeps the file that is in force open, so its inode cannot be given to another. [No simpler rule](appended-line-fails-lookups.md) was found.
 
 **Cost.** One open file. In a file with no final newline, a rename that lengthens the very last value still acts at once, since it is just
 what mending a cut file looks like.

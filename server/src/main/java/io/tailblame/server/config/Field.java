@@ -188,6 +188,18 @@ public final class Field {
     return build(() -> parser.apply(text().strip()));
   }
 
+  /**
+   * Does the same. While an edit is checked with a variable of this field yet to be set, it parses
+   * the example instead, so that the fields after it are checked too.
+   */
+  public <T> T parseSecret(Function<String, T> parser, String example) {
+    try {
+      return parseSecret(parser);
+    } catch (ConfigException.InStandIn e) {
+      return parser.apply(example);
+    }
+  }
+
   /** Runs a constructor, and reports its {@link IllegalArgumentException} here, quoting nothing. */
   public <T> T build(Supplier<T> constructor) {
     try {

@@ -16,10 +16,10 @@ public final class HttpType implements SourceType {
 
   @Override
   public Connector configure(Field source) {
-    HttpBackend backend = source.get("url").parseSecret(HttpBackend::at);
-    source.get("batch_url").ifPresent(url -> url.parseSecret(backend::batchUrl));
+    HttpBackend backend = source.get("url").parseSecret(HttpBackend::at, "http://host/{key}");
+    source.get("batch_url").ifPresent(url -> url.parseSecret(backend::batchUrl, "http://host/"));
     Field feedUrl = source.get("feed_url");
-    feedUrl.ifPresent(url -> url.parseSecret(backend::feedUrl));
+    feedUrl.ifPresent(url -> url.parseSecret(backend::feedUrl, "http://host/"));
     source
         .get("headers")
         .entries()

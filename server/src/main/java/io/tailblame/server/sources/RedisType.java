@@ -15,7 +15,7 @@ public final class RedisType implements SourceType {
 
   @Override
   public Connector configure(Field source) {
-    RedisBackend backend = source.get("url").parseSecret(RedisBackend::at);
+    RedisBackend backend = source.get("url").parseSecret(RedisBackend::at, "redis://host");
     source.get("user").ifPresent(user -> backend.user(user.text()));
     source.get("password").ifPresent(password -> backend.password(password.text()));
     source.get("prefix").ifPresent(prefix -> backend.prefix(prefix.text()));

@@ -14,10 +14,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FleetWatcherTest {
   private static final String FILE =
       "cache: 16MB\nbackends:\n- {name: a, type: shelf, source: {label: a}}\n";
+  private static final String HTTP_URLS =
+      "url: '${NOT_SET_HERE}', batch_url: '${NOT_SET_HERE}', feed_url: '${NOT_SET_HERE}'";
+  private static final String POSTGRES_URLS =
+      "url: '${NOT_SET_HERE}', feed_url: '${NOT_SET_HERE}', query: 'SELECT ?'";
 
   @TempDir Path directory;
 
@@ -80,7 +85,10 @@ class FleetWatcherTest {
         "{label: a, lable: '${NOT_SET_HERE}'}}",
         "{label: '${NOT_SET_HERE}', lable: a}}",
         "{label: a}}\nlable: ${NOT_SET_HERE}",
-        "{label: a}}\n- {name: b, type: shelf, source: {label: '${NOT_SET_HERE}', lable: b}}"
+        "{label: a}}\n- {name: b, type: shelf, source: {label: '${NOT_SET_HERE}', lable: b}}",
+        "{label: a}}\n- {name: b, type: redis, source: {url: '${NOT_SET_HERE}', lable: b}}",
+        "{label: a}}\n- {name: b, type: http, source: {" + HTTP_URLS + ", lable: b}}",
+        "{label: a}}\n- {name: b, type: postgres, source: {" + POSTGRES_URLS + ", lable: b}}"
       })
   void aMistakeBesideANewVariableIsStillRefused(String end) throws IOException {
     FleetWatcher watcher = watcher(true);
@@ -92,6 +100,30 @@ class FleetWatcherTest {
 
     assertThat(watcher.problem()).contains("lable: unknown field");
     assertThat(applied).isEmpty();
+  }
+
+  @Test
+  void urlsThatAreNewVariablesAreNoMistake() throws IOException {
+    String more =
+        "- {name: b, type: http, source: {%s}}\n- {name: c, type: postgres, source: {%s}}\n"
+            .formatted(HTTP_URLS, POSTGRES_URLS);
+
+    assertThat(edit(watcher(true), FILE + more).backends()).containsOnlyKeys("a");
+  }
+
+  @Test
+  @ExpectedToFail("a new variable in a number or a choice ends the check of its source")
+  void aMistakeAfterANewVariableThatIsNoUrlIsRefusedToo() throws IOException {
+    FleetWatcher watcher = watcher(true);
+    String source = "url: 'redis://host', connections: '${NOT_SET_HERE}', lable: b";
+
+    Files.writeString(
+        directory.resolve("fleet.yaml"),
+        FILE + "- {name: b, type: redis, source: {" + source + "}}");
+    watcher.poll(fleet -> {}, fleet -> {});
+    watcher.poll(fleet -> {}, fleet -> {});
+
+    assertThat(watcher.problem()).contains("lable: unknown field");
   }
 
   /** A file system such as ext4 soon gives a new file the number of one that has gone. */
