@@ -15,6 +15,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,15 +39,20 @@ final class FetchStatement {
         FROM (%s) q(asked, k, v) LIMIT ?) r(k, matches, v, raw)
       """;
 
-  /**
-   * One plan for all the keys. OFFSET keeps the planner from making the key's test a join, which it
-   * could not push into a grouped view.
-   */
+  /** One plan for all the keys. */
   private static final String TOGETHER =
       """
       SELECT * FROM unnest(?::%s[]) tailblame_keys(tailblame_key), LATERAL (SELECT * FROM (%s
-      ) q OFFSET 0) fenced
+      ) q %s) each_key
       """;
+
+  /**
+   * Keeps the planner from making the key's test a join, which it could not push into a grouped
+   * view. But only a join works out once what no key narrows, such as a ranking.
+   */
+  private static final String FENCE = "OFFSET 0";
+
+  private static final Pattern TOTAL_COST = Pattern.compile("\\(cost=[\\d.]+\\.\\.([\\d.]+) ");
 
   /** A plan for one key. The planner sees the key, so it leaves other partitions unlocked. */
   private static final String APART = "SELECT ?::%s, * FROM (%s\n) q";
@@ -86,13 +93,15 @@ final class FetchStatement {
   private final Transactions transactions;
   private final String query;
   private final QueryShape shape;
-  private final String together;
+  private final String fenced;
+  private final String joined;
   private final String apart;
   private final long madeNanos = Clock.SYSTEM.nanos();
   private long nextCheckNanos = madeNanos;
 
-  /** See {@link QueryShape#mostKeysApart}. It is -1 until the first batch. */
-  private int mostKeysApart = -1;
+  // The first batch that needs each of these settles it.
+  private QueryShape.@Nullable Plan plan;
+  private @Nullable String cheaper;
 
   FetchStatement(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
@@ -101,7 +110,9 @@ final class FetchStatement {
     shape = QueryShape.of(transactions, query, limit);
     String type = shape.keyType().sqlName();
     String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
-    together = TOGETHER.formatted(type, QueryShape.replaceParameter(query, lateralKey));
+    String forEach = QueryShape.replaceParameter(query, lateralKey);
+    fenced = TOGETHER.formatted(type, forEach, FENCE);
+    joined = TOGETHER.formatted(type, forEach, "");
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
   }
 
@@ -122,12 +133,13 @@ final class FetchStatement {
       throws SQLException, Refusal, Unanswered {
     List<Object> parameters = new ArrayList<>(List.of(maxValueBytes));
     String rows;
-    if (mostKeysApart < 0) {
-      mostKeysApart = shape.mostKeysApart(transactions, query, keys.iterator().next(), limit);
+    if (plan == null) {
+      plan = shape.plan(transactions, query, keys.iterator().next(), limit);
     }
-    if (keys.size() > mostKeysApart) {
-      rows = together;
-      parameters.add(keys.toArray(String[]::new));
+    if (keys.size() > plan.mostKeysApart()) {
+      String[] all = keys.toArray(String[]::new);
+      rows = plan.hasSubquery() && all.length > 1 ? cheaper(all, limit) : fenced;
+      parameters.add(all);
     } else {
       rows = String.join(" UNION ALL ", Collections.nCopies(keys.size(), apart));
       keys.forEach(key -> parameters.addAll(List.of(key, key)));
@@ -144,11 +156,33 @@ final class FetchStatement {
       }
       return result;
     } catch (SQLException e) {
-      if (transactions.blamesStatement(e)) {
-        throw new Unanswered(Database.reasonFor(e));
-      }
-      throw e;
+      throw unanswered(e);
     }
+  }
+
+  private String cheaper(String[] keys, TimeLimit limit) throws SQLException, Refusal, Unanswered {
+    if (cheaper == null) {
+      String both = "EXPLAIN " + fenced + "; EXPLAIN " + joined;
+      try (Transaction plans = transactions.run(both, List.of(keys, keys), limit)) {
+        double fencedCost = nextCost(plans.results());
+        cheaper = fencedCost <= nextCost(plans.results()) ? fenced : joined;
+      } catch (SQLException e) {
+        throw unanswered(e);
+      }
+    }
+    return cheaper;
+  }
+
+  private static double nextCost(Results plans) throws SQLException {
+    Matcher cost = TOTAL_COST.matcher(plans.nextRow().getString(1));
+    return Double.parseDouble(cost.results().findFirst().orElseThrow().group(1));
+  }
+
+  private Unanswered unanswered(SQLException error) throws SQLException {
+    if (!transactions.blamesStatement(error)) {
+      throw error;
+    }
+    return new Unanswered(Database.reasonFor(error));
   }
 
   private Map<String, Row> read(ResultSet result, Set<String> keys)

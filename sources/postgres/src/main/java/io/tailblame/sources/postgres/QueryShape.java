@@ -40,8 +40,8 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
   /** Plans the query, and counts its partitioned tables' members, and the tables that it reads. */
   private static final String PLAN =
       """
-      SELECT * FROM (%s
-      ) q LIMIT 0;
+      EXPLAIN (FORMAT JSON) SELECT * FROM (%s
+      ) q;
       WITH RECURSIVE %s, family(id) AS (
         SELECT partrelid FROM pg_partitioned_table WHERE partrelid IN (TABLE locked)
         UNION SELECT inhrelid FROM pg_inherits JOIN family ON inhparent = id)
@@ -52,6 +52,17 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
   /** Has the query's columns and needs its rights, but locks no partition. */
   private static final String UNPLANNED =
       "SELECT * FROM (SELECT * FROM (%s\n) q OFFSET 0) q WHERE false";
+
+  private static final Pattern SUBQUERY = Pattern.compile("\"(Subquery|CTE) Scan\"");
+
+  /**
+   * What the plan for one key shows.
+   *
+   * @param mostKeysApart up to how many keys planning the query for each is less work than planning
+   *     it once for every partition
+   * @param hasSubquery whether some part may be worked out in full, whatever the key
+   */
+  record Plan(int mostKeysApart, boolean hasSubquery) {}
 
   /** Throws unless the query can be parsed, and the user may run it. */
   static QueryShape of(Transactions transactions, String query, TimeLimit limit)
@@ -83,23 +94,23 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
   }
 
   /**
-   * Returns up to how many keys planning the query for each is less work than planning it once for
-   * every partition. It sees how much this key prunes, which locks its partition, so it must be one
-   * that is wanted. If the query rejects the key, it is taken to prune all.
+   * Plans the query for this key. That locks its partition, so it must be one that is wanted. If
+   * the query rejects the key, it is taken to prune all.
    */
-  int mostKeysApart(Transactions transactions, String query, String key, TimeLimit limit)
+  Plan plan(Transactions transactions, String query, String key, TimeLimit limit)
       throws SQLException, Refusal {
     String sql = forOneKey(query, "?::" + keyType.sqlName());
     try (Transaction plan = transactions.run(PLAN.formatted(sql, LOCKED), List.of(key), limit)) {
-      plan.results().next();
+      boolean hasSubquery = SUBQUERY.matcher(plan.results().nextRow().getString(1)).find();
       ResultSet counts = plan.results().nextRow();
       long members = counts.getLong(1);
       long tables = Math.max(1, counts.getLong(2));
       // The work of planning a join grows at least with the square of its tables.
-      return 2 * tables > members ? 0 : (int) Math.max(1, members / (tables * tables));
+      long mostKeys = 2 * tables > members ? 0 : Math.max(1, members / (tables * tables));
+      return new Plan((int) mostKeys, hasSubquery);
     } catch (SQLException e) {
       if (transactions.blamesStatement(e)) {
-        return Integer.MAX_VALUE;
+        return new Plan(Integer.MAX_VALUE, false);
       }
       throw e;
     }

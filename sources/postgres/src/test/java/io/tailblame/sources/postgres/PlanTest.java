@@ -64,6 +64,28 @@ class PlanTest extends EachVersion {
     }
   }
 
+  /** Each time that row 1 is worked out leaves an advisory lock. */
+  @Test
+  void aViewThatNoKeyNarrowsIsWorkedOutOnceForTheBatch() {
+    db.sql(
+        """
+        CREATE TABLE wide (id int PRIMARY KEY); INSERT INTO wide SELECT generate_series(1, 999);
+        ANALYZE wide;
+        CREATE FUNCTION counted(id int) RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN
+          PERFORM pg_advisory_lock(count(*)) FROM pg_locks WHERE locktype = 'advisory';
+          RETURN 0;
+        END$$;
+        CREATE VIEW ranked AS SELECT id, rank() OVER (ORDER BY id DESC)
+          + CASE WHEN id = 1 THEN counted(id) ELSE 0 END AS place FROM wide
+        """);
+    try (OpenSource source = open("SELECT id, place FROM ranked WHERE id = ANY(?)")) {
+      assertThat(Outcomes.of("999", "998", "997", "5000").from(source))
+          .containsExactly("1", "2", "3", Outcomes.NOT_FOUND);
+      assertThat(db.sql("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+          .isEqualTo("1");
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -110,7 +132,7 @@ class PlanTest extends EachVersion {
     try (Transactions transactions =
         new Transactions(database, Shop.SESSION, new Leftovers(query))) {
       QueryShape shape = QueryShape.of(transactions, query, () -> 10_000);
-      assertThat(shape.mostKeysApart(transactions, query, "1", () -> 10_000)).isEqualTo(1);
+      assertThat(shape.plan(transactions, query, "1", () -> 10_000).mostKeysApart()).isEqualTo(1);
     }
   }
 
