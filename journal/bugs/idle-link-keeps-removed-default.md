@@ -7,8 +7,8 @@
 **Cause.** Each connection copied the test for [outdated sessions](pooler-keeps-removed-default.md) as it opened. One that was idle while
 the default came and went found nothing changed, and kept its old test.
 
-**Fix.** [Each fetch checks its own session](other-clients-set-local-changes-values.md).
+**Fix.** Each transaction takes the test from the backend's `AppSettings`.
 
-**Cost.** See there.
+**Cost.** None beyond that of the first fix.
 
-**Test.** `DefaultsTest.soDoesOneWhoseDefaultCameAndWentWhileOurConnectionWasIdle`.
+**Test.** `DefaultsTest.aConnectionThatWasIdleMeanwhileKnowsOfTheRemoval`.

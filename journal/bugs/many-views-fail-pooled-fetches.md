@@ -7,8 +7,8 @@
 **Cause.** [A fix for removed defaults](pooler-keeps-removed-default.md) searched every view for the names of settings, under the login's
 timeouts.
 
-**Fix.** Only the views that [the query leads to](other-clients-set-local-changes-values.md) are read.
+**Fix.** The scan is deleted.
 
 **Cost.** See there.
 
-**Test.** `LeftoversTest.noViewIsReadThatTheQueryDoesNotUse`.
+**Test.** None, since no code reads the views' text any more.

@@ -1,25 +1,21 @@
-# Another pooler client's SET LOCAL turned a null into an empty string
+# Another pooler client's SET LOCAL turns a null into an empty string
 
 **Found by** an independent, model-run test of the fixes to the PostgreSQL connector.
 
 **Showed as** 100 of 100 keys "not found", from a query with `coalesce(current_setting('shop.tier', true), 'standard')` and no feed.
 
 **Cause.** Once a session has been assigned a name of the app's own, PostgreSQL keeps it with an empty string. Neither a rollback nor `RESET
-ALL` brings null back. A removed default stays too. The source knew only of removals that it had witnessed.
+ALL` brings null back.
 
-**Fix.** Each pooled transaction shows for itself whether its session is fit. It looks up the dotted names that are quoted in the query, or
-in its views, policies and functions. If one has a value and no default, the rows are thrown away. History now only decides what
-happens next: sessions from before the first such find are ended, and a newer one gets a refusal that names the default to set. That starts
-afresh when PostgreSQL restarts, fails over, or counts a change to its defaults.
+**Open.** Only a new session gives null, and the app's own queries through that pooler get the empty string too. PostgreSQL lists neither a
+session's own settings nor those that a query read, so the cache cannot tell a harmed session from a harmless one. A default for the name
+avoids it.
 
-**Open.** A name that is put together as the query runs, and was never seen with a default. PostgreSQL lists neither a session's own
-settings nor those that a query read, so such a session looks like a new one. Nor is a name heeded for up to 10 s after DDL adds it.
+**Tried and failed.** Finding the names in the text of the query and its views, policies and functions, and using no session that had a
+value for one and no default. Such sessions were ended once, and after that fetches were refused. It mended this bug and the [removed
+defaults](pooler-keeps-removed-default.md), but it failed every lookup of three sound set-ups, and is undone: with [a setting that the query
+did not read](unread-setting-fails-pooled-fetches.md), [a lock on another table](unread-table-lock-fails-pooled-fetches.md), or [hidden
+activity](hidden-activity-fails-direct-fetches.md). It also refused values from `postgresql.conf`, and still missed names that are worked
+out.
 
-**Tried and failed.** Reading those texts in every batch: 10 ms for a function of 7 KB, and 170 ms for thirty of them.
-
-**Cost.** About 1.4 ms of the database's time for each pooled batch (version 15, one run), and those texts every 10 s on each connection. A pooled query that reads a setting
-with no default is refused if clients keep setting it, even where an empty string would do no harm, since only `nullif` shows that. So is
-one that reads a value from `postgresql.conf`: to an ordinary user, that looks just like a removed default.
-
-**Test.** `LeftoversTest`, where `soIsOneInWhichAnotherClientSetSuchAName` is expected to fail, and
-`DefaultsTest.anotherClientsSettingOfTheAppsLeavesNoTrace`.
+**Test.** `DefaultsTest.anotherClientsSettingOfTheAppsLeavesNoTrace`, which is expected to fail.

@@ -8,14 +8,17 @@ pooler kept its session.
 **Cause.** The check for [removed defaults](changed-role-default-serves-old-schema.md) left out the text search configuration. It cannot
 cover an app's own settings, which PostgreSQL does not list.
 
-**Fix.** It covers the text search configuration. For the app's own, [each fetch checks its session](other-clients-set-local-changes-values.md).
+**Fix.** It covers the text search configuration. A source that sees an app's own default go ends each pooled session that began before.
 
-**Tried and failed.** Finding the names in all of the catalog's calls of `current_setting`, and ending sessions until a new one showed the
-same value. The scan [failed every fetch](many-views-fail-pooled-fetches.md) in a large database. The guess [ended healthy
-sessions](pooler-sessions-killed-for-unused-setting.md), and [could still be fooled](twice-removed-default-kept.md). Ending the sessions
-from before a removal that the source had witnessed left the other removals open.
+**Open.** A removal that this source did not see, since it started later or made no fetch while the default stood. To an ordinary user, the
+value that is left looks the same as one from `postgresql.conf`. PgBouncer's `RECONNECT` clears it.
 
-**Cost.** After a removal, the pooler's sessions that have the setting are replaced.
+**Tried and failed.** Finding the names in the catalog's calls of `current_setting`, and ending sessions until a new one showed the same
+value. The scan [failed every fetch](many-views-fail-pooled-fetches.md) in a large database. The guess [ended healthy
+sessions](pooler-sessions-killed-for-unused-setting.md), and [could still be fooled](twice-removed-default-kept.md). Both are deleted.
+So is [a narrower scan](other-clients-set-local-changes-values.md).
 
-**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps`, `soDoesOneThatWasOnlyAssignedIt` and
-`soDoesOneThatIsOlderThanTheSource`.
+**Cost.** After such a removal each source replaces the pooler's older sessions once, and its fetches read their session's start time.
+
+**Test.** `DefaultsTest.aPooledSessionLosesARemovedSettingOfTheApps` and `soDoesOneThatWasOnlyAssignedIt`.
+`soDoesOneThatIsOlderThanTheSource` is expected to fail.

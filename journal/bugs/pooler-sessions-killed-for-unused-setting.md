@@ -6,8 +6,8 @@
 
 **Cause.** [A fix for removed defaults](pooler-keeps-removed-default.md) suspected any value that no default accounted for.
 
-**Fix.** Only the settings that [the query leads to](other-clients-set-local-changes-values.md) count.
+**Fix.** A session is ended only after a default was seen to go.
 
 **Cost.** See there.
 
-**Test.** `LeftoversTest.aSettingInTheServersFileThatTheQueryDoesNotReadCostsNoSession`.
+**Test.** `DefaultsTest.noPooledSessionIsEndedUnlessADefaultIsRemoved`.

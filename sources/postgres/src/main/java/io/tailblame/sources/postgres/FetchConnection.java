@@ -1,7 +1,6 @@
 package io.tailblame.sources.postgres;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.sources.postgres.Transactions.Server;
 import io.tailblame.sources.postgres.Transactions.Transaction;
@@ -13,7 +12,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +37,7 @@ final class FetchConnection {
   private static final String WHOLE_STATE =
       Session.STATE + " || current_setting('" + Session.TEXT_SEARCH + "')";
 
-  private static final String DEFAULTS =
-      "SELECT %s, %s, %s;"
-          .formatted(Session.ROLE_DEFAULTS, Settings.HAS_REMOVED_DEFAULT, Leftovers.SESSION_BEGAN);
+  private static final String DEFAULTS = "SELECT " + Session.ROLE_DEFAULTS + ", %s;";
 
   private static final String SERVER =
       """
@@ -53,7 +49,7 @@ final class FetchConnection {
 
   /**
    * These take the settings, the sum or nothing, the caller's statements, and the sum. A pooled one
-   * also takes {@link Leftovers#FIND}.
+   * also takes the test of its {@link AppSettings}.
    */
   private static final String DIRECT = BEGIN + "%s; EXECUTE tailblame_server; %s %s\n; %s COMMIT";
 
@@ -63,19 +59,14 @@ final class FetchConnection {
    */
   private static final String POOLED =
       RESET
-          + "SELECT "
-          + Leftovers.SESSION_BEGAN
-          + "; %1$s;"
+          + "SELECT %5$s; %1$s;"
           + SERVER
           + "; %2$s SELECT set_config('search_path', current_setting('search_path') || ', pg_temp', true);"
           + " %3$s\n; SELECT set_config('search_path', left(current_setting('search_path'), -9), true);"
-          + " %4$s %5$s ROLLBACK";
+          + " %4$s ROLLBACK";
 
   /** On a busy connection, the sum after one transaction serves as the sum before the next. */
   private static final long SUM_LASTS_NANOS = MILLISECONDS.toNanos(10);
-
-  /** Reading it costs the database about half a millisecond for each kilobyte. */
-  private static final long CODE_LASTS_NANOS = SECONDS.toNanos(10);
 
   /** A pooler then opens another session in its place. */
   private static final String END_OUTDATED_SESSION =
@@ -92,7 +83,7 @@ final class FetchConnection {
   private final boolean pooled;
   private final String defaults;
   private final Settings settings;
-  private final Leftovers leftovers;
+  private final AppSettings appSettings;
   private final String state;
   private final String wholeState;
   private final String sumStatement;
@@ -101,15 +92,13 @@ final class FetchConnection {
   private @Nullable String steadySum;
 
   private long summedNanos;
-  private QueryCode code = QueryCode.NONE;
-  private long codeDueNanos = Clock.SYSTEM.nanos();
   private String loadTime;
   private boolean sawReload;
 
-  FetchConnection(Connection connection, Session session, Leftovers leftovers)
-      throws SQLException, Refusal, Outdated {
+  FetchConnection(Connection connection, Session session, AppSettings appSettings)
+      throws SQLException, Outdated {
     this.connection = connection;
-    this.leftovers = leftovers;
+    this.appSettings = appSettings;
     pooled = !Database.isDirect(connection);
     String sum = "SELECT " + session.catalogSum() + ";";
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
@@ -118,12 +107,14 @@ final class FetchConnection {
             .get(0);
     loadTime = first.get(0);
     defaults = first.get(2);
+    if (pooled) {
+      appSettings.update(connection);
+    }
     // Some platforms refuse any value but 0.
     int checkMillis = first.get(1).contains("linux") ? GRACE_MILLIS : 0;
     settings =
         Settings.read(session, connection, pooled)
             .with("client_connection_check_interval", Integer.toString(checkMillis));
-    leftovers.noteDefaults(settings);
     List<String> states = tryOut("");
     state = states.get(0);
     wholeState = states.get(1);
@@ -136,33 +127,19 @@ final class FetchConnection {
   }
 
   /** Checks the defaults, assigns the settings for a moment, and returns both kinds of state. */
-  private List<String> tryOut(String first) throws SQLException, Refusal, Outdated {
+  private List<String> tryOut(String first) throws SQLException, Outdated {
     String sql =
         first
             + RESET
-            + DEFAULTS
+            + DEFAULTS.formatted(keptDefault())
             + settings.statement(true)
-            + ";SELECT %s, %s;%sROLLBACK"
-                .formatted(Session.STATE, WHOLE_STATE, pooled ? Leftovers.FIND : "");
-    try (Results results = Results.of(connection, sql, parameters(settings, List.of()))) {
-      ResultSet session = results.nextRow();
-      requireSameDefaults(session);
-      if (pooled) {
-        requireNoLeftover(results.last(), session.getDouble(3));
-      }
+            + ";SELECT %s, %s;ROLLBACK".formatted(Session.STATE, WHOLE_STATE);
+    try (Results results = Results.of(connection, sql, settings.parameters())) {
+      requireSameDefaults(results.nextRow());
       results.next();
       ResultSet states = results.nextRow();
       return List.of(states.getString(1), states.getString(2));
     }
-  }
-
-  private List<Object> parameters(Settings assigned, List<Object> callers) {
-    List<Object> all = new ArrayList<>(assigned.parameters());
-    all.addAll(callers);
-    if (pooled) {
-      all.addAll(leftovers.parameters(code));
-    }
-    return all;
   }
 
   /** After an error from the server, the connection is ready for the next transaction. */
@@ -177,14 +154,12 @@ final class FetchConnection {
             .with(
                 "tcp_user_timeout",
                 Integer.toString(Math.max(LEAST_TCP_TIMEOUT_MILLIS, serverMillis)));
+    List<Object> all = new ArrayList<>(local.parameters());
+    all.addAll(parameters);
     long nowNanos = Clock.SYSTEM.nanos();
     String before = nowNanos - summedNanos < SUM_LASTS_NANOS ? steadySum : null;
     Results results;
     try {
-      if (pooled && nowNanos - codeDueNanos >= 0) {
-        code = readCode(local);
-        codeDueNanos = nowNanos + CODE_LASTS_NANOS;
-      }
       results =
           Results.of(
               connection,
@@ -194,16 +169,17 @@ final class FetchConnection {
                       before == null ? sumStatement : "",
                       statements,
                       sumStatement,
-                      Leftovers.FIND),
-              parameters(local, parameters));
+                      keptAppSetting()),
+              all);
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         rollBack();
       }
       throw e;
     }
-    if (pooled) {
-      requireNoLeftover(results.last(), results.nextRow().getDouble(1));
+    if (pooled && results.nextRow().getBoolean(1)) {
+      endSession();
+      throw new Outdated();
     }
     results.next();
     List<Slot> slots = activeSlots(results.nextRow());
@@ -217,15 +193,6 @@ final class FetchConnection {
     // If the catalog changed meanwhile, there is no telling what the statements saw.
     var server = new Server(state + " " + after, steadySum == null ? List.of() : slots);
     return new Transaction(server, results);
-  }
-
-  private QueryCode readCode(Settings local) throws SQLException {
-    String sql = RESET + local.statement(true) + ";" + QueryCode.TEXT + "ROLLBACK";
-    List<Object> parameters = new ArrayList<>(local.parameters());
-    parameters.add(leftovers.query());
-    try (Results results = Results.of(connection, sql, parameters)) {
-      return QueryCode.of(results.lastRow().getString(1));
-    }
   }
 
   private List<Slot> activeSlots(ResultSet row) throws SQLException, Refusal, Outdated {
@@ -243,7 +210,7 @@ final class FetchConnection {
   }
 
   /** The error may have come of old defaults, as when a schema is dropped after a switch. */
-  private void rollBack() throws SQLException, Refusal, Outdated {
+  private void rollBack() throws SQLException, Outdated {
     try {
       tryOut("ROLLBACK;");
     } catch (SQLException e) {
@@ -261,28 +228,28 @@ final class FetchConnection {
     }
     if (row.getBoolean(2)) {
       if (pooled) {
-        endSessionIf(Settings.HAS_REMOVED_DEFAULT);
+        endSession();
       }
       throw new Outdated();
     }
   }
 
-  private void requireNoLeftover(ResultSet found, double sessionBeganSeconds)
-      throws SQLException, Refusal, Outdated {
-    Optional<String> test = leftovers.sessionsToEnd(found, sessionBeganSeconds);
-    if (test.isPresent()) {
-      endSessionIf(test.get());
-      throw new Outdated();
-    }
+  private String keptDefault() {
+    return Settings.HAS_REMOVED_DEFAULT + " OR " + keptAppSetting();
+  }
+
+  /** A default may have come and gone while this was idle, seen only by other connections. */
+  private String keptAppSetting() {
+    return pooled ? appSettings.test() : AppSettings.NONE_KEPT;
   }
 
   private boolean hasSameDefaults(ResultSet row) throws SQLException {
     return Objects.requireNonNullElse(row.getString(1), "").equals(defaults);
   }
 
-  private void endSessionIf(String test) throws SQLException {
+  private void endSession() throws SQLException {
     try {
-      Database.execute(connection, END_OUTDATED_SESSION.formatted(test));
+      Database.execute(connection, END_OUTDATED_SESSION.formatted(keptDefault()));
     } catch (SQLException e) {
       if (!connection.isClosed()) {
         throw e;

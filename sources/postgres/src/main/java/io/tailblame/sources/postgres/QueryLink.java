@@ -64,7 +64,7 @@ final class QueryLink implements FetchThreads.Link {
     private final Database database;
     private final Session session;
     private final String query;
-    private final Leftovers leftovers;
+    private final AppSettings appSettings = new AppSettings();
     private final Allowance allowance;
     private volatile boolean warned;
 
@@ -72,14 +72,13 @@ final class QueryLink implements FetchThreads.Link {
       this.database = database;
       this.session = session;
       this.query = query;
-      leftovers = new Leftovers(query);
       this.allowance = allowance;
     }
 
     @Override
     public QueryLink call() throws SQLException, Refusal {
       try {
-        return new QueryLink(this, new Transactions(database, session, leftovers));
+        return new QueryLink(this, new Transactions(database, session, appSettings));
       } catch (SQLException e) {
         throw Database.refusal(e);
       }

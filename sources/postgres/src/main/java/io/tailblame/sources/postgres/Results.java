@@ -42,14 +42,9 @@ final class Results implements AutoCloseable {
     return queries.removeFirst();
   }
 
-  /** Takes the rows of the last query, out of turn. */
-  ResultSet last() {
-    return queries.removeLast();
-  }
-
-  /** Takes its one row. */
+  /** Takes the one row of the last query, out of turn. */
   ResultSet lastRow() throws SQLException {
-    ResultSet row = last();
+    ResultSet row = queries.removeLast();
     row.next();
     return row;
   }

@@ -49,18 +49,16 @@ final class Settings {
       FROM %s LEFT JOIN pg_settings ON lower(pg_settings.name) = defaults.name"""
           .formatted(DEFAULTS);
 
-  /** Tests a row of {@code pg_settings}. */
-  static final String FROM_A_DEFAULT = "source IN ('global', 'database', 'user', 'database user')";
-
   /**
    * An expression for whether the session, once it is reset, has a default that has since been
    * removed. No assignment mends that, since an ordinary user cannot read the server's own value.
    */
   static final String HAS_REMOVED_DEFAULT =
       """
-      EXISTS (SELECT FROM pg_settings WHERE %s
+      EXISTS (SELECT FROM pg_settings
+        WHERE source IN ('global', 'database', 'user', 'database user')
           AND lower(name) = ANY('{%s}') AND lower(name) NOT IN (SELECT name FROM %s))"""
-          .formatted(FROM_A_DEFAULT, String.join(",", Session.UNPINNED), DEFAULTS);
+          .formatted(String.join(",", Session.UNPINNED), DEFAULTS);
 
   private record Assignment(String name, @Nullable String value) {}
 
@@ -127,11 +125,8 @@ final class Settings {
 
   /** Returns the query that assigns them, perhaps only for its transaction. */
   String statement(boolean local) {
-    return ASSIGN.formatted(local) + (dottedNames().isEmpty() ? "" : IF_ALLOWED);
-  }
-
-  List<String> dottedNames() {
-    return assignments.stream().map(Assignment::name).filter(name -> name.contains(".")).toList();
+    boolean anyDotted = assignments.stream().anyMatch(each -> each.name().contains("."));
+    return ASSIGN.formatted(local) + (anyDotted ? IF_ALLOWED : "");
   }
 
   List<Object> parameters() {

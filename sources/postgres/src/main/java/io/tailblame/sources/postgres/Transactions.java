@@ -46,7 +46,7 @@ final class Transactions implements AutoCloseable {
     }
   }
 
-  private final Leftovers leftovers;
+  private final AppSettings appSettings;
   private final Session session;
   private final Primary primary;
   private FetchConnection connection;
@@ -55,9 +55,9 @@ final class Transactions implements AutoCloseable {
   /** The last epoch for whose sake it looked for a new primary. */
   private long soughtEpoch;
 
-  Transactions(Database database, Session session, Leftovers leftovers)
+  Transactions(Database database, Session session, AppSettings appSettings)
       throws SQLException, Refusal {
-    this.leftovers = leftovers;
+    this.appSettings = appSettings;
     this.session = session;
     primary = Primary.of(database);
     connection = connect();
@@ -69,7 +69,7 @@ final class Transactions implements AutoCloseable {
       Connection opened = primary.database().connectForFetches();
       try {
         reached = primary.identify(opened, beganNanos);
-        FetchConnection ready = new FetchConnection(opened, session, leftovers);
+        FetchConnection ready = new FetchConnection(opened, session, appSettings);
         opened = null;
         return ready;
       } catch (Outdated e) {

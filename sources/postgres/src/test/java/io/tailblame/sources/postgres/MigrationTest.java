@@ -242,7 +242,7 @@ class MigrationTest extends EachVersion {
     assertThatThrownBy(
             () -> {
               try (Transactions transactions =
-                  new Transactions(database, Shop.SESSION, new Leftovers(Shop.QUERY))) {
+                  new Transactions(database, Shop.SESSION, new AppSettings())) {
                 QueryShape.of(transactions, Shop.QUERY, () -> 10_000);
               }
             })

@@ -129,8 +129,7 @@ class PlanTest extends EachVersion {
           AND p.id = o.id AND cats.id = o.id AND coded.id = o.id AND pid = o.id AND ref = p.v
         """;
     Database database = new Database(db.url(), ScratchPostgres.USER, null);
-    try (Transactions transactions =
-        new Transactions(database, Shop.SESSION, new Leftovers(query))) {
+    try (Transactions transactions = new Transactions(database, Shop.SESSION, new AppSettings())) {
       QueryShape shape = QueryShape.of(transactions, query, () -> 10_000);
       assertThat(shape.plan(transactions, query, "1", () -> 10_000).mostKeysApart()).isEqualTo(1);
     }
