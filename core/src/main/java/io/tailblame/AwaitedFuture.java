@@ -26,19 +26,35 @@ class AwaitedFuture<T> extends CompletableFuture<T> {
   /** Does what must come before a wait, within this time. */
   void beforeWait(long limitNanos) throws InterruptedException {}
 
+  /**
+   * Returns whether it will end with no help from any pool of the app's. If not, a waiter whose
+   * pool has no thread left is refused, as the JDK's are: that pool could be deadlocked.
+   */
+  boolean endsByItself() {
+    return true;
+  }
+
   /** Returns whether it is done, once it is or the time is up. */
   final boolean isDoneWithin(long limitNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     beforeWait(limitNanos);
+    boolean poolIsFull = false;
     while (!super.isDone()) {
       long leftNanos = limitNanos - (System.nanoTime() - startNanos);
       if (leftNanos <= 0) {
         return false;
       }
       try {
-        super.get(leftNanos, NANOSECONDS);
+        if (poolIsFull) {
+          MILLISECONDS.sleep(1);
+        } else {
+          super.get(leftNanos, NANOSECONDS);
+        }
       } catch (RejectedExecutionException e) {
-        MILLISECONDS.sleep(1); // This thread's pool has none left to stand in for it.
+        if (!endsByItself()) {
+          throw e;
+        }
+        poolIsFull = true;
       } catch (ExecutionException | CancellationException | TimeoutException e) {
         // The caller asks for the outcome.
       }

@@ -193,6 +193,12 @@ final class MissFuture<T> extends AwaitedFuture<T> {
     finishIfFree();
   }
 
+  /** Until some thread has claimed it, it may be waiting for the app's executor. */
+  @Override
+  boolean endsByItself() {
+    return state == CLAIMED;
+  }
+
   private boolean opensWithin(long nanos) throws InterruptedException {
     return !mustWait() || gate().isDoneWithin(Math.max(0, nanos));
   }

@@ -16,6 +16,11 @@ final class SendingFuture<T> extends AwaitedFuture<T> {
   }
 
   @Override
+  boolean endsByItself() {
+    return false;
+  }
+
+  @Override
   void beforeWait(long limitNanos) {
     page.send();
   }

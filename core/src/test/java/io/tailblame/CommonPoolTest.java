@@ -3,6 +3,7 @@ package io.tailblame;
 import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.LookupException;
@@ -53,6 +54,37 @@ class CommonPoolTest {
             .join();
 
     assertThat(lookups).allMatch(lookup -> lookup.handle((none, e) -> e == null).join());
+  }
+
+  @Test
+  void thoseThatWaitForStagesOnThePoolItselfAllEnd() {
+    ForkJoinPool pool =
+        new ForkJoinPool(
+            2,
+            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
+            null,
+            false,
+            2,
+            8,
+            1,
+            null,
+            1,
+            SECONDS);
+    try {
+      CompletableFuture<?>[] lookups =
+          IntStream.range(0, 50)
+              .mapToObj(
+                  key ->
+                      runAsync(
+                          () -> prices.getAsync("k" + key).handleAsync((v, e) -> v, pool).join(),
+                          pool))
+              .toArray(CompletableFuture[]::new);
+
+      assertThat(CompletableFuture.allOf(lookups).exceptionally(refused -> null))
+          .succeedsWithin(20, SECONDS);
+    } finally {
+      pool.shutdownNow();
+    }
   }
 
   /** Leaves more tasks in the waiter's queue than the other threads can take. */
