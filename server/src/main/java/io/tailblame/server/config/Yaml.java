@@ -40,7 +40,8 @@ public final class Yaml {
 
   /** As part of a user's name or a prefix, it would be sent to a backend, and quoted in errors. */
   private static final Pattern JOINED_SECRET =
-      Pattern.compile("\\s(password|(second.)?secret|authorization):\\S", Pattern.CASE_INSENSITIVE);
+      Pattern.compile(
+          "\\s(password|(second.)?secret|authorization):[^\\s:]", Pattern.CASE_INSENSITIVE);
 
   private static final Pattern QUOTATION =
       Pattern.compile("(?<=tag handle).*|, but found: .*", Pattern.DOTALL);

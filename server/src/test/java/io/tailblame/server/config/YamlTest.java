@@ -159,6 +159,12 @@ class YamlTest {
   }
 
   @Test
+  void anUnquotedQueryMayCastAColumnOfThatName() {
+    byte[] file = "query: SELECT id, secret::text FROM p".getBytes(UTF_8);
+    assertThat(Yaml.parse("f", file, false, null).get("query").text()).contains("secret::text");
+  }
+
+  @Test
   void aVariableStaysTextAndIsNeverQuoted() {
     Fleet fleet = read((FILE + "secret: ${SECRET}").getBytes(UTF_8));
     assertThat(fleet.security().matches(SECRET.getBytes(UTF_8))).isTrue();
