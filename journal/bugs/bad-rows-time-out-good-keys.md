@@ -13,5 +13,9 @@ half that it shares with a bad one.
 query](bad-row-search-times-out-slow-query.md). One that ran each key alone [was too slow for a join](bad-row-plans-every-key.md), and
 [failed on JDBC escapes](jdbc-escape-bad-row-fails-all.md). Each failed whole pages on an idle database nearby, so both are deleted.
 
-**Test.** `MigrationTest.severalBadRowsCostTheirBatchFewRoundTrips` and `afterABadRowEachKeyIsWorkedOutOnceMore`, which are expected to
+A third had the server send a notice as it began each key, so that an error named its key and halving was not needed. Lookups of good keys
+that failed went only from 83% to 65% (one run each), since each failure still costs a rollback, and each batch a check of the query. It was
+not kept. No search that learns only whether a batch failed can do well: five bad keys in 100 take at least 27 tries.
+
+**Test.** `MigrationTest.severalBadRowsCostTheirBatchFewRoundTrips`, its two twins and `afterABadRowEachKeyIsWorkedOutOnceMore`, which are expected to
 fail, and `keysWithSeveralRowsCostTheirBatchFewRoundTrips`.

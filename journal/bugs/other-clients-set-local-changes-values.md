@@ -13,9 +13,10 @@ avoids it.
 
 **Tried and failed.** Finding the names in the text of the query and its views, policies and functions, and using no session that had a
 value for one and no default. Such sessions were ended once, and after that fetches were refused. It mended this bug and the [removed
-defaults](pooler-keeps-removed-default.md), but it failed every lookup of three sound set-ups, and is undone: with [a setting that the query
-did not read](unread-setting-fails-pooled-fetches.md), [a lock on another table](unread-table-lock-fails-pooled-fetches.md), or [hidden
-activity](hidden-activity-fails-direct-fetches.md). It also refused values from `postgresql.conf`, and still missed names that are worked
-out.
+defaults](pooler-keeps-removed-default.md), but text cannot say what a query reads, and it is undone. It failed lookups over [a setting that
+was not read](unread-setting-fails-pooled-fetches.md), [the query's own](function-own-setting-fails-pooled-fetches.md), [a second SET
+LOCAL](second-set-local-bars-pooled-fetches.md), [another table's lock](unread-table-lock-fails-pooled-fetches.md), [hidden
+activity](hidden-activity-fails-direct-fetches.md) and [large functions](large-functions-time-out-pooled-fetches.md). Where it missed a
+name, it [served a removed default](removed-default-kept-again.md).
 
 **Test.** `DefaultsTest.anotherClientsSettingOfTheAppsLeavesNoTrace`, which is expected to fail.

@@ -12,7 +12,8 @@ starts afresh, after every position that it gave out.
 
 **Open.** A relay that starts after the snapshot's return, with a server that is paused until the log passes its position. That server sends
 just what one would that had read this far in the new history, and the relay and database hold nothing of the old one. A position with room
-for a commit's time could tell them apart, but every link and kept cache holds positions, so it was not built.
+for a commit's time could tell them apart, but every link and kept cache holds positions, so it was not built. Nor was a new
+epoch at each relay's start, which would close it: relays would then never agree, and each move between them would drop all entries.
 
 **Cost.** One query as a feed connects.
 

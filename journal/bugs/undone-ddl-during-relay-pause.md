@@ -14,8 +14,10 @@ database's owner. It now has them all.
 The sum is also part of the epoch. Otherwise a relay that was paused in mid-round could carry a reader past another's reset.
 
 **Open.** A grant or a name that comes and goes between one batch's two sums, and is missed by the relay's rounds too. A change to a table
-cannot, since the batch holds its lock. The catalog afterwards is the same as if nothing had happened, and PostgreSQL keeps no count of its
-changes that a fetch could read in time. A third sum would only narrow the gap, so none was built.
+cannot, since the batch holds its lock. The catalog afterwards is the same as if nothing had happened. Only PostgreSQL's statistics count
+such rows, and a grant showed there 10 s late (version 15). They count the whole catalog too, so a relay that heeded them would drop all
+entries at any temporary table or new login role. A third sum, or not renewing a fetch that waited for a lock, would only narrow the gap, so
+neither was built.
 
 **Tried and failed.** Summing only before the query: a fetch that waits for the DDL's lock has its sum by then. Resetting after any long gap
 between rounds was not built, since it would drop everything at each stall, and miss a quicker undoing.

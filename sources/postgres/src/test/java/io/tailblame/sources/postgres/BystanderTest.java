@@ -32,7 +32,7 @@ class BystanderTest extends EachVersion {
 
   @Test
   void anAppThatKeepsSettingItsTenant() throws SQLException {
-    try (OpenSource source = open(pooler.url());
+    try (OpenSource source = open(QUERY);
         Connection app = new Database(pooler.url(), ScratchPostgres.USER, null).connect()) {
       for (int round = 0; round < 3; round++) {
         Database.execute(app, "BEGIN; SET LOCAL app.tenant = acme; COMMIT");
@@ -43,10 +43,23 @@ class BystanderTest extends EachVersion {
   }
 
   @Test
+  void aQueryThatSetsItsOwnVariable() {
+    db.sql(
+        """
+        CREATE FUNCTION put(name text) RETURNS text RETURN set_config(name, 'own', true);
+        CREATE FUNCTION own() RETURNS text RETURN left(put('app.sep'), 0) || current_setting('app.sep')
+        """);
+    try (OpenSource source = open("SELECT id, own() FROM p WHERE id = ANY(?)")) {
+      assertThat(Outcomes.of("1").from(source)).containsExactly("own");
+      assertThat(Outcomes.of("1").from(source)).containsExactly("own");
+    }
+  }
+
+  @Test
   void aLockOnATableThatIsNamedLikeAWordOfTheQuery() throws SQLException {
     try (Connection migration = db.connect()) {
       Database.execute(migration, "BEGIN; LOCK cats");
-      try (OpenSource source = open(pooler.url())) {
+      try (OpenSource source = open(QUERY)) {
         assertThat(Outcomes.of("1").from(source)).containsExactly("old");
       }
     }
@@ -61,11 +74,11 @@ class BystanderTest extends EachVersion {
     }
   }
 
-  private static OpenSource open(String url) {
-    return PostgresBackend.at(url)
+  private OpenSource open(String query) {
+    return PostgresBackend.at(pooler.url())
         .user(ScratchPostgres.USER)
         .role("reader")
-        .query(QUERY)
+        .query(query)
         .connections(1)
         .openSource();
   }

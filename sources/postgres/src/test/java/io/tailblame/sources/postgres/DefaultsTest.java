@@ -126,6 +126,20 @@ class DefaultsTest extends EachVersion {
     }
   }
 
+  @Test
+  void soDoesOneWhoseQueryHasAFallback() throws IOException {
+    db.sql("ALTER ROLE postgres SET shop.tier = gold");
+    String tier =
+        "coalesce(nullif(current_setting('shop.tier', true), ''), set_config('shop.tier', 'plain', true))";
+    String query = "SELECT id, " + tier + " FROM p WHERE id = ANY(?)";
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource pooled = at(pooler.url(), query).openSource()) {
+      assertThat(fetch(pooled)).isEqualTo("gold");
+      db.sql("ALTER ROLE postgres RESET ALL");
+      assertThat(fetch(pooled)).isEqualTo("plain");
+    }
+  }
+
   /** An assignment that is rolled back leaves an empty string, where a new session has null. */
   @Test
   void soDoesOneThatWasOnlyAssignedIt() throws IOException {
