@@ -145,16 +145,15 @@ class HttpFeedTest {
   }
 
   @Test
-  void whatSuchACopyGaveIsNoHitForLongUnlessTheFeedVouchesForIt() {
-    long secondAgoNanos = Clock.SYSTEM.nanos() - 1_000_000_000;
+  void whatSuchACopyGaveIsNoHitUnlessTheFeedVouchesForIt() {
     Replica behind = new Replica(changes.headersFor("7"), "old");
     write("7", "second");
     assertThat(Outcomes.of("7").from(source)).containsExactly("second");
-    assertThat(source.doubts(secondAgoNanos)).isFalse();
+    assertThat(source.doubts(Clock.SYSTEM.nanos())).isFalse();
 
     lagging = behind;
     assertThat(Outcomes.of("7").from(source)).singleElement().asString().startsWith("failed: ");
-    assertThat(source.doubts(secondAgoNanos)).isTrue();
+    assertThat(source.doubts(Clock.SYSTEM.nanos())).isTrue();
   }
 
   @Test
