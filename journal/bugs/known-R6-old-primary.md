@@ -16,7 +16,9 @@ that nobody writes to. While logins fail or hang, a full or slow primary looks t
 open connections, or every such spell would be an outage. And a fresh read just after the move is answered by the old primary: only a login
 for each one could tell. Hits in that second are within the bound, unless their page then takes over 500 ms.
 
-**Tried and failed.** Dating rounds back without waiting for the look, which [cost hits under a long
+**Tried and failed.** A login before each fetch, which closes the third case. With TLS and a password, 100 fresh reads a second made one
+server log in 57 times a second, and their median went from 4 to 78 ms (one run, all on two cores). A fleet would swamp its database.
+Dating rounds back without waiting for the look, which [cost hits under a long
 deadline](long-deadline-loses-feed-hits.md). Dating each value back to the last look was weighed and not built. An entry's evidence also
 orders its fetches, so an older value could have replaced a newer, and entries with no feed would have lasted a third less.
 
