@@ -262,10 +262,10 @@ public final class Round {
     if (stallForecast == null) {
       return miss.expiresNanos;
     }
-    long halfwayNanos = expiryNanos(miss.backend, Long.MAX_VALUE);
-    long soonNanos =
-        scheduler.nanos() + miss.backend.settings.deadlineNanos() / DEADLINE_MARGIN_DIVISOR;
-    return Math.min(miss.expiresNanos, Math.max(halfwayNanos, soonNanos));
+    long afterNanos = Math.max(expiryNanos(miss.backend, Long.MAX_VALUE), scheduler.nanos());
+    // On multiples of the step, so that all of a caller's rounds wake it together.
+    long stepNanos = 1 + miss.backend.settings.deadlineNanos() / DEADLINE_MARGIN_DIVISOR;
+    return Math.min(miss.expiresNanos, (Math.floorDiv(afterNanos, stepNanos) + 1) * stepNanos);
   }
 
   /** One timer serves all its misses. */
