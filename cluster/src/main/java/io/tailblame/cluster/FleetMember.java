@@ -77,16 +77,8 @@ public final class FleetMember implements AutoCloseable {
   }
 
   /**
-   * Completes when it has caught up with the policy of its controllers or its peers, or has given
-   * up on them: after 2 s if no controller answers, and 6 s at most.
-   */
-  public CompletionStage<Void> caughtUp() {
-    return control.caughtUp().thenRun(() -> {});
-  }
-
-  /**
    * Completes when the server should be sent pages: it has found its peers, taken its keys, and
-   * {@linkplain #caughtUp caught up}.
+   * caught up with the policy of its controllers or its peers.
    */
   public CompletionStage<Void> ready() {
     CompletionStage<Void> pooled =

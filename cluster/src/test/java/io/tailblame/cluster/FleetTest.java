@@ -37,7 +37,6 @@ import io.tailblame.time.Scheduler;
 import io.tailblame.time.SystemScheduler;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -426,9 +425,7 @@ class FleetTest {
     CellSettings seeded = EAST.withSeeds(List.of(p.member.cell().advertised()));
     Server q = new Server("q", List.of(controller("new", 0.25).address()), seeded);
 
-    assertThat(q.member.caughtUp().thenApply(unused -> q.engine.policy().version()))
-        .succeedsWithin(Duration.ofSeconds(30))
-        .matches(version -> version.counter() >= 18);
+    assertThat(q.policyWhenReady().version().counter()).isGreaterThanOrEqualTo(18);
   }
 
   @Test

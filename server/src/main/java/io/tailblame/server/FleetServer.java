@@ -103,11 +103,6 @@ final class FleetServer {
     member.handOver();
   }
 
-  /** See {@link FleetMember#caughtUp}. */
-  void catchUp() {
-    member.caughtUp().toCompletableFuture().join();
-  }
-
   /** See {@link FleetMember#ready}. */
   CompletionStage<Void> ready() {
     return member.ready();

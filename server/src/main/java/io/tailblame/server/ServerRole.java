@@ -22,7 +22,6 @@ final class ServerRole implements Role {
   ServerRole(Node node, ServerOptions options, Address listen) {
     this.node = node;
     server = new FleetServer(node, options, this::newEngine);
-    server.catchUp(); // Its saved policy may be an old one.
     resp =
         node.own(
             new RespServer(

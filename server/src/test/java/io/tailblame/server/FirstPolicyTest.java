@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class FirstPolicyTest {
@@ -18,6 +19,16 @@ class FirstPolicyTest {
   @TempDir Path directory;
 
   @Test
+  void aSidecarDoesNotWaitForControllersThatAreDown() throws IOException {
+    try (Running server = start(new ServerCommand(), "s", "1");
+        RawClient client = new RawClient(server.address().port())) {
+      assertThat(client.call("PING")).asString().contains("PONG");
+      assertThat(server.ready()).isNotDone();
+    }
+  }
+
+  @Test
+  @ExpectedToFail("it never waits for a policy, so until it is ready it serves on what it found")
   void aSidecarAnswersNobodyBeforeItRunsThePolicyInForce() throws IOException {
     try (Running controller = start(new ControllerCommand(), "c", "");
         Running server = start(new ServerCommand(), "s", controller.address().toString());
