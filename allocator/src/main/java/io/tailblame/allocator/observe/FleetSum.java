@@ -10,8 +10,10 @@ import io.tailblame.internal.stats.Measurements;
 import io.tailblame.internal.stats.Series;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Adds servers up into one {@link Observation}. */
@@ -22,6 +24,7 @@ final class FleetSum {
   private final double[] blockedByPeers = new double[LatencyScale.BUCKETS];
   private final double[] blockedOutside = new double[LatencyScale.BUCKETS];
   private final Map<String, BackendObservation> backends = new HashMap<>();
+  private final Set<String> failingOutsideOn = new HashSet<>();
   private int heard;
   private int unheard;
   private int neverHeard;
@@ -39,8 +42,12 @@ final class FleetSum {
     capacityBytes += (double) to.capacityBytes();
     failedPages += Math.max(0, to.failedPages() - from.failedPages()) * perSecond;
     addGrowth(blockedByPeers, from.blockedByPeers(), to.blockedByPeers(), perSecond);
+    double failedOutsideBefore = blockedOutside[LatencyScale.FAILED];
     addGrowth(blockedOutside, from.blockedOutside(), to.blockedOutside(), perSecond);
     double itsPages = addGrowth(pages, from.pages(), to.pages(), perSecond);
+    if (blockedOutside[LatencyScale.FAILED] - failedOutsideBefore > FAILING_RATIO * itsPages) {
+      failingOutsideOn.add(server);
+    }
     to.backends()
         .forEach(
             (name, now) ->
@@ -89,6 +96,7 @@ final class FleetSum {
         failedPages * toFleet,
         new Latencies(scale(blockedByPeers, toFleet)),
         new Latencies(scale(blockedOutside, toFleet)),
+        failingOutsideOn,
         backends);
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.allocator.observe;
 import io.tailblame.internal.stats.Counter;
 import java.util.Collections;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -15,6 +16,7 @@ import java.util.TreeMap;
  * @param coverage the heard servers' part of the fleet's pages, from 0 to 1
  * @param ageSeconds how old the heard servers' reports are, on average
  * @param capacityBytes the mean server's cache
+ * @param failingOutsideOn the servers whose pages fail with no backend to blame
  */
 public record Observation(
     double seconds,
@@ -27,6 +29,7 @@ public record Observation(
     double failedPagesPerSecond,
     Latencies blockedByPeers,
     Latencies blockedOutside,
+    Set<String> failingOutsideOn,
     Map<String, BackendObservation> backends) {
   public Observation {
     backends = Collections.unmodifiableMap(new TreeMap<>(backends));

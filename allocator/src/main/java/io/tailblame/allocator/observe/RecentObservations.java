@@ -1,5 +1,7 @@
 package io.tailblame.allocator.observe;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.tailblame.internal.stats.Series;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -42,6 +44,7 @@ public final class RecentObservations {
             .sum(),
         mean(Observation::blockedByPeers),
         mean(Observation::blockedOutside),
+        rounds.stream().flatMap(each -> each.seen().failingOutsideOn().stream()).collect(toSet()),
         backends);
   }
 

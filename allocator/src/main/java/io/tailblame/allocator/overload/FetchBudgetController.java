@@ -202,7 +202,9 @@ final class FetchBudgetController {
       }
       if (stuck && (budget > 0 || (stuckSeconds > BLIP_SECONDS && isTimingOut(backend)))) {
         limit = was == Limit.STEERED ? was : Limit.TRIAL;
-        double trial = backend.lostLookupsPerSecond() * trialNanos() / 1e9 / fleet.serversKnown();
+        // The only misses may be of a few hung keys, which must not crowd out the next good ones.
+        double perSecond = Math.max(backend.lostLookupsPerSecond(), speed.provenPerSecond());
+        double trial = perSecond * trialNanos() / 1e9 / fleet.serversKnown();
         return budget > 0 ? Math.min(budget * MARGIN, trial) : trial;
       }
       return was != Limit.STEERED || idleSeconds > IDLE_SECONDS ? 0 : budget * MARGIN;

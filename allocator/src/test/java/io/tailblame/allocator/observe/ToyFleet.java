@@ -17,6 +17,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Makes the observations of a fleet with no randomness in it. Each page calls each backend once.
@@ -136,6 +137,7 @@ public final class ToyFleet {
         0,
         none,
         none,
+        Set.of(),
         observed);
   }
 

@@ -17,6 +17,7 @@ import io.tailblame.internal.stats.LatencyScale;
 import io.tailblame.policy.Allocation;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
@@ -349,7 +350,18 @@ class FetchBudgetControllerTest {
       var none = new Latencies(Latencies.empty());
       var fleet =
           new Observation(
-              1, SERVERS, SERVERS, 1, ageSeconds, 1e9, fetches, 0, none, none, Map.of("a", seen));
+              1,
+              SERVERS,
+              SERVERS,
+              1,
+              ageSeconds,
+              1e9,
+              fetches,
+              0,
+              none,
+              none,
+              Set.of(),
+              Map.of("a", seen));
       last = allocator.step(fleet, last.allocation());
     }
     return this;

@@ -10,6 +10,7 @@ import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.observe.ReportMerger;
 import io.tailblame.allocator.observe.ToyFleet;
 import io.tailblame.policy.Allocation;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,6 +132,7 @@ class MissingNewsTest {
         0,
         none,
         none,
+        Set.of(),
         fleet.observe().backends());
   }
 }

@@ -117,7 +117,7 @@ public final class Controller {
     Learned learned = report.learned();
     if (learned != null && learned.steps() > learner.steps()) {
       learner.adopt(learned);
-      roster.expect(learned.servers(), nowNanos);
+      roster.expect(learned.servers(), nowNanos).forEach(merger::forget);
     }
     if (report.leaving()) {
       roster.remove(server, nowNanos);

@@ -3,6 +3,7 @@ package io.tailblame.cluster.control;
 import static java.util.Comparator.comparing;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import io.tailblame.cluster.control.Learned.Sighting;
 import io.tailblame.cluster.control.Report.Echo;
@@ -128,10 +129,24 @@ final class Roster {
     }
   }
 
-  /** Takes the servers that another controller knew, in place of any that it was told of before. */
-  void expect(List<Sighting> servers, long nowNanos) {
+  /**
+   * Takes the servers that another controller knew, in place of any that it was told of before.
+   * Forgets and returns the silent ones that are not among them, which that one heard leave.
+   */
+  List<String> expect(List<Sighting> servers, long nowNanos) {
+    Set<String> listed = servers.stream().map(it -> it.server().name()).collect(toSet());
+    // An earlier release sends no list.
+    List<String> gone =
+        entries.values().stream()
+            // After a pause, old reports have only just been received.
+            .filter(entry -> nowNanos - entry.madeNanos() > HEARD_NANOS)
+            .map(entry -> entry.id().name())
+            .filter(name -> !listed.isEmpty() && !listed.contains(name))
+            .toList();
+    gone.forEach(entries::remove);
     absentees.expect(
         servers.stream().filter(it -> !entries.containsKey(it.server().name())).toList(), nowNanos);
+    return gone;
   }
 
   /** Returns every server that it knows of, for the next controller. */

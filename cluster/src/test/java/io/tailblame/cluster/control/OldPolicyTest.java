@@ -173,6 +173,26 @@ class OldPolicyTest {
   }
 
   @Test
+  void aStandbyThatWasAwayForgetsAServerThatTheLeaderHeardLeave() {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = settled(seed, 4);
+      ControllerProcess standby =
+          fleet.controllers.stream().filter(each -> !each.leads()).findAny().orElseThrow();
+      fleet.servers.forEach(server -> fleet.cutBothWays(server, standby));
+      fleet.time.runMillis(6000);
+      fleet.servers.get(2).leave();
+      fleet.servers.get(3).alive = false;
+      fleet.time.runMillis(6000);
+      fleet.cuts.clear();
+      fleet.time.runMillis(10_000);
+
+      assertThat(standby.logic.status().servers())
+          .map(server -> server.id().name())
+          .containsExactly("s0", "s1", "s3");
+    }
+  }
+
+  @Test
   void aFetchBudgetThatNobodyRenewsIsNoLongerShown() {
     SimulatedFleet fleet = settled(1, 2);
     fleet.controllers.forEach(

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Who gets the space, and what it is spent on. */
 class ArenaStoreTest {
@@ -79,6 +80,16 @@ class ArenaStoreTest {
       useMany(b, 0, 1_000_000, 1, Tier.HOME);
     }
     assertThat(heldPercent("b")).isBetween(73.5, 75.5);
+  }
+
+  @Test
+  @ExpectedToFail("hard shares leave nothing for a backend that they do not name")
+  void aBackendThatIsNewerThanAHardPolicyUsesIdleSpace() {
+    allocate(Mode.HARD, 50, 0, 50);
+    Partition added = store.open("added");
+    use(added, 1, 100, Tier.HOME);
+
+    assertThat(use(added, 1, 100, Tier.HOME)).isTrue();
   }
 
   @Test

@@ -36,6 +36,7 @@ import org.jspecify.annotations.Nullable;
  * @param p99Seconds null with no pages. A failed page counts as over 15 s.
  * @param blameOnPeers the part of the pages near p99 that waited longest for a peer
  * @param blameOutside the part that no lookup held up, or that their server shed
+ * @param failingOutsideOn the servers whose pages fail with no backend to blame
  */
 public record FleetStatus(
     String id,
@@ -59,6 +60,7 @@ public record FleetStatus(
     double failedPagesPerSecond,
     double blameOnPeers,
     double blameOutside,
+    List<String> failingOutsideOn,
     Map<String, BackendStatus> backends,
     List<Move> moves)
     implements Status {
@@ -74,6 +76,7 @@ public record FleetStatus(
     // A controller of an earlier release sends none.
     serverChanges = requireNonNullElse(serverChanges, Map.of());
     behind = requireNonNullElse(behind, List.of());
+    failingOutsideOn = requireNonNullElse(failingOutsideOn, List.of());
   }
 
   public static FleetStatus of(
@@ -112,6 +115,7 @@ public record FleetStatus(
         seen.failedPagesPerSecond(),
         seen.blame(seen.blockedByPeers()),
         seen.blame(seen.blockedOutside()),
+        seen.failingOutsideOn().stream().sorted().toList(),
         backends,
         view.decision().moves().stream().map(m -> move(m, backends.get(m.backend()))).toList());
   }

@@ -48,6 +48,14 @@ final class Notices {
       String text = "the verdict and all rates leave out " + servers(unheard) + ", unheard";
       add("unheard", Level.WARNING, null, unheard.size(), text);
     }
+    List<String> failing = fleet.failingOutsideOn();
+    if (!failing.isEmpty()) {
+      String text =
+          "pages fail on %s with no backend to blame: they are shed, too large, or name a backend"
+                  .formatted(servers(failing))
+              + " that is not open there";
+      add("failing outside", Level.ALARM, null, failing.size(), text);
+    }
     List<String> behind = fleet.behind();
     if (!behind.isEmpty()) {
       String text = "the newest policy has yet to be applied by " + servers(behind);

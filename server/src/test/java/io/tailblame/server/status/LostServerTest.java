@@ -83,6 +83,14 @@ class LostServerTest {
   }
 
   @Test
+  void aServerThatLacksABackendIsNamed() {
+    assertThat(fleet.run(10).describe()).doesNotContain("ALARM");
+    fleet.lacking = "s3";
+
+    assertThat(fleet.run(8).describe()).contains("ALARM: pages fail on server s3 with no backend");
+  }
+
+  @Test
   void aServerThatIsCutOffFromItsBackendsIsNamed() {
     fleet.run(10);
     fleet.backend("stock").cutOff = "s2";
@@ -91,6 +99,6 @@ class LostServerTest {
     fleet.backend("reviews").cutOff = "s2";
     assertThat(fleet.run(8).describe())
         .contains("ALARM: lookups fail on server s2 only, for reviews, stock")
-        .doesNotContain("is failing:");
+        .doesNotContain("is failing:", "no backend to blame");
   }
 }

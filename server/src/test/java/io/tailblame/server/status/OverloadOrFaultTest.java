@@ -241,6 +241,21 @@ class OverloadOrFaultTest {
   }
 
   @Test
+  void aFewHungKeysAtABackendThatAlwaysHitsLeaveRoomForNewKeys() {
+    backend.millis = 60;
+    fleet.run(5);
+    backend.keys = 100;
+    fleet.run(10);
+    backend.keys = 112;
+    backend.hungPart = 1;
+    assertThat(fleet.run(12).backends().get("a").fetchBudget()).isPositive();
+    backend.keys = Integer.MAX_VALUE;
+    backend.hungPart = 0;
+
+    assertThat(failedOver(2)).isLessThan(0.05);
+  }
+
+  @Test
   void aBackendThatHangsIsNotCalledOverloaded() {
     fleet.run(15);
     backend.hungPart = 1;

@@ -167,6 +167,9 @@ public final class VirtualFleet implements Scheduler {
   /** If set, the one server that gets pages. */
   public String busy = "";
 
+  /** A server whose pages all name a backend that it lacks. */
+  public String lacking = "";
+
   /** The lookups that have failed so far. */
   public long failedLookups;
 
@@ -280,11 +283,14 @@ public final class VirtualFleet implements Scheduler {
         busy.isEmpty() ? List.copyOf(servers.keySet()).get(turn++ % servers.size()) : busy;
     Engine engine = servers.get(name).engine();
     long arrivedNanos = nanos;
-    onceRunning(name, () -> serve(engine, arrivedNanos));
+    onceRunning(name, () -> serve(engine, arrivedNanos, name.equals(lacking)));
   }
 
-  private void serve(Engine engine, long arrivedNanos) {
+  private void serve(Engine engine, long arrivedNanos, boolean fails) {
     Page page = engine.openPage(arrivedNanos);
+    if (fails) {
+      page.fail();
+    }
     Round round = page.round();
     round.shortenDeadlines(nanos - arrivedNanos);
     List<Miss> misses = new ArrayList<>();
