@@ -3,10 +3,11 @@ package io.tailblame.cluster.link;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.channel.Channel;
-import io.netty.util.concurrent.Future;
 import io.tailblame.time.Tasks;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 
 /**
  * Runs the steps of one accepted connection's TLS handshake on a shared thread, and closes the
@@ -20,7 +21,9 @@ final class AcceptedHandshake implements Executor {
 
   private final Channel channel;
   private final Executor shared;
-  private final AtomicInteger queuedSteps = new AtomicInteger();
+
+  /** Netty starts a step only when the one before has run. */
+  private volatile Future<?> latestStep = CompletableFuture.completedFuture(null);
 
   /** For the channel's loop only. */
   private int waitedSeconds;
@@ -28,31 +31,30 @@ final class AcceptedHandshake implements Executor {
   AcceptedHandshake(Channel channel, Executor shared) {
     this.channel = channel;
     this.shared = shared;
+    channel.closeFuture().addListener(closed -> latestStep.cancel(false));
   }
 
   /** Times the other end until the handshake has succeeded or failed. */
-  void limit(Future<Channel> outcome) {
+  void limit(io.netty.util.concurrent.Future<Channel> outcome) {
     var timer = Tasks.repeat(channel.eventLoop(), 1, 1, SECONDS, this::countSecond);
     outcome.addListener(done -> timer.cancel(false));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
   private void countSecond() {
-    if (queuedSteps.get() == 0 && ++waitedSeconds == PATIENCE_SECONDS) {
+    if (latestStep.isDone() && ++waitedSeconds == PATIENCE_SECONDS) {
       channel.close();
     }
   }
 
-  /** Skips the step if its connection has closed, so that only open ones keep the queue long. */
+  /**
+   * A step is cancelled when its connection closes. So only open ones, whose number is limited,
+   * keep the queue waiting or hold their TLS state in it.
+   */
   @Override
   public void execute(Runnable step) {
-    queuedSteps.incrementAndGet();
-    shared.execute(
-        () -> {
-          if (channel.isOpen()) {
-            Tasks.runLogged(step);
-          }
-          queuedSteps.decrementAndGet();
-        });
+    FutureTask<?> task = new FutureTask<>(() -> Tasks.runLogged(step), null);
+    latestStep = task;
+    shared.execute(task);
   }
 }

@@ -16,6 +16,7 @@ import io.netty.util.concurrent.ImmediateExecutor;
 import io.tailblame.cluster.Await;
 import io.tailblame.cluster.Fuzz;
 import io.tailblame.cluster.Tap;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
@@ -27,6 +28,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import javax.net.ssl.SNIMatcher;
@@ -250,6 +252,31 @@ class SecurityTest {
     assertThat(accepted.outboundMessages()).isNotEmpty();
     assertThat(isOpenAfter(3, accepted)).isFalse();
     accepted.releaseOutbound();
+  }
+
+  @Test
+  void aClosedConnectionLeavesNothingOfItsHandshakeInTheQueue() throws Exception {
+    Queue<Runnable> waiting = new ArrayDeque<>();
+
+    WeakReference<SSLEngine> state = greetAndClose(waiting::add);
+
+    Await.until(
+        "its TLS state is collected",
+        () -> {
+          System.gc();
+          return state.get() == null;
+        });
+    assertThat(waiting).hasSize(1);
+  }
+
+  private WeakReference<SSLEngine> greetAndClose(Executor handshakes) throws Exception {
+    EmbeddedChannel accepted = new EmbeddedChannel();
+    FLEET.withTls(ours.trusting(ours)).secureAccepted(accepted, handshakes);
+    SSLEngine engine = requireNonNull(accepted.pipeline().get(SslHandler.class)).engine();
+    accepted.writeInbound(Unpooled.wrappedBuffer(clientHello()));
+    accepted.pipeline().firstContext().close().sync();
+    accepted.finishAndReleaseAll();
+    return new WeakReference<>(engine);
   }
 
   private static boolean isOpenAfter(int seconds, EmbeddedChannel channel) {
