@@ -12,9 +12,14 @@ were about ten times as hot as the coldest home entry. The thousands of writes a
 
 **Tried and failed.** [Six changes to the handover](../spares.md). Sparing entries in use was not enough alone: a hot copy was lost when no room could be made for it as a home entry. Advancing rounds on hits was not tried, since it would change what every loaded cache keeps.
 
-**Open.** The full audit with seed 9203 still broke `ENTRIES_KEPT` in 2 cases of 16: the smallest server hit 39 and 43 of 50 hot keys, and none was fetched again. Three shorter runs on three cores broke
-none, one of them by no margin. What evicts those copies was not traced, and no test shows it. Ordinary misses still displace copies that are over their part of the cache, which may be the cause.
+**The rest.** The audit with seed 9203 still lost up to 11 of 50 hot keys on its smallest server. A log of evictions showed ordinary misses taking them. Under load the allocator had given
+copies next to no space, and they were spared only while under 1/32 of the cache, which the hot keys alone just passed. Then every eviction fell on them, though they were ten times as hot as the
+coldest home entry. Now copies that are in use bear only their part of the evictions. In three deploys of that audit, no hot copy was evicted.
 
-**Cost.** An heir whose coldest entries are all in use takes fewer of a leaver's.
+Sparing more of them failed. Up to a tenth of the cache cost up to 6% more fetches in scarce scenarios. With a sixteenth, the load filled that allowance too, and 3 keys were lost.
 
-**Test.** `DeployTest.largeHotKeysOutlastARollingDeploy`.
+A copy that is rewritten, or newly let in, still displaces other copies once they are over their part. That cost up to 2 keys a deploy.
+
+**Cost.** An heir whose coldest entries are all in use takes fewer of a leaver's. In four scarce scenarios, fetches rose by up to 2%.
+
+**Test.** `DeployTest.largeHotKeysOutlastARollingDeploy` and `TermsTest.whenTheyAreMoreThanAFewTheyGoAsTheCacheTurnsOverAndNoSooner`.

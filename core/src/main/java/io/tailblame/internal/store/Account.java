@@ -37,6 +37,9 @@ final class Account {
    */
   volatile float victimWorth = Float.POSITIVE_INFINITY;
 
+  /** Whether even that entry is {@linkplain History#isInUse in use}. Written likewise. */
+  volatile boolean victimInUse;
+
   Account(ArenaPartition partition, Tier tier) {
     this.partition = partition;
     this.tier = tier;

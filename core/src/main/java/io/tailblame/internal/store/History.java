@@ -86,6 +86,11 @@ final class History {
     return COUNTS[level];
   }
 
+  /** Returns whether a key has been asked for again, in this round or the last. */
+  static boolean isInUse(int history) {
+    return kind(history) % LEVELS == JUST_USED;
+  }
+
   static boolean canCountUse(int history) {
     return recentUses(history) < MAX_RECENT_USES;
   }

@@ -36,6 +36,9 @@ final class Ledger {
   private final int segmentShift;
   private final long reserveBytes;
 
+  /** Another hint: the part of an eviction that copies owe. See {@link #isCopiesTurn}. */
+  private double copiesOwe;
+
   private volatile Account[] accounts = new Account[0];
   private volatile Allocation allocation = Allocation.SHARED;
   private volatile long freeBytes;
@@ -170,7 +173,7 @@ final class Ledger {
       rival =
           entitled ? null : cheapest(writer, writer.tier == Tier.COPY ? Among.COPIES : Among.HOMES);
     } else if (isBorrowing(writer)) {
-      rival = cheapestBorrower(writer, handedOver);
+      rival = cheapestBorrower(writer, handedOver, /* evicting= */ false);
     } else {
       rival = nearlyFull ? writer : null;
     }
@@ -186,7 +189,7 @@ final class Ledger {
     Account donor =
         switch (allocation.mode()) {
           case HARD -> writer;
-          case LENDING -> cheapestBorrower(writer, handedOver);
+          case LENDING -> cheapestBorrower(writer, handedOver, /* evicting= */ true);
           case SHARED -> cheapest(writer, excessCopyBytes() > 0 ? Among.COPIES : Among.HOMES);
         };
     return donor != null ? donor : writer;
@@ -208,17 +211,32 @@ final class Ledger {
   }
 
   /**
-   * The part for copies follows the recent hops, so it falls in a quiet spell. The hottest copies
-   * must not then give way to the coldest home entries while they are few, and never to a handover.
+   * The part for copies is next to nothing when space is scarce. The hottest copies must not then
+   * give way to the coldest home entries while they are few, and never to a handover.
    */
-  private @Nullable Account cheapestBorrower(Account writer, boolean handedOver) {
+  private @Nullable Account cheapestBorrower(Account writer, boolean handedOver, boolean evicting) {
     Account first = cheapest(writer, Among.BORROWERS);
-    boolean maySpare = handedOver || copyBytes <= capacityBytes / SPARED_COPY_PARTS;
-    if (first == null || writer.tier == Tier.COPY || !maySpare || !first.hasExcessCopies()) {
+    if (first == null || writer.tier == Tier.COPY || !first.hasExcessCopies()) {
+      return first;
+    }
+    long overBytes = copyBytes - capacityBytes / SPARED_COPY_PARTS;
+    if (!handedOver
+        && overBytes > 0
+        && (!first.victimInUse || (evicting && isCopiesTurn(overBytes)))) {
       return first;
     }
     Account next = cheapest(writer, Among.BORROWERS_BUT_EXCESS_COPIES);
     return next != null && first.victimWorth > next.victimWorth ? next : first;
+  }
+
+  /**
+   * Copies that are in use bear only their part of the evictions. So they go as the cache turns
+   * over, and not for the first few misses.
+   */
+  private boolean isCopiesTurn(long overBytes) {
+    double owed = copiesOwe + (double) overBytes / capacityBytes;
+    copiesOwe = owed % 1;
+    return owed >= 1;
   }
 
   /** The accounts that a search looks at. */

@@ -219,8 +219,11 @@ final class Table {
 
   /** Chooses the tier's next victims, and makes their worth known. */
   private void pickVictims(int tier) {
-    ranking.pickVictims(tier, batchSize(tier), victims[tier]);
-    accounts[tier].victimWorth = victims[tier].typicalWorth();
+    Victims picked = victims[tier];
+    ranking.pickVictims(tier, batchSize(tier), picked);
+    accounts[tier].victimWorth = picked.typicalWorth();
+    accounts[tier].victimInUse =
+        picked.count() > 0 && History.isInUse(Slot.history(index.get(picked.position(0))));
   }
 
   /** A batch is a small part of the tier's entries, and of the space that is kept free. */

@@ -97,6 +97,27 @@ class TermsTest {
   }
 
   @Test
+  void whenTheyAreMoreThanAFewTheyGoAsTheCacheTurnsOverAndNoSooner() {
+    Share noCopies = new Share(Share.WHOLE, 0, true, false, terms(0, 100, 1));
+    store.allocate(new Allocation(Mode.LENDING, Map.of("a", noCopies)));
+    for (int i = 0; i < 50; i++) {
+      a.write(Key.of("copy" + i), Value.standIn(new byte[8], 4000), 0, Tier.COPY);
+    }
+
+    assertThat(copiesAfterWritingHomes(0, 2200)).as("just past full").isGreaterThan(45);
+    assertThat(copiesAfterWritingHomes(2200, 20_000)).isBetween(25L, 33L);
+  }
+
+  /** Keeps reading 50 copies meanwhile, and returns how many are left. */
+  private long copiesAfterWritingHomes(int from, int to) {
+    for (int i = from; i < to; i++) {
+      a.read(Key.of("copy" + i % 50), sink);
+      a.write(Key.of("home" + i), Value.standIn(new byte[8], 2000), 0, Tier.HOME);
+    }
+    return IntStream.range(0, 50).filter(i -> a.holdsCopy(Key.of("copy" + i))).count();
+  }
+
+  @Test
   void copiesThatOutlivePoolingCompeteAsHomesDo() {
     allocate(terms(0, 100, 1), terms(0, 100, 1));
     for (int i = 0; i < 100_000; i++) {
