@@ -169,6 +169,12 @@ final class FetchBudgetController {
   /** A mean latency that cuts have failed to lower, with a margin; or 0. */
   private double ownNanos;
 
+  /** The most throughput under the present budget. */
+  private double peakPerSecond;
+
+  /** The workers that served that peak, going by the latency of a vain cut; or 0. */
+  private double peakWorkers;
+
   /** Takes the fleet's goal, and the backend's deadline or 0. */
   void aimAt(long fleetGoalNanos, long deadlineNanos) {
     boolean known = deadlineNanos > 0;
@@ -210,6 +216,8 @@ final class FetchBudgetController {
       return was != Limit.STEERED || idleSeconds > IDLE_SECONDS ? 0 : budget * MARGIN;
     }
     Load load = Load.of(backend, budget > 0);
+    peakPerSecond = budget > 0 ? Math.max(peakPerSecond, load.perSecond) : 0;
+    peakWorkers = budget > 0 ? peakWorkers : 0;
     double medianNanos = fetches.quantileNanos(0.5);
     double slowNanos = fetches.quantileNanos(1 - LATE);
     double goalRoom = goalNanos / slowNanos;
@@ -243,7 +251,8 @@ final class FetchBudgetController {
     // But for a flat delay, one such round can be a backend that is still slowing down.
     if (vainRounds >= (flat ? 1 : 2)) {
       // A flat delay limits no throughput, so all that is wanted may go.
-      double regained = flat ? MARGIN / (1 - load.heldPart) : uncut.perSecond / load.perSecond;
+      double regained = MARGIN * (flat ? 1 / (1 - load.heldPart) : peakPerSecond / load.perSecond);
+      peakWorkers = peakPerSecond * load.meanNanos / 1e9;
       ownNanos = MARGIN * load.meanNanos;
       vain = load;
       uncut = load;
@@ -328,12 +337,15 @@ final class FetchBudgetController {
     boolean queued =
         load.meanNanos > RISEN * vain.meanNanos && load.perSecond < RISEN * vain.perSecond;
     boolean shedding = load.failedPerAnswer > LOSING + MARGIN * vain.failedPerAnswer;
-    if (queued || goalRoom > MARGIN || shedding) {
+    if (ownNanos > 0 && (queued || goalRoom > MARGIN || shedding)) {
       ownNanos = 0;
+      peakPerSecond = load.perSecond;
+      peakWorkers = 0;
     }
     // A usual latency over the goal is likely a queue that has stood since the start.
-    double workers =
+    double proven =
         speed.usualNanos() > goalNanos ? 0 : speed.provenPerSecond() * speed.usualNanos() / 1e9;
+    double workers = Math.max(proven, peakWorkers);
     return Math.max(
         ownNanos / load.meanNanos,
         (workers + Math.sqrt(workers)) / (load.inFlight() * (1 + load.failedPerAnswer)));

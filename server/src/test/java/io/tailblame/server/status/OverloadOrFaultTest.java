@@ -126,6 +126,26 @@ class OverloadOrFaultTest {
   }
 
   @Test
+  void aBudgetDoesNotOutlastASurgeAtABackendThatIsTooSlowForTheGoal() {
+    fleet.silence("s3");
+    fleet.thinning = 5;
+    backend.workers = 6;
+    backend.exponential = true;
+    backend.millis = 20;
+    fleet.run(15);
+    backend.millis = 100;
+    for (int surge = 0; surge < 15; surge++) {
+      fleet.run(5);
+      fleet.thinning = 2;
+      fleet.run(3);
+      fleet.thinning = 5;
+      fleet.run(20);
+
+      assertThat(fleet.thinning * failedOver(20)).isLessThan(0.1);
+    }
+  }
+
+  @Test
   @ExpectedToFail("a server cannot tell which keys will be quick before it has sent them")
   void soDoesOneThatHalfTheKeysSkip() {
     backend.workers = 2;

@@ -54,6 +54,9 @@ public final class VirtualFleet implements Scheduler {
 
     public int keys = 20_000;
 
+    /** Whether its times are drawn from an exponential distribution, in place of that spread. */
+    public boolean exponential;
+
     /** A wait on the way, which takes up no worker. */
     public long delayMillis;
 
@@ -120,7 +123,9 @@ public final class VirtualFleet implements Scheduler {
 
     /** Takes on a fetch, and returns the time until it is done. */
     private long serve() {
-      long takesNanos = (long) (millis * MS * (1 - spread + 2 * spread * random.nextDouble()));
+      double factor =
+          exponential ? random.nextExponential() : 1 - spread + 2 * spread * random.nextDouble();
+      long takesNanos = (long) (millis * MS * factor);
       if (workers > 0) {
         takesNanos +=
             busyUntilNanos.size() < workers ? 0 : Math.max(0, busyUntilNanos.remove() - nanos);
@@ -162,7 +167,11 @@ public final class VirtualFleet implements Scheduler {
   private long nanos;
   private long order;
   private int turn;
+  private long pages;
   public boolean idle;
+
+  /** Only one in so many of the pages is sent. */
+  public int thinning = 1;
 
   /** If set, the one server that gets pages. */
   public String busy = "";
@@ -276,7 +285,7 @@ public final class VirtualFleet implements Scheduler {
   }
 
   private void page() {
-    if (idle || servers.isEmpty()) {
+    if (idle || servers.isEmpty() || pages++ % thinning != 0) {
       return;
     }
     String name =
