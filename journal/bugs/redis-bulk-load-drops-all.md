@@ -10,6 +10,6 @@
 
 **Tried and failed.** Charging a key's objects 96 bytes, not 160, was not enough. Cutting the backlog into rounds would not help a relay that was paused, and positions inside a round mean nothing to another relay.
 
-**Cost.** In a round of over 8,192 keys, one may be named more than once. Past its buffer's limit Redis closes the connection, and then entries are dropped unless another relay kept up.
+**Cost.** In a round of over 8,192 keys, one may be named more than once, [which takes room](redis-hot-keys-backlog-drops-all.md). Past its buffer's limit Redis closes the connection, and then entries are dropped unless another relay kept up.
 
 **Test.** `FeedGuardsTest.manySmallWritesThatTheFeedFallsBehindOnAreAllNamed`, `PackedKeysTest` and `ChangeLogTest.packedKeysEndAnAnswerAndTakeOnlyTheirBytes`.

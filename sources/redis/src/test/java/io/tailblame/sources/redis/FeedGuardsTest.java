@@ -36,6 +36,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.DefaultJedisClientConfig;
 import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
@@ -95,6 +96,22 @@ class FeedGuardsTest {
 
     assertThat(load.reason()).isEmpty();
     assertThat(Set.copyOf(load.keys())).hasSize(50_000);
+  }
+
+  @Test
+  @ExpectedToFail("past 8,192 distinct keys, a backlog takes room for each write, not for each key")
+  void soAreAFewKeysThatWereWrittenAgainAndAgain() throws Exception {
+    tracking.start();
+
+    Changes load =
+        round(
+            () -> {
+              for (int pass = 0; pass < 20; pass++) {
+                redis.eval("for i = 1, 10000 do redis.call('set', i, 1) end");
+              }
+            });
+
+    assertThat(load.reason()).isEmpty();
   }
 
   @Test
