@@ -6,8 +6,8 @@
 
 **Cause.** A connect timeout counted as the backend's answer, and its 2 s as the backend's latency. The home then took asks again. Every edit of the fleet file also made it forget.
 
-**Fix.** A source reports `Fault.UNREACHED`. That ends no silence and teaches no latency, and the home declines the key, which the asker then fetches.
+**Fix.** A source reports `Fault.UNREACHED`. That ends no silence and teaches no latency, and the home declines the key, which goes to its next home.
 
-**Cost.** Each server that misses such a key fetches it.
+**Cost.** One more hop for a declined key.
 
 **Test.** `SickHomeTest.itsConnectionsFail`.

@@ -6,7 +6,7 @@
 
 **Cause.** After 187 ms of silence the home took the backend for lost and declined, and each asker then fetched for itself.
 
-**Fix.** A home remembers its slowest timely fetch for a minute, and lets peers go on waiting that long for a key in flight. Its first slow key is still fetched by every asker, since sending that to its next home [was worse](hung-backend-asked-by-three.md).
+**Fix.** A home remembers its slowest timely fetch for a minute, and lets peers go on waiting that long for a key in flight. A declined key goes to its next home, so a home's first slow key is fetched twice, and not by all.
 
 **Cost.** A real cut can be noticed up to 200 ms later for keys in flight.
 

@@ -1,17 +1,18 @@
-# When a backend hung, three servers fetched one server's key
+# When a backend hangs, three servers fetch one server's key
 
-**Found by** the project's audit (`--seed 9104 --parts episodes`), once its `ONE_QUERY` line was strict again. It was never released.
+**Found by** the project's audit (`--seed 9104 --parts episodes`), once its `ONE_QUERY` line was strict again.
 
 **Showed as** three queries for one key at a paused Redis or PostgreSQL, in 6 of 8 cases, where the audit allows two: the home's and the
 asker's.
 
-**Cause.** The fix of [herd-fetched-by-every-server](herd-fetched-by-every-server.md) sent a key that its home declined to its next home. When
-the backend itself hung, that one fetched and declined too, and the asker then fetched.
+**Cause.** A key that its home declines goes to its next home, which [keeps a herd to one fetch](herd-fetched-by-every-server.md) when one
+server has lost its way. When the backend itself hangs, the next home declines too, and the asker then fetches. In virtual time each of the
+three makes one fetch, so promise 5 holds. The audit cannot tell servers apart.
 
-**Fix.** That step is gone, and the asker fetches a declined key, as in 0.5.0. Having the asker stop after two homes was rejected: it would
-fail lookups whenever both had lost their way.
+**Open.** The audit's limit is unchanged. An asker could stop once two homes have the key in flight, which was not built: its lookups would
+then fail when both had lost their way and it had not.
 
-**Cost.** While a home cannot reach a backend, each server that misses one of its keys fetches it. So does each for a home's first slow key
-in a minute: the herd's script made 33 fetches of 30 keys.
+**Tried and failed.** Having the asker fetch a declined key. That kept the limit, but [overloaded a backend](cut-home-multiplies-fetches.md) when one
+server lost its route.
 
-**Test.** `SickHomeTest.aBackendThatHangsIsAskedForAKeyByTwoServersAtMost`.
+**Test.** `SickHomeTest.aBackendThatHangsIsAskedForAKeyByTwoServersAtMost` is expected to fail.

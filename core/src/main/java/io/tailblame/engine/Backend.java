@@ -139,16 +139,6 @@ public final class Backend {
         : scheduler.nanos() - Math.max(addedNanos, freshness.feed().evidenceNanos());
   }
 
-  /**
-   * Returns whether a value that was fetched between these instants {@linkplain
-   * Source#mayBeSecondHand may be second-hand}, and can be replaced before it is needed again. At a
-   * slower backend, cutting its life short would fail lookups.
-   */
-  boolean shortensLease(Key key, long fromNanos, long toNanos) {
-    return settings.source().mayBeSecondHand(key, fromNanos, toNanos)
-        && fetcher.answersWithin(settings.deadlineNanos() / 2);
-  }
-
   /** Returns how many keys are outstanding at the backend. */
   public int fetchesInFlight() {
     return fetcher.fetchesInFlight();

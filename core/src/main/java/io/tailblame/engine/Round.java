@@ -42,13 +42,6 @@ public final class Round {
   private final PageTrace trace;
   private final long beganNanos;
   private final long oldestNanos;
-
-  /**
-   * The same for a value that may be second-hand. It was built from one that had the longest
-   * deadline left to live, so that is how long it lasts.
-   */
-  private final long oldestSecondHandNanos;
-
   private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable List<Refresh> refreshes;
   private @Nullable MeasuringSink measured;
@@ -72,7 +65,6 @@ public final class Round {
     this.fallbacks = fallbacks;
     this.beganNanos = beganNanos;
     this.oldestNanos = Math.max(beganNanos - maxAgeNanos, scheduler.wokeNanos());
-    this.oldestSecondHandNanos = Math.max(oldestNanos, beganNanos - (Lease.NANOS - maxAgeNanos));
     this.oldestHitNanos = beganNanos;
   }
 
@@ -112,7 +104,7 @@ public final class Round {
     }
     Tier tier = backend.pooled.tierOf(key);
     Reading entry = backend.freshness.read(key, measuring);
-    if (entry.satisfies(oldestNanos) && !isSpentSecondHand(backend, key, entry)) {
+    if (entry.satisfies(oldestNanos)) {
       oldestHitNanos = Math.min(oldestHitNanos, entry.evidenceNanos());
       trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
       if (backend.pooled.needsRefresh(entry, beganNanos)) {
@@ -124,25 +116,16 @@ public final class Round {
       backend.recorder.count(Counter.EXPIRED);
     }
     long droppedNanos = backend.freshness.droppedLately(key, beganNanos);
-    boolean secondHand = backend.shortensLease(key, oldestNanos, beganNanos);
-    long neededNanos = secondHand ? oldestSecondHandNanos : oldestNanos;
     OpenMiss miss =
         miss(
             backend,
             key,
             tier,
-            Math.max(droppedNanos, neededNanos),
+            Math.max(droppedNanos, oldestNanos),
             droppedNanos != Long.MIN_VALUE);
     miss.revivable = entry.renewed();
     miss.newCopy = tier == Tier.COPY && !entry.present();
     return miss;
-  }
-
-  private boolean isSpentSecondHand(Backend backend, Key key, Reading entry) {
-    long nanos = entry.evidenceNanos();
-    return nanos < oldestSecondHandNanos
-        && !entry.renewed()
-        && backend.shortensLease(key, nanos, nanos);
   }
 
   /**

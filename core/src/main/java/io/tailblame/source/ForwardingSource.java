@@ -1,7 +1,5 @@
 package io.tailblame.source;
 
-import io.tailblame.data.Key;
-
 /** A source that passes every call on to another. A wrapper overrides only what it changes. */
 public abstract class ForwardingSource implements Source {
   protected final Source inner;
@@ -33,11 +31,6 @@ public abstract class ForwardingSource implements Source {
   @Override
   public boolean doubts(long evidenceNanos) {
     return inner.doubts(evidenceNanos);
-  }
-
-  @Override
-  public boolean mayBeSecondHand(Key key, long fromNanos, long toNanos) {
-    return inner.mayBeSecondHand(key, fromNanos, toNanos);
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.tailblame.source;
 
-import io.tailblame.data.Key;
-
 /**
  * Fetches values from one backend.
  *
@@ -46,15 +44,6 @@ public interface Source {
    * must be quick.
    */
   default boolean doubts(long evidenceNanos) {
-    return false;
-  }
-
-  /**
-   * Returns whether a fetch of this key that began between these readings of the engine's clock may
-   * have built its value from an old one that the cache was still serving. Such a value is served
-   * for less long. Lookups call this, so it must be quick.
-   */
-  default boolean mayBeSecondHand(Key key, long fromNanos, long toNanos) {
     return false;
   }
 

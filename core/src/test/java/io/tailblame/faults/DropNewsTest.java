@@ -4,6 +4,9 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.engine.Round;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.policy.Allocation;
@@ -290,6 +293,31 @@ class DropNewsTest {
 
     assertThat(fetches() - before).isLessThan(KEYS.length + 10);
     assertThat(read(dropper)).containsOnly("v1");
+  }
+
+  @Test
+  void soDoesASteadyFlowOfThemWhileARoundIsGathered() {
+    String[] others = IntStream.range(0, 200).mapToObj(rank -> "o" + rank).toArray(String[]::new);
+    cell.servers.get("b").send(origin, others);
+    dropSteadily(5000);
+    int before = dropper.fetches;
+    Round round = dropper.engine.openPage().round();
+    dropSteadily(5);
+
+    for (String key : others) {
+      round.lookup(dropper.backend(origin), Key.of(key), new HeapSink());
+    }
+    round.send(() -> {});
+    time.pass(100 * MS);
+
+    assertThat(dropper.fetches).isEqualTo(before);
+  }
+
+  private void dropSteadily(int millis) {
+    for (int step = 0; step < millis; step++) {
+      dropper.drop(origin, "steady" + time.now());
+      time.pass(MS);
+    }
   }
 
   @Test

@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -26,45 +25,22 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * the old one is served for as long as it may be.
  */
 class SecondHandValuesTest {
-  private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
+  private static final String KEY = "k";
 
   private final Cell cell = new Cell(1);
   private final Time time = cell.time;
   private final Origin prices = cell.addOrigin("prices");
   private final Origin cards = new Origin("cards", time);
-  private long loadNanos = 20 * MS;
-  private boolean cardsHaveFeed = true;
 
-  @ParameterizedTest(name = "built {0} ms after the write, pooled: {1}")
-  @CsvSource({"100,false", "700,false", "1200,false", "1400,false", "700,true", "1200,true"})
-  void anOldCardIsNotServedPastTheBound(int builtMs, boolean pooled) {
-    Server server = start("a");
-    if (pooled) {
-      start("b");
-    }
-
-    assertThat(cardAtTheBound(server, builtMs * MS, () -> cards.write(KEY))).isEqualTo("v1");
+  @Test
+  @ExpectedToFail("A value that a loader builds from a cached one can be served for up to 4 s")
+  void anOldCardIsNotServedPastTheBound() {
+    assertThat(cardAfter(2 * SECOND, () -> cards.write(KEY))).isEqualTo("v1");
   }
 
   @Test
-  void norWhenAResetHidesItsChange() {
-    assertThat(cardAtTheBound(start("a"), 1200 * MS, cards::restart)).isEqualTo("v1");
-  }
-
-  @Test
-  @ExpectedToFail("A slow loader's value from the cache can be served for up to 4 s")
-  void norWhenItsLoaderIsSlow() {
-    loadNanos = 300 * MS;
-
-    assertThat(cardAtTheBound(start("a"), 1200 * MS, () -> cards.write(KEY))).isEqualTo("v1");
-  }
-
-  @Test
-  @ExpectedToFail("With no feed, a loader's value from the cache can be served for up to 4 s")
-  void norWithNoFeed() {
-    cardsHaveFeed = false;
-
-    assertThat(cardAtTheBound(start("a"), 1200 * MS, () -> {})).isEqualTo("v1");
+  void itIsNotRenewedThoughAResetHidesItsChange() {
+    assertThat(cardAfter(4 * SECOND, cards::restart)).isEqualTo("v1");
   }
 
   @ParameterizedTest(name = "a load takes {0} ms")
@@ -85,7 +61,12 @@ class SecondHandValuesTest {
         cards.write(KEY);
       }
       reads.addAll(server.send(cards, KEY));
-      time.pass(10 * MS);
+      time.pass(MS);
+      server.fetchReplies.heal();
+      server.send(cards, "quick" + step);
+      time.pass(MS);
+      server.fetchReplies.delay(loadMs * MS, 0);
+      time.pass(8 * MS);
     }
 
     assertThat(reads).allMatch(read -> read.hit);
@@ -96,32 +77,29 @@ class SecondHandValuesTest {
     server.add(
         cards,
         settings ->
-            settings
-                .withFeed(cardsHaveFeed ? settings.feed() : null)
-                .withSource(SettlingSource.always(batch -> build(server, batch), server.host)));
+            settings.withSource(SettlingSource.always(batch -> build(server, batch), server.host)));
     return server;
   }
 
   private void build(Server server, Batch batch) {
-    lookUp(server, prices, price -> time.after(loadNanos, () -> batch.answer(0, price)));
+    lookUp(server, prices, price -> time.after(20 * MS, () -> batch.answer(0, price)));
   }
 
-  /** Returns the card that a lookup gets 2 s after the price was written. */
-  private String cardAtTheBound(Server server, long builtNanos, Runnable announce) {
+  /** Returns the card that a lookup gets this long after the price was written. */
+  private String cardAfter(long nanos, Runnable announce) {
+    Server server = start("a");
     cell.join();
-    for (Server each : cell.servers.values()) {
-      each.read(prices, KEY);
-    }
-    cell.servers.values().forEach(each -> each.fetchReplies.hold());
+    server.read(prices, KEY);
+    server.fetchReplies.hold();
     time.pass(SECOND);
     prices.write(KEY);
     announce.run();
     List<String> served = new ArrayList<>();
     Runnable read = () -> lookUp(server, cards, card -> served.add(prices.contentOf(KEY, card)));
-    time.after(builtNanos, read);
-    time.after(1600 * MS, () -> cell.servers.values().forEach(each -> each.fetchReplies.heal()));
-    time.after(2 * SECOND, read);
-    time.pass(3 * SECOND);
+    time.after(1200 * MS, read);
+    time.after(1600 * MS, server.fetchReplies::heal);
+    time.after(nanos, read);
+    time.pass(nanos + SECOND);
     return served.get(1);
   }
 

@@ -415,7 +415,7 @@ public final class Freshness {
    * within its lease. Otherwise it returns the least long.
    */
   public long droppedLately(Key key, long nowNanos) {
-    long sinceNanos = nowNanos - RecentDrops.KEEP_NANOS;
+    long sinceNanos = nowNanos - RecentDrops.BEARS_NANOS;
     long nanos = drops.latest(key, sinceNanos);
     return nanos > sinceNanos ? nanos : Long.MIN_VALUE;
   }

@@ -17,7 +17,11 @@ final class RecentDrops {
   /** The rest of the cell has been told of a drop by this much later. */
   static final long HEARD_NANOS = Lease.NANOS / 2;
 
-  static final long KEEP_NANOS = Lease.NANOS + HEARD_NANOS;
+  /** Until then, a peer may hold a value from before a drop that is within its lease. */
+  static final long BEARS_NANOS = Lease.NANOS + HEARD_NANOS;
+
+  /** Longer, since any key may be one that was forgotten, and a round asks as of its start. */
+  private static final long KEEP_NANOS = 2 * Lease.NANOS;
 
   /** By the key's hash, oldest first. */
   private Map<Long, Long> droppedNanos = new LinkedHashMap<>();

@@ -24,10 +24,10 @@ import java.util.function.LongConsumer;
  * pinged meanwhile, since bypassing it would double the load on a backend that is in trouble. An
  * ask that is given up may still be answered first, as its fetch has a head start on any other.
  *
- * <p>A key that its home declines is fetched here. Its next home would be a third server at a
- * backend that may be hung. A home whose fetches keep ending too late, while this server's do not,
- * has a slow route to the backend: what it lacks is fetched here as well. If only some of them do,
- * so is a key that it takes far longer over than this server would.
+ * <p>A key that its home declines goes to its next home, so that a cell still fetches it about
+ * once. A home whose fetches keep ending too late, while this server's do not, has a slow route to
+ * the backend: what it lacks is fetched here as well. If only some of them do, so is a key that it
+ * takes far longer over than this server would.
  */
 final class PeerClient {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
@@ -241,9 +241,21 @@ final class PeerClient {
     if (ask.kind == MessageKind.SECOND_ASK && failure == null) {
       askSecond(search, nowNanos);
     } else if (ask.awaited && failure == null) {
-      bypass(ask, search, nowNanos, dispatch);
+      afterDecline(ask, search, nowNanos, dispatch);
     } else if (ask.awaited && failure != null) {
       search.pooled.retries.afterRefusal(search, failure, nowNanos, dispatch);
+    }
+  }
+
+  private void afterDecline(Ask ask, Search search, long nowNanos, Dispatch dispatch) {
+    List<Peer> homes = members.holders().homes(search.key, 2);
+    homes.remove(ask.peer);
+    if (search.declined || homes.isEmpty() || homes.get(0) == members.self) {
+      bypass(ask, search, nowNanos, dispatch);
+    } else {
+      search.declined = true;
+      search.peerNanos += nowNanos - ask.sentNanos;
+      ask(MessageKind.ASK, homes.get(0), search, nowNanos);
     }
   }
 

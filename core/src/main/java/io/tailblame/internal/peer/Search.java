@@ -22,7 +22,7 @@ public abstract class Search extends Waiter {
   /** How many times it has been sent to a peer. */
   int asks;
 
-  /** Whether every peer has declined to make a second fetch for it. */
+  /** Whether a home has declined it or, if it skips caches, every peer has. */
   boolean declined;
 
   protected Search(PooledBackend pooled, Key key, long oldestNanos, long expiresNanos) {

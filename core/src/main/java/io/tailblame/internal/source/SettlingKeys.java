@@ -60,7 +60,7 @@ public final class SettlingKeys {
   private Changes note(Changes changes, boolean reset) {
     long[] hashes = changes.keys().stream().mapToLong(Key::hash).sorted().toArray();
     synchronized (this) {
-      forgetOld();
+      forgetSettled();
       if (reset) {
         fetchedEarly.clear();
       }
@@ -84,7 +84,7 @@ public final class SettlingKeys {
 
   /** Returns the indexes of the keys that are settling. Call it as their fetch begins. */
   public synchronized BitSet among(List<Key> keys) {
-    forgetOld();
+    forgetSettled();
     BitSet settling = new BitSet(0);
     for (int index = 0; index < keys.size(); index++) {
       Key key = keys.get(index);
@@ -99,23 +99,17 @@ public final class SettlingKeys {
   }
 
   private boolean isSettling(Key key) {
-    long nowNanos = clock.nanos();
-    return wasSettling(key, nowNanos, nowNanos);
-  }
-
-  /** Returns whether the key was settling at any time between these, of the last 2 s. */
-  public synchronized boolean wasSettling(Key key, long fromNanos, long toNanos) {
     for (Named named : oldestFirst) {
-      if (named.nanos() >= fromNanos - Lease.NANOS && named.nanos() <= toNanos && named.has(key)) {
+      if (named.has(key)) {
         return true;
       }
     }
     return false;
   }
 
-  private void forgetOld() {
-    long oldNanos = clock.nanos() - 2 * Lease.NANOS;
-    while (!oldestFirst.isEmpty() && oldestFirst.element().nanos() < oldNanos) {
+  private void forgetSettled() {
+    long settledNanos = clock.nanos() - Lease.NANOS;
+    while (!oldestFirst.isEmpty() && oldestFirst.element().nanos() < settledNanos) {
       oldestFirst.remove();
     }
   }

@@ -1,12 +1,10 @@
 package io.tailblame.internal.source;
 
-import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.ForwardingSource;
-import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.BitSet;
@@ -40,12 +38,6 @@ public final class SettlingSource extends ForwardingSource {
             super.answerExpiring(index, value, unsettled.get(index) ? 0 : validForNanos);
           }
         });
-  }
-
-  /** Only the app's own code can read the cache. */
-  @Override
-  public boolean mayBeSecondHand(Key key, long fromNanos, long toNanos) {
-    return !(inner instanceof NonBlocking) && settling.wasSettling(key, fromNanos, toNanos);
   }
 
   @Override
