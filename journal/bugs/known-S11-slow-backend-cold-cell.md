@@ -2,6 +2,6 @@
 
 **Found by** an independent, model-run check of clients' records, from the project's own records.
 
-**Showed as** 232 of 1,518 of its pages failing in the first 5 s of eight cold servers on three cores. A later run, on cores that were shared, failed 481 of 1,315.
+**Showed as** 232 of 1,518 of its pages failing in the first 5 s of eight cold servers on three cores. A later run, on cores that were shared, failed 481 of 1,315. On a busier machine 975 of 1,537 failed, and 1,030 of 1,482 with the [mends for surges](known-S6-overloaded-cell.md).
 
 **Open.** It is the [cold server](known-S9-cold-server.md), whose slow first pages use up the 170 ms that this backend leaves of the deadline. The test is there.

@@ -8,6 +8,10 @@
 
 **Open.** A process that is not running cannot answer, but that is not the whole cause. Beside the same ten processes, a program that only keeps a timer was never over 25 ms late, even with 1 ms of work at each tick. It asks for less than its eleventh of the core. The server asks for more, and its loop shares that eleventh with its own fetch threads, compiler and collector. On a busy machine, 71 to 925 of about 5,970 pages were late in three runs before the latest changes, and 224 to 1,841 in six runs after. The machine grew busier meanwhile, but in each of two alternating pairs the later build was the worse.
 
+Later, side by side on a busier machine, 0.5.0 had 1,813 and 2,840 late pages, 0.6.0 had 2,975 and 3,564, and with [the mends for surges](known-S6-overloaded-cell.md) 3,136, 3,299 and 2,634. So it is probably worse than 0.5.0.
+With cores to spare, this load took 0.37 of a core in 0.5.0 and 0.46 in 0.6.0, where the server is left 0.09. Of the difference, four tenths were the compiler and a tenth the thread that watches where a backend's address leads.
+A third was the loop, which woke for every waiting miss and now wakes once for all; that was not measured again. Each of four loops ran for 1% of the time.
+
 **Tried and failed.** [Shedding sooner](stalling-loop-keeps-its-queue.md) is within the noise: 558 to 1,841 with it, and 1,706 to 2,053 without, in three alternating pairs.
 
 **Cost.** None.

@@ -10,6 +10,8 @@
 
 **Tried and failed.** Two runs of each, of about 7,300 pages: as it is, 443 and 1,073 failed. With 3 s of rest for the compiler before `ready`, 645 and 1,290. With five times the rehearsal, 383 and 471. With both, 324 and 366.
 
+With no speculative compiling, 2,870 of about 30,000 failed, beside 498 without that. The [mends for surges](known-S6-overloaded-cell.md) had 1,578, beside 2,998 without them.
+
 **Cost.** None.
 
 **Test.** `StartAndStopTest.aServerThatIsReadyHasLittleLeftToCompile`, expected to fail. It shows the compiling, not the failed pages.

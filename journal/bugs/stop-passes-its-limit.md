@@ -8,6 +8,8 @@
 
 **Fix.** Clients are drained while entries are handed over. A stop waits 1 s for a policy that is being saved, and not at all for a read of the file.
 
+A real server, whose save of a policy and read of the file both hung on named pipes and whose client read nothing, stopped in 6.4 s. Its handover ended early, so the longest case was not run.
+
 **Cost.** None.
 
 **Test.** `OperationsTest.aHandoverDoesNotWaitForASlowClient`.

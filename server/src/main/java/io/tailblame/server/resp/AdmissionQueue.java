@@ -19,8 +19,7 @@ import java.util.function.LongSupplier;
  * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
  * sheds nothing, since those who sat through it get a slice first. A loop that keeps stalling sheds
  * sooner, once it is shedding or its queue has sat through a stall, because a page that it leaves
- * for the next turn will lose that much again. When it does shed, it leaves none: behind each page
- * that waits, a pooling client opens another connection, which costs more than several refusals.
+ * for the next turn will lose that much again.
  *
  * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
  * shedding so few would free next to nothing. They get longer slices, and all the time there is.
@@ -134,9 +133,9 @@ final class AdmissionQueue {
 
     boolean satThroughStall = !few && leftWaitingNanos < nowNanos - STANDING_NANOS;
     long stalledNanos = overloaded || satThroughStall ? stallNanos.getAsLong() : 0;
+    long hopelessNanos = Math.max(0, HOPELESS_NANOS - stalledNanos);
     long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
-    long shedBeforeNanos =
-        nowNanos - Math.min(limitNanos, Math.max(0, HOPELESS_NANOS - stalledNanos));
+    long shedBeforeNanos = nowNanos - Math.min(limitNanos, hopelessNanos);
     if (firstJoinedBefore(shedBeforeNanos)) {
       overloadedUntilNanos = nowNanos + BURST_NANOS + stallNanos.getAsLong();
       beginSlice(Service.HITS, clock.nanos());
@@ -144,9 +143,7 @@ final class AdmissionQueue {
         serveFirst();
       } while (firstJoinedBefore(shedBeforeNanos) && sliceLasts());
       beginSlice(Service.NONE, clock.nanos());
-      long refusedBeforeNanos =
-          stalledNanos > STANDING_NANOS ? nowNanos : nowNanos - HOPELESS_NANOS;
-      while (firstJoinedBefore(refusedBeforeNanos)) {
+      while (firstJoinedBefore(nowNanos - hopelessNanos)) {
         serveFirst();
       }
     }

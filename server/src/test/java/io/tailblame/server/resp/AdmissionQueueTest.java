@@ -97,7 +97,7 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aStallingLoopThatShedsLeavesNoPageWaiting() {
+  void shortStallsCostNoPageItsHits() {
     offer(3000, 1);
     stallNanos = MILLISECONDS.toNanos(80);
     served.clear();
@@ -106,11 +106,11 @@ class AdmissionQueueTest {
     }
     nowNanos += MILLISECONDS.toNanos(40);
 
-    tasks.remove().run();
+    drain();
 
     assertThat(served).hasSize(200);
-    assertThat(count(Service.FULL)).isPositive();
     assertThat(count(Service.HITS)).isPositive();
+    assertThat(count(Service.NONE)).isZero();
   }
 
   @Test
