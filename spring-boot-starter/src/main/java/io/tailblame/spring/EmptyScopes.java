@@ -16,14 +16,21 @@ import org.springframework.transaction.support.DefaultTransactionStatus;
 final class EmptyScopes extends TransactionAspectSupport {
   private EmptyScopes() {}
 
-  /** Returns those of the calling thread that came from an annotation. */
-  static List<TransactionStatus> annotated() {
+  /**
+   * Returns those of the calling thread that came from an annotation.
+   *
+   * @param innermostToo whether to count those that have no real one inside them
+   */
+  static List<TransactionStatus> annotated(boolean innermostToo) {
     List<TransactionStatus> empty = new ArrayList<>();
+    boolean counts = innermostToo;
     for (TransactionInfo scope = currentTransactionInfo();
         scope != null;
         scope = (TransactionInfo) field(scope, "oldTransactionInfo")) {
       TransactionStatus status = scope.getTransactionStatus();
-      if (status != null && !status.hasTransaction()) {
+      if (status != null && status.hasTransaction()) {
+        counts = true;
+      } else if (status != null && counts) {
         empty.add(status);
       }
     }

@@ -111,7 +111,7 @@ final class OpenTransaction implements TransactionSynchronization {
   private void passOn() {
     if (!tasks.isEmpty() && (realOuter() == null || !hookedAtItsStart)) {
       // An empty scope that ends with an exception would find itself among them.
-      List<TransactionStatus> empty = real ? EmptyScopes.annotated() : List.of();
+      List<TransactionStatus> empty = EmptyScopes.annotated(/* innermostToo= */ real);
       if (maybeNested || empty.stream().anyMatch(EmptyScopes::hasSuspendedARealOne)) {
         UnseenTransactions.repeatIfInMoreThan(outerCount() + empty.size(), List.copyOf(tasks));
       }

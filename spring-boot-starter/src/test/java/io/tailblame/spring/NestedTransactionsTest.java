@@ -166,10 +166,25 @@ class NestedTransactionsTest {
     assertThat(runs.availablePermits()).isOne();
   }
 
-  /** Wraps it as the annotation would. */
+  @Test
+  void anEmptyScopeInsideAChunkOfSuchAJobIsNotWatched() throws InterruptedException {
+    catalog.addListener(OpenTransaction.LISTENER);
+    Semaphore runs = new Semaphore(0);
+    Runnable save = notSupported(() -> Transactions.afterAny(runs::release));
+    notSupported(annotated(PROPAGATION_REQUIRES_NEW, save)).run();
+    runs.drainPermits();
+
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+  }
+
   private Runnable notSupported(Runnable method) {
+    return annotated(PROPAGATION_NOT_SUPPORTED, method);
+  }
+
+  /** Wraps it as the annotation would. */
+  private Runnable annotated(int propagation, Runnable method) {
     MatchAlwaysTransactionAttributeSource always = new MatchAlwaysTransactionAttributeSource();
-    always.setTransactionAttribute(new DefaultTransactionAttribute(PROPAGATION_NOT_SUPPORTED));
+    always.setTransactionAttribute(new DefaultTransactionAttribute(propagation));
     ProxyFactory proxies = new ProxyFactory(method);
     proxies.addAdvice(new TransactionInterceptor((TransactionManager) catalog, always));
     return (Runnable) proxies.getProxy();
