@@ -74,7 +74,7 @@ public final class Page implements AutoCloseable {
         }
       }
       try {
-        return CompletableFuture.completedFuture(hit.decode(from));
+        return SendingFuture.completed(this, hit.decode(from));
       } catch (Throwable failure) {
         return CompletableFuture.failedFuture(failure);
       }
@@ -98,7 +98,7 @@ public final class Page implements AutoCloseable {
       }
     }
     try {
-      return CompletableFuture.completedFuture(lookup.values());
+      return SendingFuture.completed(this, lookup.values());
     } catch (Throwable failure) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -144,7 +144,7 @@ public final class Page implements AutoCloseable {
   public CompletableFuture<Page> ready() {
     CompletableFuture<Page> whole;
     synchronized (trace) {
-      whole = waiters == null ? CompletableFuture.completedFuture(this) : waiters.whole();
+      whole = waiters == null ? SendingFuture.completed(this, this) : waiters.whole();
     }
     send();
     return whole;

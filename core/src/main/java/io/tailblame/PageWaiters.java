@@ -76,7 +76,7 @@ final class PageWaiters {
   /** See {@link Page#ready}. */
   synchronized CompletableFuture<Page> whole() {
     if (unendedLookups == 0 || callbacks == null) {
-      return CompletableFuture.completedFuture(page);
+      return SendingFuture.completed(page, page);
     }
     var whole = new MissFuture<>(page, this, callbacks, handOverNanos, 1, this::finishLeft);
     if (wholes.isEmpty()) {

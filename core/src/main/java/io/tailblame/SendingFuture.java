@@ -2,12 +2,22 @@ package io.tailblame;
 
 import java.util.concurrent.CompletableFuture;
 
-/** A future derived from a miss's. It sends its page's misses before anyone waits for it. */
+/**
+ * A future that a page gave complete, or that derives from any of its. It sends its page's misses
+ * before anyone waits for it.
+ */
 final class SendingFuture<T> extends AwaitedFuture<T> {
   private final Page page;
 
   SendingFuture(Page page) {
     this.page = page;
+  }
+
+  /** Returns one that is complete, so that a stage of it may still wait for a miss. */
+  static <T> CompletableFuture<T> completed(Page page, T value) {
+    SendingFuture<T> future = new SendingFuture<>(page);
+    future.complete(value);
+    return future;
   }
 
   @Override
@@ -22,6 +32,8 @@ final class SendingFuture<T> extends AwaitedFuture<T> {
 
   @Override
   void beforeWait(long limitNanos) {
-    page.send();
+    if (!isDone()) {
+      page.send();
+    }
   }
 }

@@ -44,6 +44,18 @@ class CommonPoolTest {
   }
 
   @Test
+  void norForAMissThatFollowsAHit() {
+    CompletableFuture<?> hit;
+    do {
+      hit = prices.getAsync("hit");
+    } while (hit instanceof MissFuture && hit.handle((value, failure) -> true).join());
+    CompletableFuture<?> first = hit;
+
+    assertThat(runsAnotherTask(() -> first.thenCompose(it -> prices.getAsync("k")).join()))
+        .isFalse();
+  }
+
+  @Test
   void moreLookupsMayWaitThanThePoolHasSpareThreads() {
     List<CompletableFuture<Void>> lookups =
         supplyAsync(
