@@ -11,7 +11,7 @@
 | check | now |
 | --- | --- |
 | The audit's `ONE_QUERY` excused late queries as spot checks | A trial that needs that excuse is repeated, up to five times, and the last gets none. For a while the earlier trials' late queries were not counted at all. It [breaks](hung-backend-asked-by-three.md). |
-| No audit upgraded an unnamed fleet | `--unnamed` does, and kept every line. |
+| No audit upgraded an unnamed fleet | `--unnamed` does, and kept every line. `--naming` names it in mid-upgrade, as the audit of 0.5.0 did, and [breaks four lines](naming-splits-running-fleet.md). |
 | A fault excused an error while connecting | It breaks `ADMITTED`. `POOLED` is still judged within one release, since releases may not pool. |
 | `SpotCheckTest`'s bounds and its case with no misses | Restored, and the cell's bound needed news to be sent at once. The bound for 20 unpooled servers is a matter of chance, so `SpotCheckSpreadTest` judges it over 500 fleets, of which 490 keep it. |
 | `FleetStatusTest`'s outage | A healthy share may not rise once settled. Before that, a twin with no outage bounds it. |

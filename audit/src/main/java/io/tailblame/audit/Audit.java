@@ -77,6 +77,9 @@ public final class Audit implements Callable<Integer> {
   @Option(names = "--unnamed", description = "Gives the fleet no name.")
   boolean unnamed;
 
+  @Option(names = "--naming", description = "In an upgrade, names each process as it is replaced.")
+  boolean naming;
+
   @Option(names = "--pause-redis", description = "In place of its other faults, about every 10 s.")
   boolean pauseRedis;
 
@@ -130,7 +133,8 @@ public final class Audit implements Callable<Integer> {
       Certificates.make(root);
     }
     var fleet =
-        new Fleet(root, pool == Pool.ON, tls, !unnamed, upgradeFrom != null, history, verdict);
+        new Fleet(
+            root, pool == Pool.ON, tls, !unnamed && !naming, upgradeFrom != null, history, verdict);
     fleet.start(release);
     var load = new Load(fleet, history);
     if (parts.contains(Part.FAULTS) || upgradeFrom != null) {
@@ -138,7 +142,7 @@ public final class Audit implements Callable<Integer> {
       if (upgradeFrom == null) {
         Faults.run(fleet, history, seeds.split(), seconds, pauseRedis);
       } else {
-        Upgrade.run(fleet, release, history, seeds.split(), seconds);
+        Upgrade.run(fleet, release, history, seeds.split(), seconds, naming);
       }
       settle(fleet, load, history, "the faults");
     }

@@ -6,6 +6,7 @@ import io.tailblame.audit.Fleet.Server;
 import io.tailblame.audit.History.Effect;
 import io.tailblame.audit.History.Fault;
 import io.tailblame.audit.Threads.Task;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,28 +20,47 @@ final class Upgrade {
   /** Long enough for INFO to show the policy that a server read from its disk. */
   private static final int UNHEARD_MS = 1000;
 
-  private Upgrade() {}
+  private final History history;
+  private final Striker striker;
 
-  static void run(Fleet fleet, Release old, History history, SplittableRandom random, int seconds)
+  /** Whether the fleet has no name on the old release, and takes one with the new. */
+  private final boolean naming;
+
+  private Upgrade(History history, SplittableRandom random, boolean naming) {
+    this.history = history;
+    this.naming = naming;
+    striker = new Striker(history, random);
+  }
+
+  static void run(
+      Fleet fleet,
+      Release old,
+      History history,
+      SplittableRandom random,
+      int seconds,
+      boolean naming)
       throws Exception {
-    var striker = new Striker(history, random);
+    new Upgrade(history, random, naming).run(fleet, old, seconds);
+  }
+
+  private void run(Fleet fleet, Release old, int seconds) throws Exception {
     List<Server> upgraded = new ArrayList<>();
     List<Task> steps = new ArrayList<>();
     for (Server server : fleet.servers) {
       steps.add(
           () -> {
-            server(server, history, striker);
+            server(server);
             upgraded.add(server);
           });
     }
     for (Relay relay : fleet.relays) {
-      steps.add(() -> replace(relay.child(), Effect.NONE, 0, striker));
+      steps.add(() -> replace(relay.child(), Effect.NONE, 0));
     }
     for (Controller controller : fleet.controllers) {
       steps.add(
           () -> {
             Effect effect = controller.http().leads() ? Effect.LEADER_DOWN : Effect.NONE;
-            replace(controller.child(), effect, 6000, striker);
+            replace(controller.child(), effect, 6000);
           });
     }
     double restMs = PageJudge.RECOVERY_MS + seconds * 1000.0 / steps.size();
@@ -50,39 +70,46 @@ final class Upgrade {
       // Releases need not pool with each other, since one cannot vouch for what the other fetched.
       List<Server> rest = fleet.servers.stream().filter(it -> !upgraded.contains(it)).toList();
       Stream.of(upgraded, rest).filter(side -> side.size() > 1).forEach(fleet::checkPooled);
-      steps.remove(random.nextInt(steps.size())).run();
+      steps.remove(striker.random.nextInt(steps.size())).run();
     }
     Child regretted = striker.pick(fleet.servers).child();
     regretted.use(old);
+    nameFleet(regretted, "");
     double wentBack = History.now();
     // The old release may be unable to read the saved policy, and start as a new server.
     striker.end(regretted, "TERM", Effect.DISK_LOST, 0);
     Threads.sleep(restMs);
-    ranOldSince(wentBack, regretted, history);
-    replace(regretted, Effect.SERVER_DOWN, 0, striker);
+    ranOldSince(wentBack, regretted);
+    replace(regretted, Effect.SERVER_DOWN, 0);
   }
 
-  private static void server(Server server, History history, Striker striker) throws Exception {
+  private void server(Server server) throws Exception {
     var cut = new Link.Cut(true, true);
     Task upgrade =
         () -> {
           server.controllers().forEach(link -> link.cuts.add(cut));
-          ranOldSince(0, server.child(), history);
-          replace(server.child(), Effect.SERVER_DOWN, 0, striker);
+          ranOldSince(0, server.child());
+          replace(server.child(), Effect.SERVER_DOWN, 0);
         };
     Task heal = () -> server.controllers().forEach(link -> link.cuts.remove(cut));
     String name = server.child().name;
     striker.hold(name, "cut from controllers", Effect.UNHEARD, UNHEARD_MS, upgrade, heal);
   }
 
-  private static void ranOldSince(double from, Child server, History history) {
+  private void ranOldSince(double from, Child server) {
     history.faults.add(
         new Fault(server.name, "on the old release", Effect.OLD_RELEASE, from, History.now()));
   }
 
-  private static void replace(Child child, Effect effect, double millis, Striker striker)
-      throws Exception {
+  private void replace(Child child, Effect effect, double millis) throws Exception {
     child.use(Release.current());
+    nameFleet(child, Fleet.NAME);
     striker.end(child, "TERM", effect, millis);
+  }
+
+  private void nameFleet(Child child, String line) throws IOException {
+    if (naming) {
+      Fleet.edit(child, file -> line + file.replace(Fleet.NAME, ""));
+    }
   }
 }

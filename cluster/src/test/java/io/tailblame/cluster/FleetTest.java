@@ -477,6 +477,17 @@ class FleetTest {
   }
 
   @Test
+  @ExpectedToFail("a named process takes one with no name for another fleet's")
+  void aFleetThatIsTakingANameGoesOnSpreadingPolicies() {
+    try (Network unnamed = new Network(Security.withSecret("a secret for one test"), 1);
+        var old = new ControllerNode(unnamed, ANY_PORT, "c", wanting(0.25))) {
+      Server named = new Server(FleetSettings.of("s", List.of(old.address())), 8 << 20);
+
+      assertThat(named.policyWhenReady()).isNotEqualTo(Policy.INITIAL);
+    }
+  }
+
+  @Test
   void peersTellTheNextControllerOfAServerThatStoppedWhileNoneRan() {
     ControllerNode first = controller("c", 0.25);
     List<Address> controllers = List.of(first.address());
