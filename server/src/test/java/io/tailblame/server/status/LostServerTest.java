@@ -2,6 +2,7 @@ package io.tailblame.server.status;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -66,6 +67,20 @@ class LostServerTest {
     fleet.restartController();
 
     assertThat(fleet.run(10).unheard()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("a controller takes one server's list, which may be from another cell")
+  void norIsOneWhoseStopOnlyItsOwnCellSaw() {
+    for (String peer : List.of("s1", "s2")) {
+      var cells = new VirtualFleet("stock");
+      cells.run(10);
+      cells.stop("s3");
+      cells.witness(peer, "s3");
+      cells.restartController();
+
+      assertThat(cells.run(10).unheard()).isEmpty();
+    }
   }
 
   @Test

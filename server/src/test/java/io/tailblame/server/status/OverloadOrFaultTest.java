@@ -194,6 +194,12 @@ class OverloadOrFaultTest {
     }
   }
 
+  @Test
+  @ExpectedToFail("only a cut tells it from a queue that the other keys skip")
+  void norDoesOneThatHoldsMostKeys() {
+    aSlowShardStartsNoBudget(0.9);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {6, 7, 8, 9})
   void oneThatHoldsMostKeysIsSoonLeftAlone(int calmSeconds) {

@@ -32,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 
@@ -232,6 +233,11 @@ public final class VirtualFleet implements Scheduler {
     Engine engine = server.engine();
     controller.receive(
         server.reporter().lastReport(engine.policy(), engine.measure(), nanos), nanos);
+  }
+
+  /** Has one server see another stop, as a peer in its cell would. */
+  public void witness(String peer, String stopped) {
+    servers.get(peer).reporter().stopped(Set.of(stopped));
   }
 
   /** Stops a server for a time. Its pages wait for it, and it reports as soon as it wakes. */
