@@ -8,8 +8,8 @@ about 180 ms.
 **Cause.** The [fix for grouped views](grouped-view-scans-table.md) runs the query anew for each key. PostgreSQL cannot push a key below
 such a window, a `LIMIT` or an `EXCEPT`, so each run did all of that work.
 
-**Fix.** If the plan for one key has a subquery, both forms are planned for the first batch of several keys, and the one that PostgreSQL
-finds cheaper is used.
+**Fix.** If the plan for one key has a subquery, both forms are planned for the first batch of several keys, and a join is used if
+[one key alone costs about as much](grouped-view-scans-table-again.md).
 
 **Cost.** For such queries, one more round trip on each connection every 10 s.
 

@@ -160,12 +160,16 @@ final class FetchStatement {
     }
   }
 
+  /**
+   * Joins only if one key alone costs about as much as the whole join, so that it narrows nothing.
+   * The two totals would mislead, since the planner overrates a batch's index scans many times.
+   */
   private String cheaper(String[] keys, TimeLimit limit) throws SQLException, Refusal, Unanswered {
     if (cheaper == null) {
       String both = "EXPLAIN " + fenced + "; EXPLAIN " + joined;
       try (Transaction plans = transactions.run(both, List.of(keys, keys), limit)) {
-        double fencedCost = nextCost(plans.results());
-        cheaper = fencedCost <= nextCost(plans.results()) ? fenced : joined;
+        double oneKeysCost = nextCost(plans.results()) / keys.length;
+        cheaper = 2 * oneKeysCost < nextCost(plans.results()) ? fenced : joined;
       } catch (SQLException e) {
         throw unanswered(e);
       }

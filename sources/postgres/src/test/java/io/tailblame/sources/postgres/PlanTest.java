@@ -9,6 +9,7 @@ import io.tailblame.sources.testkit.ScratchPostgres;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +62,27 @@ class PlanTest extends EachVersion {
             + view);
     try (OpenSource source = open("SELECT id, v FROM whole WHERE id = ANY(?)")) {
       assertThat(Outcomes.of("2", "3").from(source)).containsExactly("3", "2");
+    }
+  }
+
+  /** For this many keys the planner prefers one scan, in which row 0 leaves an advisory lock. */
+  @Test
+  void soIsAGroupedViewForALargeBatch() {
+    db.sql(
+        """
+        CREATE TABLE wide AS SELECT n % 200 id FROM generate_series(1, 100000) n;
+        CREATE INDEX ON wide (id); ANALYZE wide;
+        CREATE FUNCTION seen(id int) RETURNS int STABLE LANGUAGE plpgsql COST 1 AS $$BEGIN
+          IF id = 0 THEN PERFORM pg_advisory_lock(0); END IF;
+          RETURN 0;
+        END$$;
+        CREATE VIEW whole(id, v) AS SELECT id, min(1 + seen(id)) FROM wide GROUP BY id
+        """);
+    String[] keys = IntStream.rangeClosed(1, 40).mapToObj(String::valueOf).toArray(String[]::new);
+    try (OpenSource source = open("SELECT id, v || '' FROM whole WHERE id = ANY(?)")) {
+      assertThat(Outcomes.of(keys).from(source)).containsOnly("1");
+      assertThat(db.sql("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+          .isEqualTo("0");
     }
   }
 
