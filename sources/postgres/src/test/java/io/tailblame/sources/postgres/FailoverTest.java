@@ -207,7 +207,9 @@ class FailoverTest {
     try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
       letTheBoundPass();
 
-      assertThat(Outcomes.of("1").from(source)).doesNotContain("old");
+      assertThat(Outcomes.of("1").from(source))
+          .singleElement()
+          .matches(it -> it.equals("new") || it.startsWith("failed: "));
     }
   }
 

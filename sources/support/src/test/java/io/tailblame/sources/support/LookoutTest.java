@@ -103,6 +103,15 @@ class LookoutTest {
     assertThat(lookout.checkRound(300 * MILLI)).isZero();
   }
 
+  @Test
+  void aRoundWhoseLookAnswersVouchesUpToItsStart() throws InterruptedException {
+    var lookout = new Lookout<>(clock::get, 60 * MILLI, () -> "old");
+    lookout.saw("old", 0);
+    clock.set(700 * MILLI);
+
+    assertThat(lookout.checkRound(650 * MILLI)).isEqualTo(700 * MILLI);
+  }
+
   private @Nullable String askAfter(long millis, Lookout<String> lookout) {
     clock.addAndGet(millis * MILLI);
     return lookout.latest();
