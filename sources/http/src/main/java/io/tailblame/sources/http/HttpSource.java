@@ -157,7 +157,7 @@ final class HttpSource implements OpenSource {
 
   @Override
   public boolean doubts(long evidenceNanos) {
-    return log.lags();
+    return log.doubts(evidenceNanos);
   }
 
   @Override

@@ -135,9 +135,9 @@ final class ServiceLog {
     }
   }
 
-  /** Returns whether a value may have been old as it was fetched, which only the feed can tell. */
-  boolean lags() {
-    return lags;
+  /** Returns whether a value that was fetched then may be from a copy, and past the bound. */
+  boolean doubts(long fetchedNanos) {
+    return lags && clock.nanos() - fetchedNanos > BOUND_NANOS - UNKNOWN_HEAD_NANOS;
   }
 
   /** Returns which of these keys, whose values the service calls provisional, may yet change. */

@@ -145,15 +145,16 @@ class HttpFeedTest {
   }
 
   @Test
-  void whatSuchACopyGaveIsNoHitUnlessTheFeedVouchesForIt() {
+  void whatSuchACopyGaveIsNoHitForLongUnlessTheFeedVouchesForIt() {
+    long secondAgoNanos = Clock.SYSTEM.nanos() - 1_000_000_000;
     Replica behind = new Replica(changes.headersFor("7"), "old");
     write("7", "second");
     assertThat(Outcomes.of("7").from(source)).containsExactly("second");
-    assertThat(source.doubts(Clock.SYSTEM.nanos())).isFalse();
+    assertThat(source.doubts(secondAgoNanos)).isFalse();
 
     lagging = behind;
     assertThat(Outcomes.of("7").from(source)).singleElement().asString().startsWith("failed: ");
-    assertThat(source.doubts(Clock.SYSTEM.nanos())).isTrue();
+    assertThat(source.doubts(secondAgoNanos)).isTrue();
   }
 
   @Test

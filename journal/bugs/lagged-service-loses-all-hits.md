@@ -1,0 +1,13 @@
+# After one lagging answer, a backend had no hits while its relay was down
+
+**Found by** an independent, model-run test of the fixes. It was never released.
+
+**Showed as** 25% and 43% of pages failing, against a healthy service that was asked over four times as often.
+
+**Cause.** A fix of [lagged-value-held-past-bound](lagged-value-held-past-bound.md) took no hit that the feed had not vouched for, so hot keys were fetched back to back.
+
+**Fix.** That was undone. Such a value is a hit for 750 ms again.
+
+**Cost.** That bug is open again.
+
+**Test.** `LaggedValueTest.isAHitAtFirst`.
