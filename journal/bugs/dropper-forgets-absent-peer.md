@@ -7,7 +7,7 @@
 **Cause.** It [kept a dropped key from the pool](dropper-takes-old-value-back.md) until every peer had heard, and a server whose link has closed is no peer. A third server had
 meanwhile taken the old value from the home.
 
-**Fix.** The home now hears through [deputies](restarted-dropper-forgets-drops.md). No server takes a value from one that it knows to be overdue to hear a drop. The list of dropped keys, and
+**Fix.** The home now hears through [deputies](restarted-dropper-forgets-drops.md). No server takes a stored value from one that it knows to be overdue to hear a drop. The list of dropped keys, and
 the reckoning of when all had heard, are gone. For 3 s after a drop, which covers what was handed out before the home heard, its server takes only a later fetch.
 
 **Open.** A home that neither the dropping server nor its deputies can reach may still hand the old value round, by way of a server that can. The dropping server cannot tell that from a home

@@ -6,7 +6,7 @@
 
 **Cause.** A server that heard late asked for the drop to be [made again](stalled-link-undoes-drop.md) only if its entry was no copy. But a copy is handed out too, once its server is the key's home.
 
-**Fix.** Any entry counts. Such a home also hears sooner, through [deputies](restarted-dropper-forgets-drops.md).
+**Fix.** A copy counts if its server is now the key's home. Such a home also hears sooner, through [deputies](restarted-dropper-forgets-drops.md).
 
 **Cost.** A server that hears late has more keys fetched once more.
 

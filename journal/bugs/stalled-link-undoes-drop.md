@@ -6,7 +6,7 @@
 
 **Cause.** A home that hears late may have handed the old value out. It judged lateness by an age that was written as the frame was sent, so it could not see a stall.
 
-**Fix.** The dropping server judges, by when the acknowledgement comes. That names the keys which the peer holds, and each such drop is made once more. A repeat is never repeated.
+**Fix.** The dropping server judges, by when the acknowledgement comes. That names the keys which the peer holds as a home, and each such drop is made once more. A repeat is never repeated.
 
 **Cost.** Those keys are fetched once more.
 

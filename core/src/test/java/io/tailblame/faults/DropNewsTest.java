@@ -218,6 +218,41 @@ class DropNewsTest {
   }
 
   @Test
+  void butNotCopiesOfKeysWhoseHomesAreWell() {
+    Wire stalled = cell.peerWire("a", "b");
+    loseDeputies();
+    stalled.hold();
+    for (String key : KEYS) {
+      origin.write(key);
+      dropper.drop(origin, key);
+    }
+    for (int round = 0; round < 2; round++) {
+      cell.servers.values().stream().filter(server -> server != dropper).forEach(this::read);
+    }
+    int before = fetches();
+
+    stalled.heal();
+    time.pass(2 * SECOND);
+    read(cell.servers.get("c"));
+
+    assertThat(fetches() - before).isLessThan(KEYS.length * 3 / 4);
+  }
+
+  @Test
+  void aHomeThatHasYetToHearIsStillBelievedOnWhatItFetches() {
+    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    writeAndDrop();
+    time.pass(SECOND);
+    int before = fetches();
+
+    dropper.send(
+        origin, IntStream.range(0, 50).mapToObj(rank -> "n" + rank).toArray(String[]::new));
+    time.pass(100 * MS);
+
+    assertThat(fetches() - before).isEqualTo(50);
+  }
+
+  @Test
   void aServerThatMissedTooManyDropsIsFilledAgain() {
     Server leaver = cell.servers.get("b");
     leaver.pool.handOver();

@@ -195,7 +195,9 @@ final class DropNews {
     long number = through - keys.size();
     for (Key key : keys) {
       number++;
-      if (members.self.phase.holds() && freshness.peek(key, ValueSink.DISCARD).present()) {
+      if (members.self.phase.holds()
+          && freshness.peek(key, ValueSink.DISCARD).present()
+          && (!freshness.holdsCopy(key) || members.homeOf(key) == null)) {
         handedOut.add(number);
       }
       freshness.droppedByPeer(key, droppedNanos);

@@ -60,7 +60,7 @@ public enum MessageKind {
   DROP,
   /**
    * Echoes the backend and the two numbers of drops that have been applied, and then has the number
-   * (8) of each whose key the sender holds. Since format 2.
+   * (8) of each whose key the sender holds as a home. Since format 2.
    */
   DROPS_HEARD,
   /**

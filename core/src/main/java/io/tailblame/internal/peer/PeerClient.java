@@ -209,7 +209,8 @@ final class PeerClient {
       long nowNanos,
       Dispatch dispatch) {
     Value value = outcome.value();
-    if (value == null || ask.peer.isBehindOnDrops(search.pooled.id)) {
+    boolean fromStore = backendNanos == 0;
+    if (value == null || (fromStore && ask.peer.isBehindOnDrops(search.pooled.id))) {
       return false;
     }
     // If the clock has stood still since the ask, the time that the peer took says nothing.
