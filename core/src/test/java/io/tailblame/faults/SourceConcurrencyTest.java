@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A source with few connections, in front of a backend that takes a flat 200 ms. */
 class SourceConcurrencyTest {
@@ -134,6 +135,19 @@ class SourceConcurrencyTest {
     }
 
     assertThat(keysAtGateway).isEqualTo(1 + 256);
+  }
+
+  @Test
+  @ExpectedToFail("one answer frees the places of lost fetches that the backend may still work on")
+  void norDoesOneThatAnswersAKeyNowAndThen() {
+    Server server = cell.start("a", settings -> settings.withSource(this::gateway));
+
+    for (int i = 0; i < 500; i++) {
+      server.send(prices, i % 100 == 0 ? "k" + i : "dead" + i);
+      cell.time.pass(2 * MS);
+    }
+
+    assertThat(keysAtGateway).isLessThanOrEqualTo(5 + 256);
   }
 
   private void gateway(Batch batch) {
