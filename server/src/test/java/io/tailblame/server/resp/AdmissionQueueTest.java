@@ -109,6 +109,7 @@ class AdmissionQueueTest {
     drain();
 
     assertThat(served).hasSize(200);
+    assertThat(count(Service.FULL)).isPositive();
     assertThat(count(Service.HITS)).isPositive();
     assertThat(count(Service.NONE)).isZero();
   }
