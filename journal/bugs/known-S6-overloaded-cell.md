@@ -16,7 +16,7 @@ The first surge is the worst, when the compiler takes a quarter to a third of th
 
 **Open.** A starved server still leaves new connections waiting for over half a second.
 
-All runs were on a machine whose other cores were busy, where the same build's time for a lookup ranged from 9 to 17 µs. Late pages, in the order of the runs within each row:
+All runs were on a machine whose other cores were busy, where a lookup's time in the surges ranged from 9 to 20 µs. Late pages, in the order of the runs within each row:
 
 | build | five surges | `highest-rate.yaml --cpus 0-3` |
 | --- | --- | --- |
@@ -26,7 +26,7 @@ All runs were on a machine whose other cores were busy, where the same build's t
 | No hub and no ticks | 4, 2,597; 286 with no speculative compiling | |
 | The fix, and refusing at once (below) | 718, 1,923, 800, 1,222 | 35, 29 |
 | That, with no hub and no ticks | 176, 1,605 | |
-| The fix as it stands | | |
+| The fix as it stands | 409, 2,358 | 150, 12 |
 
 Three earlier runs with no hub had 2, 0 and 21. That did not repeat, and late pages were spread over the servers, so the hub and ticks stay.
 
@@ -39,7 +39,7 @@ Three earlier runs with no hub had 2, 0 and 21. That did not repeat, and late pa
 - No speculative compiling: 4,066 for one surge.
 - Using no hub while a server's loop is short of cores. At half size it was within the noise.
 
-Fleets whose servers ran different prototypes had 322 to 6,743 late pages, in eleven runs.
+Ten other runs of prototypes, most with several kinds in one fleet, had 322 to 6,743 late pages.
 
 **Cost.** A start opens and closes up to 16,000 files. On a loop that has stalled twice, misses that were already waiting fail early too.
 
