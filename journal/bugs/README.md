@@ -8,6 +8,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
 | [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
+| [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
 | [bad-key-disables-retry](bad-key-disables-retry.md) | One refused server failed good keys on the others |
 | [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
@@ -25,6 +26,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [blocked-log](blocked-log.md) | A stalled log reader hung a server's lookups |
 | [budget-ignores-deadline](budget-ignores-deadline.md) | A fetch budget held the queue where every lookup timed out |
 | [budget-outlasts-short-outage](budget-outlasts-short-outage.md) | A short outage started a budget as it ended |
+| [budget-outlasts-surge](budget-outlasts-surge.md) | A budget stuck far below a slow backend's capacity |
 | [budget-starves-erring-backend](budget-starves-erring-backend.md) | A budget failed most good lookups of a slow backend that had some errors |
 | [bulk-append-loses-its-repeats](bulk-append-loses-its-repeats.md) | A large append lost its repeats |
 | [bulk-append-repeats-reset-feed](bulk-append-repeats-reset-feed.md) | The repeats of a bulk append overflowed the log |
@@ -34,13 +36,17 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
 | [busy-backend-hides-repeated-dates](busy-backend-hides-repeated-dates.md) | The check of dates never fired on a busy backend |
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
+| [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
+| [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
 | [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
+| [closed-handshakes-held-in-queue](closed-handshakes-held-in-queue.md) | Closed connections held their TLS state in the handshake queue |
 | [cut-fetches-use-up-concurrency](cut-fetches-use-up-concurrency.md) | Fetches whose connection broke used up the source's concurrency |
 | [cut-home-fails-cell](cut-home-fails-cell.md) | A server cut off from a backend failed its peers' lookups |
+| [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
 | [datestyle-default-ignored](datestyle-default-ignored.md) | The database's order of dates was ignored |
@@ -52,7 +58,9 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [decoder-failure-unwrapped](decoder-failure-unwrapped.md) | A decoder's exception got past catch (LookupException) |
 | [deep-overload-gets-no-budget](deep-overload-gets-no-budget.md) | A queue longer than a fetch's lifetime got no budget |
 | [deleted-key-turns-nonce-off](deleted-key-turns-nonce-off.md) | One deleted key turned the nonce off for good |
+| [deputy-discards-healthy-homes-answers](deputy-discards-healthy-homes-answers.md) | A deputy threw away what a home had just fetched |
 | [distant-redis-feed-renews-nothing](distant-redis-feed-renews-nothing.md) | A distant Redis's feed kept no entries under a long deadline |
+| [distant-redis-loses-hits-again](distant-redis-loses-hits-again.md) | A distant Redis's feed again keeps fewer entries under a long deadline |
 | [dns-blip-ends-server-for-good](dns-blip-ends-server-for-good.md) | A restart during a DNS fault ended a server for good |
 | [dns-blip-outlasts](dns-blip-outlasts.md) | One failed name lookup kept a recovered backend down |
 | [drop-fails-peers-reads](drop-fails-peers-reads.md) | A drop on one server made plain reads time out on the others |
@@ -62,11 +70,13 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
 | [dropped-keys-bypass-pool](dropped-keys-bypass-pool.md) | For a minute after a drop, its server fetched keys that the cell held fresh |
 | [dropped-search-config-fails-all](dropped-search-config-fails-all.md) | A default that a login only warns of failed every fetch |
+| [dropper-forgets-absent-peer](dropper-forgets-absent-peer.md) | The server that dropped a key served its old value once its link to the key's home had closed |
 | [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
+| [fan-out-overflows-stack](fan-out-overflows-stack.md) | A fan-out of blocking lookups overflowed the stack |
 | [fatal-edit-shown-in-force](fatal-edit-shown-in-force.md) | Edits that no server could start from were shown as in force |
 | [first-bulk-drop-silently-lost](first-bulk-drop-silently-lost.md) | A server that was away for a peer's first bulk of drops neither heard them nor gave up its entries |
 | [follower-ends-on-error](follower-ends-on-error.md) | An Error ended a Redis or PostgreSQL feed for good |
@@ -81,8 +91,11 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
 | [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
+| [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
+| [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
+| [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
 | [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
@@ -93,6 +106,8 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [healed-split-minority-leader-wins](healed-split-minority-leader-wins.md) | After a split healed, the leader of one server unseated the leader of four |
 | [healed-split-takes-losers-policy](healed-split-takes-losers-policy.md) | After a split healed, the loser's policy came into force |
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
+| [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
+| [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
 | [http-dead-first-address](http-dead-first-address.md) | One dead machine behind an HTTP name failed lookups in waves |
 | [http-follows-name-late](http-follows-name-late.md) | A lightly used HTTP backend followed its name late |
@@ -104,6 +119,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [http-restore-behind-relay](http-restore-behind-relay.md) | The example service kept its epoch through a restore |
 | [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
 | [hung-backend-asked-by-three](hung-backend-asked-by-three.md) | When a backend hangs, three servers fetch one server's key |
+| [hung-keys-throttle-quiet-backend](hung-keys-throttle-quiet-backend.md) | A few hung keys throttled a backend that nearly always hits |
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
@@ -146,39 +162,52 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [known-S6-overloaded-cell](known-S6-overloaded-cell.md) | An overloaded cell answers late |
 | [known-S7-embedded-overload](known-S7-embedded-overload.md) | An overloaded embedded server missed its deadlines by seconds |
 | [known-S9-cold-server](known-S9-cold-server.md) | A cold server fails pages that a warm one serves |
+| [lagged-service-loses-all-hits](lagged-service-loses-all-hits.md) | After one lagging answer, a backend had no hits while its relay was down |
+| [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged can pass the bound while its page waits |
+| [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
+| [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
-| [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget leaves the backend part idle |
+| [lone-server-resets-fleet-policy](lone-server-resets-fleet-policy.md) | A controller that first heard only a new server reset the fleet's split |
+| [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget left the backend part idle |
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
 | [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
+| [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
 | [many-views-fail-pooled-fetches](many-views-fail-pooled-fetches.md) | A scan of many views failed every pooled fetch |
 | [map-order-accuses-feed](map-order-accuses-feed.md) | The order of a map's members got an honest feed distrusted |
 | [max-age-nonce-breaks-plain-service](max-age-nonce-breaks-plain-service.md) | A service that sent max-age was given the nonce, and answered wrongly |
 | [mean-server-starves-backend](mean-server-starves-backend.md) | A smaller server was held to the mean server's need |
+| [missed-drops-void-the-fill](missed-drops-void-the-fill.md) | A server that had missed too many drops lost what it then pulled from its peers |
 | [module-path-missing-netty](module-path-missing-netty.md) | An embedded server did not open on the module path |
 | [more-space-false-yes](more-space-false-yes.md) | "More space helps" was shown for a backend whose keys all fit |
 | [move-gives-old-reason](move-gives-old-reason.md) | A move gave a reason that no longer held |
 | [naming-fleet-drops-kept-cache](naming-fleet-drops-kept-cache.md) | Naming a fleet emptied its kept caches |
+| [naming-splits-running-fleet](naming-splits-running-fleet.md) | A fleet that takes a name is split until every process has it |
+| [nested-empty-scope-floods-feed](nested-empty-scope-floods-feed.md) | An empty scope inside a chunk of an empty scope had its writes repeated without end |
+| [new-backend-never-cached](new-backend-never-cached.md) | A backend that is newer than a hard policy is not cached |
 | [new-partition-stops-feed](new-partition-stops-feed.md) | Adding a partition stopped the feed for long |
 | [new-relay-drops-others-slot](new-relay-drops-others-slot.md) | A relay that started during a restart dropped another relay's slot |
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
+| [newcomer-ignores-drops](newcomer-ignores-drops.md) | A new server ignored old drops, though it had filled itself with their old values |
 | [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
 | [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
 | [no-budget-after-restart](no-budget-after-restart.md) | An overload that was older than the controller got no fetch budget |
 | [no-feed-server-reads-renewed](no-feed-server-reads-renewed.md) | A server with no feed served what a peer's feed had renewed |
 | [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
+| [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
+| [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
@@ -187,6 +216,8 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
+| [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
+| [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
 | [pg-database-swapped-back](pg-database-swapped-back.md) | Two databases shared an epoch |
 | [pg-query-outlasts-lifetime](pg-query-outlasts-lifetime.md) | A query was still at work when its key was sent again |
@@ -201,7 +232,9 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
+| [ranked-view-worked-out-for-each-key](ranked-view-worked-out-for-each-key.md) | A view that ranks its whole table was worked out again for each key |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
+| [ready-fails-skips-response](ready-fails-skips-response.md) | While callbacks were blocked, a page's own future failed |
 | [ready-future-shared](ready-future-shared.md) | A time limit on one page.ready() ended every later one |
 | [recipe-probe-fails-with-tls](recipe-probe-fails-with-tls.md) | The Kubernetes recipe's probe never passed with TLS |
 | [redis-bulk-load-drops-all](redis-bulk-load-drops-all.md) | A Redis bulk load of small writes dropped every unchanged entry |
@@ -209,6 +242,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [redis-bulk-load-resets](redis-bulk-load-resets.md) | A Redis bulk load made healthy relays drop every entry |
 | [redis-clock-step](redis-clock-step.md) | A step of Redis's clock left expired values served |
 | [redis-expiry-own-loader](redis-expiry-own-loader.md) | A loader on a Redis feed served expired keys |
+| [redis-hot-keys-backlog-drops-all](redis-hot-keys-backlog-drops-all.md) | A very large Redis backlog of the same keys drops every entry |
 | [redis-oversize-fails-others](redis-oversize-fails-others.md) | A Redis value over 16 MB did not fail alone |
 | [redis-oversize-fetched-again](redis-oversize-fetched-again.md) | Several oversize Redis values in a batch were read over and over |
 | [redis-second-resetstat-hides-swapdb](redis-second-resetstat-hides-swapdb.md) | A second CONFIG RESETSTAT hid a SWAPDB |
@@ -227,6 +261,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [reloaded-datestyle-ignored](reloaded-datestyle-ignored.md) | A reloaded order of dates was ignored by open connections |
 | [removed-backend-leaves-slot](removed-backend-leaves-slot.md) | Removing a database's last backend left its slots |
 | [removed-backend-still-served](removed-backend-still-served.md) | A removed backend was still served through peers |
+| [removed-default-kept-again](removed-default-kept-again.md) | A removed default was served again through a pooler |
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
@@ -234,7 +269,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
 | [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
 | [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
-| [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returns with its memory undoes drops, if the dropping server has restarted meanwhile |
+| [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
@@ -244,25 +279,31 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
+| [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
 | [servlet-async-page-closed](servlet-async-page-closed.md) | The starter closed the page of a request that called startAsync() |
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
+| [sidecar-refuses-hits-for-good](sidecar-refuses-hits-for-good.md) | After two short pauses, a busy sidecar kept refusing its hits |
+| [sidecar-waits-for-dead-controller](sidecar-waits-for-dead-controller.md) | A sidecar waited for controllers that were down |
 | [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |
 | [silent-first-host-fails-new-primary](silent-first-host-fails-new-primary.md) | With a silent first host, lookups on the new primary kept failing |
 | [skewed-service-clocks-fail-lookups](skewed-service-clocks-fail-lookups.md) | Instances whose clocks differed were taken for a cache |
 | [slot-left-on-demoted-primary](slot-left-on-demoted-primary.md) | A switchover left a slot on the old primary |
 | [slow-backend-inside-deadline-fails](slow-backend-inside-deadline-fails.md) | Plain reads timed out though the backend always answered inside the deadline |
+| [slow-clock-condemns-pooled-sessions](slow-clock-condemns-pooled-sessions.md) | After a failover to a slower clock, every pooled session was ended |
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
-| [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still fails the others' lookups |
+| [slow-shard-throttles-good-keys](slow-shard-throttles-good-keys.md) | A slow shard got the healthy one throttled |
+| [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
 | [slower-after-outage-throttled](slower-after-outage-throttled.md) | A backend that came back slower was throttled |
 | [spring-bulk-append-not-repeated](spring-bulk-append-not-repeated.md) | A bulk append was never repeated |
 | [spring-inner-transaction-takes-repeat](spring-inner-transaction-takes-repeat.md) | An inner Spring transaction took the repeat |
 | [spring-stop-drops-handover](spring-stop-drops-handover.md) | A Spring app's stop silenced its feeds before its handover |
+| [stage-of-hit-runs-other-tasks](stage-of-hit-runs-other-tasks.md) | A wait for a stage of a hit ran the app's other tasks |
 | [stalled-fetches-hold-memory](stalled-fetches-hold-memory.md) | Stalled fetches held the memory that other backends' large values needed |
 | [stalled-link-undoes-drop](stalled-link-undoes-drop.md) | A stall of one link undid a drop on a third server |
 | [stalled-small-replies-fill-heap](stalled-small-replies-fill-heap.md) | Small replies that stalled ran a server out of memory |
@@ -272,11 +313,13 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [state-directory-never-remade](state-directory-never-remade.md) | A deleted state directory left a server on its old policy |
 | [state-disk-stops-start](state-disk-stops-start.md) | A state directory that could not be made ended the server |
 | [state-symlink](state-symlink.md) | A state directory that is a link stopped a server on Java 17.0.11 |
+| [status-hides-nobackend](status-hides-nobackend.md) | `status` did not say which server lacked a backend |
 | [status-keeps-dead-budget](status-keeps-dead-budget.md) | A lapsed fetch budget was shown for good |
 | [status-misses-stuck-server](status-misses-stuck-server.md) | A server stuck on an old policy was shown as not behind |
 | [status-omits-nobackend](status-omits-nobackend.md) | Pages that failed with NOBACKEND were counted as served |
 | [status-omits-shed-pages](status-omits-shed-pages.md) | Status said "within the goal, 0 failing" while nearly every page failed |
 | [status-omits-waits](status-omits-waits.md) | The fleet's p99 left out the time that a page waited to start |
+| [steady-drops-bypass-pool](steady-drops-bypass-pool.md) | Under a steady flow of drops, other keys skipped the pool |
 | [stop-drops-rounds](stop-drops-rounds.md) | SIGTERM left commands unanswered |
 | [stop-passes-its-limit](stop-passes-its-limit.md) | A stop could take over 20 s |
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
@@ -293,19 +336,25 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
+| [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |
 | [undecoded-table-renewed](undecoded-table-renewed.md) | A table whose writes are not decoded passed the proof |
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
+| [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
+| [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
 | [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
 | [upgraded-server-sticks-to-old-relay](upgraded-server-sticks-to-old-relay.md) | An upgraded server stayed with a relay that could renew nothing for it |
 | [url-option-loses-statement-timeout](url-option-loses-statement-timeout.md) | A driver's option turned off the fetch's timeout |
+| [url-variable-hides-typo](url-variable-hides-typo.md) | A new variable in a URL hid a mistake in the same source |
 | [useless-kept-cache-skips-fill](useless-kept-cache-skips-fill.md) | A server whose kept entries were void served before it had its keys |
+| [virtual-threads-deadlock](virtual-threads-deadlock.md) | On Java 21, lookups from virtual threads deadlocked the app |
 | [waiting-misses-fill-heap](waiting-misses-fill-heap.md) | Slow readers filled the heap with misses that no limit counted |
 | [watcher-dies](watcher-dies.md) | One edit while the jars were away ended all later edits |
 | [word-now-stops-feed](word-now-stops-feed.md) | The label 'Buy now' got a query refused for reading the clock |
 | [wrapped-manager-floods-feed](wrapped-manager-floods-feed.md) | Behind a wrapped transaction manager, every committed write was repeated again and again |
+| [written-slow-key-fails-for-12s](written-slow-key-fails-for-12s.md) | After one write, a slow key's lookups failed for 12 s |
 | [zgc-option-breaks-status](zgc-option-breaks-status.md) | The manual's option for ZGC stopped `status` from starting |

@@ -1,6 +1,6 @@
 # Checks had been loosened after they failed
 
-**Found by** an independent, model-run reading of the project's history, and two such reviews of the tests that changed for 0.6.0.
+**Found by** an independent, model-run reading of the project's history, and several such reviews of the tests that changed for 0.6.0.
 
 **Showed as** limits, workloads and assertions that had been eased to let a run pass.
 
@@ -20,12 +20,11 @@
 | The replay's pages | [Counted again](known-L10.md). |
 | 2.5 s of slack in the suite's real processes | Kept there. `DeadlineTest` allows none, in virtual time, under 15 kinds of fault. |
 | `FetchBudgetControllerTest`'s building queue, from 180 to 300 ms | 180 ms again. |
-| `ArchitectureTest`, `NameWatchTest`, `DropNewsTest`, `MirrorTest`, `SheddingTest` and both `FailoverTest`s | Tightened as the reviews proposed. |
+| `ArchitectureTest`, `NameWatchTest`, `DropNewsTest`, `LookoutTest`, `MigrationTest`, `MirrorTest`, `SheddingTest` and both `FailoverTest`s | Tightened as the reviews proposed. |
 
 **Open.** One judge is looser than in 0.5.0, where a lookup failed if no value could last until its deadline. [Serving it and meeting that rule is not possible](late-join-ages-in-page.md).
 The virtual-time tests hold such a reply to the moment of serving and 500 ms more, and all others to their deadline. The judge at first let the engine say which replies those were. It now
-tells from its own record of fetches. PostgreSQL's `anOldPrimaryIsNotReadWhileOurAddressStillLeadsToIt` stages no promotion, so no fix could pass it.
-No test shows a loader's second load after its lifetime, or a framework's own HTTP cache.
+tells from its own record of fetches. The audit's default upgrade does not name the fleet, as 0.5.0's did; only `--naming` does.
 
 **Cost.** None.
 
