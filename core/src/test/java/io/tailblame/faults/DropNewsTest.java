@@ -21,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -75,9 +76,11 @@ class DropNewsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3})
-  void dropsThatAreLostOrReorderedAreSentAgain(int tenthsLost) {
-    loseDeputies();
+  @CsvSource({"1,false", "2,false", "3,false", "1,true", "2,true", "3,true"})
+  void dropsThatAreLostOrReorderedAreSentAgain(int tenthsLost, boolean deputies) {
+    if (!deputies) {
+      loseDeputies();
+    }
     for (String name : cell.servers.keySet()) {
       for (Wire wire : List.of(cell.peerWire("a", name), cell.peerWire(name, "a"))) {
         wire.lose(tenthsLost / 10.0);
@@ -94,27 +97,39 @@ class DropNewsTest {
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
 
-  @Test
-  void aHomeThatHearsLateTakesBackWhatItHandedOutMeanwhile() {
-    loseDeputies();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHomeThatHearsLateTakesBackWhatItHandedOutMeanwhile(boolean deputies) {
+    if (!deputies) {
+      loseDeputies();
+    }
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     time.pass(1400 * MS);
-    assertThat(read(cell.servers.get("c"))).contains("v0");
+    List<String> meanwhile = read(cell.servers.get("c"));
+    if (!deputies) {
+      assertThat(meanwhile).contains("v0");
+    }
     cell.peerWire("a", "b").heal();
     time.pass(SECOND);
 
     cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
   }
 
-  @Test
-  void soDoesOneWhoseLinkOnlyStalled() {
-    loseDeputies();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneWhoseLinkOnlyStalled(boolean deputies) {
+    if (!deputies) {
+      loseDeputies();
+    }
     Wire stalled = cell.peerWire("a", "b");
     stalled.hold();
     writeAndDrop();
     time.pass(1400 * MS);
-    assertThat(read(cell.servers.get("c"))).contains("v0");
+    List<String> meanwhile = read(cell.servers.get("c"));
+    if (!deputies) {
+      assertThat(meanwhile).contains("v0");
+    }
     stalled.heal();
     time.pass(2 * SECOND);
 
@@ -270,9 +285,12 @@ class DropNewsTest {
     assertThat(fetches() - before).isLessThan(2);
   }
 
-  @Test
-  void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries() {
-    loseDeputies();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatWasAwayForLongerThanTheLogReachesGivesUpItsEntries(boolean deputies) {
+    if (!deputies) {
+      loseDeputies();
+    }
     cell.peerWire("a", "b").lose(1);
     writeAndDrop();
     dropManyOthers();
@@ -283,9 +301,12 @@ class DropNewsTest {
     assertThat(read(cell.servers.get("b"))).containsOnly("v1");
   }
 
-  @Test
-  void soDoesOneThatHadLeftTheCellBeforeTheFirstDrop() {
-    loseDeputies();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesOneThatHadLeftTheCellBeforeTheFirstDrop(boolean deputies) {
+    if (!deputies) {
+      loseDeputies();
+    }
     ArenaStore kept = cell.servers.remove("b").stop();
     cell.join();
     writeAndDrop();
@@ -389,9 +410,12 @@ class DropNewsTest {
     assertThat(read(newcomer)).containsOnly("v1");
   }
 
-  @Test
-  void aBackendThatIsAddedLateToAKeptCacheIsToldToo() {
-    loseDeputies();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackendThatIsAddedLateToAKeptCacheIsToldToo(boolean deputies) {
+    if (!deputies) {
+      loseDeputies();
+    }
     ArenaStore kept = cell.servers.get("b").stop();
     writeAndDrop();
     cell.origins.clear();

@@ -21,7 +21,7 @@ final class Origin {
 
   private record Write(long acknowledgedNanos, String content) {}
 
-  private record Answer(long beganNanos, long endedNanos) {}
+  private record Answer(long beganNanos, long endedNanos, String content) {}
 
   final String name;
   private final Time time;
@@ -103,23 +103,24 @@ final class Origin {
   }
 
   /** Notes that some server has just got the answer to a fetch. */
-  void answered(String key, long beganNanos) {
+  void answered(String key, long beganNanos, String content) {
     answers
         .computeIfAbsent(key, unused -> new ArrayList<>())
-        .add(new Answer(beganNanos, time.now()));
+        .add(new Answer(beganNanos, time.now(), content));
   }
 
   /**
-   * Returns whether a lookup came during a fetch of its key that had begun too early to stay fresh
-   * until its deadline, and was so slow that a second would end in the last half of that, or later.
+   * Returns whether a lookup came during a fetch of this content that had begun too early to stay
+   * fresh until its deadline, and was so slow that a second would end after that.
    */
-  boolean joinedTooLate(String key, long sentNanos, long deadlineNanos) {
+  boolean joinedTooLate(String key, String content, long sentNanos, long deadlineNanos) {
     return answers.getOrDefault(key, List.of()).stream()
         .anyMatch(
             fetch ->
-                fetch.endedNanos() >= sentNanos
+                fetch.content().equals(content)
+                    && fetch.endedNanos() >= sentNanos
                     && fetch.beganNanos() + 2 * Time.SECOND < sentNanos + deadlineNanos
-                    && 2 * fetch.endedNanos() - fetch.beganNanos() > sentNanos + deadlineNanos / 2);
+                    && 2 * fetch.endedNanos() - fetch.beganNanos() > sentNanos + deadlineNanos);
   }
 
   private void put(String key, String content) {

@@ -251,7 +251,8 @@ final class Server {
     if (value != null) {
       // A timely reply may yet spend the rest of its deadline on the way to the client.
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
-      if (!read.hit && read.origin.joinedTooLate(read.key, sentNanos, deadlineNanos)) {
+      if (!read.hit
+          && read.origin.joinedTooLate(read.key, read.content, sentNanos, deadlineNanos)) {
         // No value could last that long. It must be fresh now, and for 500 ms on the way.
         servedNanos = Math.min(servedNanos, cell.time.now() + 500 * Time.MS);
       }
@@ -320,7 +321,7 @@ final class Server {
     if (cell.random.nextDouble() < refused || badKeys.test(key)) {
       batch.fail(index, "refused");
     } else {
-      origin.answered(key, fetch.beganNanos());
+      origin.answered(key, fetch.beganNanos(), origin.contentOf(key, value));
       batch.answer(index, value);
     }
   }
