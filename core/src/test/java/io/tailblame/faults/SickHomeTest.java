@@ -170,6 +170,27 @@ class SickHomeTest {
   }
 
   @Test
+  void andEachKeyOfAHerdAtASlowBackend() {
+    List<Server> healthy = List.of(asker, other, start("d"));
+    Server home = start("b");
+    cell.join();
+    healthy.forEach(server -> server.fetchReplies.delay(250 * MS, 0));
+    home.fetchReplies.hold();
+    readFor(2 * SECOND, step -> "first" + step);
+    int before = fetches() - home.fetches;
+
+    for (int key = 0; key < 200; key++) {
+      for (Server server : healthy) {
+        server.send(origin, "k" + key);
+      }
+      time.pass(10 * MS);
+    }
+    time.pass(SECOND);
+
+    assertThat(fetches() - home.fetches - before).isLessThan(210);
+  }
+
+  @Test
   @ExpectedToFail("When a backend hangs, a key's home, its next home and its asker each fetch it")
   void aBackendThatHangsIsAskedForAKeyByTwoServersAtMost() {
     List.of("b", "d").forEach(this::start);

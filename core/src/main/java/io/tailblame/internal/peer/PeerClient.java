@@ -331,7 +331,11 @@ final class PeerClient {
       boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
       if (!overdue && (repeat || (early && !ask.peer.prompt))) {
         search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
-        askHome(search, nowNanos, dispatch);
+        if (search.declined && ask.peer.prompt) {
+          ask(MessageKind.ASK, ask.peer, search, nowNanos); // Its first home would decline again.
+        } else {
+          askHome(search, nowNanos, dispatch);
+        }
       } else {
         bypass(ask, search, nowNanos, dispatch);
       }
