@@ -490,11 +490,18 @@ All were on one busy machine of 32 virtual cores. No audit or chaos run had a wr
 | 903ea27 | seed 9105, omissions | 10 | | | none |
 | 695e3bb | `scripts/chaos 1 2` | 4, where it needs 5 | 340 | 18,851,666 | 42 late pages in one run of four |
 | 695e3bb | `demo` | 4 | | 476,610 | none |
+| dc8775a2 | seed 9203, faults and deploys | 9, partly shared | 142 | 999,392 | `DEADLINE` 46, `CONTAINED` 620, `FETCH_CAP` 1, `ENTRIES_KEPT` 1 of 16 |
 
 An independent, model-run checker judged 8.3 million reads under 340 faults at d7e0932. Six were [stale after a suspend](bugs/suspend-serves-old-fetch.md), 14 pages were late,
 and 19 lookups failed away from a fault. Twice a restarted server showed an old policy before it was ready.
 At 3cc1789 it judged 4.3 million reads under 247 faults. None was wrong or stale, 18 pages were late at embedded servers that had just started, and 47 lookups failed
 at slow backends with no fault of their own server or backend.
+At aba4e52f it judged 3.8 million reads under 169 faults. None was wrong or stale. One page was late, one fetch overlapped another, a server showed an old policy before it was ready,
+and 216 lookups failed away from a fault.
+
+In the run at dc8775a2, the late pages and failures that were printed came 21 to 29 s after the start, while the machine's load was about 70. The server that broke `ENTRIES_KEPT` hit
+all 50 keys, and the cell made six fetches of them. Several runs of that seed on four shared cores all broke `DEADLINE` and `CONTAINED`. One also broke `FETCH_CAP` and `FEEDS_RETURN`, and two
+`NO_DATA_LOST`, counting one with `--naming`, each by one timeout.
 
 ## The runs of 0.4.0
 

@@ -296,6 +296,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [slow-clock-condemns-pooled-sessions](slow-clock-condemns-pooled-sessions.md) | After a failover to a slower clock, every pooled session was ended |
 | [slow-fetch-joined-late](slow-fetch-joined-late.md) | With a long deadline, a hot key's lookups timed out at a backend that answers in time |
 | [slow-login-loses-feed-hits](slow-login-loses-feed-hits.md) | Slow logins kept a feed from renewing entries under a long deadline |
+| [slow-next-home-is-abandoned](slow-next-home-is-abandoned.md) | At a slow backend, a cut-off home's keys were fetched by every server |
 | [slow-route-fails-cell](slow-route-fails-cell.md) | One server's slow route to a backend failed the others' lookups |
 | [slow-shard-throttles-good-keys](slow-shard-throttles-good-keys.md) | A slow shard got the healthy one throttled |
 | [slow-tail-unshields-lossy-home](slow-tail-unshields-lossy-home.md) | At a backend with a slow tail, one server's lossy route still failed the others' lookups |
