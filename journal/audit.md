@@ -497,7 +497,7 @@ and 19 lookups failed away from a fault. Twice a restarted server showed an old 
 At 3cc1789 it judged 4.3 million reads under 247 faults. None was wrong or stale, 18 pages were late at embedded servers that had just started, and 47 lookups failed
 at slow backends with no fault of their own server or backend.
 At aba4e52f it judged 3.8 million reads under 169 faults. None was wrong or stale. One page was late, one fetch overlapped another, a server showed an old policy before it was ready,
-and 216 lookups failed away from a fault.
+and 216 lookups failed away from a fault. At 4fb8cf2f, one run of 770,000 reads under 38 faults broke none of the five promises.
 
 In the run at dc8775a2, the late pages and failures that were printed came 21 to 29 s after the start, while the machine's load was about 70. The server that broke `ENTRIES_KEPT` hit
 all 50 keys, and the cell made six fetches of them. Several runs of that seed on four shared cores all broke `DEADLINE` and `CONTAINED`. One also broke `FETCH_CAP` and `FEEDS_RETURN`, and two

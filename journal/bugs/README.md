@@ -168,6 +168,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
+| [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
@@ -205,6 +206,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
 | [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
+| [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
@@ -216,6 +218,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
+| [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak makes a trial budget too large |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
@@ -269,6 +272,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [restart-forgets-lost-server](restart-forgets-lost-server.md) | A restarted controller forgets a silent server |
 | [restart-spreads-losers-policy](restart-spreads-losers-policy.md) | One disk gave the losing side's policy to a restarted cell |
 | [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
+| [restarted-dropper-excuses-absent-server](restarted-dropper-excuses-absent-server.md) | A dropper that started while a server was away did not tell it of lost drops |
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |

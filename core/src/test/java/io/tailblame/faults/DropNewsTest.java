@@ -522,6 +522,39 @@ class DropNewsTest {
     assertThat(cell.servers.get("b").peek(origin, KEYS)).doesNotContain("v0");
   }
 
+  @Test
+  @ExpectedToFail("A dropper that never met a server does not say that its log has wrapped")
+  void orOneThatMissedTooManyFromADropperThatStartedMeanwhile() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    Server restarted = cell.start("a", 1, dropper.stop(), settings -> settings);
+    cell.join();
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      restarted.drop(origin, key);
+    }
+    IntStream.range(0, 50_000).forEach(key -> restarted.drop(origin, "other" + key));
+    time.pass(SECOND);
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail("A late home that has restarted names no key, so no drop is repeated")
+  void whatALateHomeHandedOutIsTakenBackThoughItRestarts() {
+    loseDeputies();
+    cell.peerWire("a", "b").lose(1);
+    writeAndDrop();
+    time.pass(1400 * MS);
+    read(cell.servers.get("c"));
+    cell.servers.get("b").host.kill();
+    cell.start("b", settings -> settings);
+    cell.peerWire("a", "b").heal();
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(read(cell.servers.get("c"))).containsOnly("v1");
+  }
+
   private List<String> readOnReturn(ArenaStore kept) {
     Server back = cell.start("b", 1, kept, settings -> settings);
     cell.join();

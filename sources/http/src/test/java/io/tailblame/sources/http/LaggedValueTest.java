@@ -34,8 +34,13 @@ class LaggedValueTest {
   }
 
   @Test
+  void isNoHitOnceItCouldBePastTheBound() {
+    assertThat(isAHitAfter(751)).isFalse();
+  }
+
+  @Test
   @ExpectedToFail("it is a hit for 750 ms, which leaves its page no time to wait")
   void butNotOnceAWaitOfTheDefaultDeadlineCouldPassTheBound() {
-    assertThat(isAHitAfter(700)).isFalse();
+    assertThat(isAHitAfter(251)).isFalse();
   }
 }
