@@ -96,6 +96,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
+| [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages fail briefly after a grouped view's table has grown |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
 | [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
