@@ -10,4 +10,4 @@
 
 **Cost.** One connection more than the limit, for a moment. With a distant Redis the links are replaced more slowly, so a move is followed later.
 
-**Test.** `FailoverTest.aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull`, in the Redis connector.
+**Test.** `FailoverTest.aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull`, in the Redis connector. It fails when such links are closed for their age.

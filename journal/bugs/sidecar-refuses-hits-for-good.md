@@ -10,4 +10,4 @@
 
 **Cost.** In a surge, pages wait longer to be refused, and pooling clients open more connections.
 
-**Test.** `AdmissionQueueTest.shortStallsCostNoPageItsHits`.
+**Test.** `AdmissionQueueTest.shortStallsCostNoPageItsHits`. It fails with the rule put back.

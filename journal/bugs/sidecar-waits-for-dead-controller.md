@@ -10,4 +10,5 @@
 
 **Cost.** Until it is ready, a sidecar on an old disk again serves on that disk's shares.
 
-**Test.** `FirstPolicyTest.aSidecarDoesNotWaitForControllersThatAreDown`.
+**Test.** `FirstPolicyTest.aSidecarDoesNotWaitForControllersThatAreDown`. As first written it passed with the wait put back, since its server was still looking for peers and so was not ready
+either way. Its server now has no pool, and it fails with the wait.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `SavedPolicyTest.makesItsDirectoryAgainIfThatIsDeleted`.
+**Test.** `SavedPolicyTest.makesItsDirectoryAgainIfThatIsDeleted`. It fails when a save does not make the directory.

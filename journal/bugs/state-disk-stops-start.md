@@ -10,4 +10,4 @@
 
 **Cost.** A wrong `--state` is no longer refused. The server logs an error at its first policy, and `status` shows it as behind.
 
-**Test.** `StartAndStopTest.aStateDirectoryThatCannotBeMadeStopsNoStart`.
+**Test.** `StartAndStopTest.aStateDirectoryThatCannotBeMadeStopsNoStart`. It fails when the start makes the directory.

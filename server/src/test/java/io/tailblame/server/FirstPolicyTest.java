@@ -12,28 +12,39 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import picocli.CommandLine;
 
 class FirstPolicyTest {
+  /** With no pool, a server's readiness waits for its policy and nothing else. */
   private static final String FLEET =
-      "{cache: 8MB, policy: static, controllers: [%s],"
+      "{cache: 8MB, pool: false, policy: static, controllers: [%s],"
           + " backends: [{name: a, type: shelf, source: {label: a}}]}";
+
+  /** One start can stall until the wait for a policy is over, and then shows nothing. */
+  private static final int STARTS = 3;
 
   @TempDir Path directory;
 
   @Test
   void aSidecarDoesNotWaitForControllersThatAreDown() throws IOException {
-    try (Running server = start(new ServerCommand(), "s", "1");
-        RawClient client = new RawClient(server.address().port())) {
-      assertThat(client.call("PING")).asString().contains("PONG");
-      assertThat(server.ready()).isNotDone();
+    boolean answeredDuringTheWait = false;
+    for (int i = 0; i < STARTS; i++) {
+      try (Running server = start(new ServerCommand(), "s", "1");
+          RawClient client = new RawClient(server.address().port())) {
+        assertThat(client.call("PING")).asString().contains("PONG");
+        answeredDuringTheWait |= !server.ready().toCompletableFuture().isDone();
+      }
     }
+
+    assertThat(answeredDuringTheWait).isTrue();
   }
 
   @Test
   @ExpectedToFail("it never waits for a policy, so until it is ready it serves on what it found")
   void aSidecarAnswersNobodyBeforeItRunsThePolicyInForce() throws IOException {
-    try (Running controller = start(new ControllerCommand(), "c", "");
-        Running server = start(new ServerCommand(), "s", controller.address().toString());
-        RawClient client = new RawClient(server.address().port())) {
-      assertThat(client.call("INFO")).asString().containsPattern("policy_version:\\d+/c/");
+    for (int i = 0; i < STARTS; i++) {
+      try (Running controller = start(new ControllerCommand(), "c", "");
+          Running server = start(new ServerCommand(), "s", controller.address().toString());
+          RawClient client = new RawClient(server.address().port())) {
+        assertThat(client.call("INFO")).asString().containsPattern("policy_version:\\d+/c/");
+      }
     }
   }
 
