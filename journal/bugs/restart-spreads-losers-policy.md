@@ -12,4 +12,7 @@ controller most servers have theirs from, itself included.
 **Cost.** An empty disk gets its peers' policy just before it is ready, and not as soon as they link. A tie goes to the higher version, since one
 stray peer looks just like one good peer beside an old disk.
 
-**Test.** `FleetTest.oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts`.
+A later policy of its own controller is taken even if most peers run a lower one of another, so a server can follow a split's loser until a controller leads.
+That is kept: its disk may be an old copy, and if it had run that policy, going with the others would be going back. No order of peers lowers its version.
+
+**Test.** `FleetTest.oneStrayDiskDoesNotGiveItsPolicyToAMajorityThatRestarts`, and `PeerPoliciesTest`.
