@@ -16,7 +16,7 @@
 | `SpotCheckTest`'s bounds and its case with no misses | Restored, and the cell's bound needed news to be sent at once. The bound for 20 unpooled servers is a matter of chance, so `SpotCheckSpreadTest` judges it over 500 fleets, of which 490 keep it. |
 | `FleetStatusTest`'s outage | A healthy share may not rise once settled. Before that, a twin with no outage bounds it. |
 | The allocator's step, from a quarter to a half | A quarter for the first step. Five steps stay at a half, since the model's cap slows only the fully heard fleet. |
-| `AdmissionQueueTest`'s longest wait | Restored but for the first 100 pages. See [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md). |
+| `AdmissionQueueTest`'s longest wait | Restored for a loop that is shedding. One that is not yet may keep its first 100 pages 10 ms longer. See [stalling-loop-keeps-its-queue](stalling-loop-keeps-its-queue.md). |
 | The replay's pages | [Counted again](known-L10.md). |
 | 2.5 s of slack in the suite's real processes | Kept there. `DeadlineTest` allows none, in virtual time, under 15 kinds of fault. |
 | `FetchBudgetControllerTest`'s building queue, from 180 to 300 ms | 180 ms again. |

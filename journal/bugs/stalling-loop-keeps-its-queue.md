@@ -6,8 +6,8 @@
 
 **Cause.** A forecast of stalls counted only once shedding had begun, because it had made a server refuse a burst that it could work off. So nothing was shed until a page was 150 ms old.
 
-**Fix.** The forecast also counts once the queue itself has sat through a stall. The test now holds all but the first turn's pages to under one stall, and those to under two. The first turn cannot be held to the same: until the loop stalls, its pages look just like the burst in `aBurstThatCanBeWorkedOffIsServedInFullEvenAfterStalls`.
+**Fix.** The forecast also counts once the queue itself has sat through a stall. The test now holds all but the first turn's pages to under one stall, and those to one stall and 10 ms. The first turn cannot be held to the same: until the loop stalls, its pages look just like the burst in `aBurstThatCanBeWorkedOffIsServedInFullEvenAfterStalls`, which fails if the forecast always counts.
 
 **Cost.** A burst that meets a third stall within 2 s is shed sooner.
 
-**Test.** `AdmissionQueueTest.aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall`.
+**Test.** `AdmissionQueueTest.aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall`, and `oneThatIsSheddingAlreadyLeavesNoneToSitThroughEvenOne`, which excuses no page.

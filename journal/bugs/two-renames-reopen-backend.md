@@ -12,4 +12,5 @@ first file's inode back.
 **Cost.** One open file. In a file with no final newline, a rename that lengthens the very last value still acts at once, since it is just
 what mending a cut file looks like.
 
-**Test.** `FleetWatcherTest.noNumberOfRenamesIsTakenForAWriteInPlace`.
+**Test.** `FleetWatcherTest.noNumberOfRenamesIsTakenForAWriteInPlace`, which can fail only on a file system that reuses inodes, and `theFileInForceIsHeldOpenUntilAnotherIs`,
+which can on any under Linux. On ext4 both fail when the file is not held.

@@ -3,14 +3,19 @@ package io.tailblame.server.config;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.server.Programs;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.ServiceConfigurationError;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +149,57 @@ class FleetWatcherTest {
 
       BackendConfig before = watcher.first().backends().get("a");
       assertThat(applied.get(0).backends().get("a").continues(before, true)).isFalse();
+    }
+  }
+
+  /** That is what keeps the number from being given again, whether or not this disk would. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void theFileInForceIsHeldOpenUntilAnotherIs() throws IOException {
+    try (FleetWatcher watcher = watcher(true)) {
+      for (String goal : List.of("goal: 1s\n", "goal: 2s\n")) {
+        Path draft = Files.writeString(directory.resolve("draft"), FILE + goal);
+        Files.move(draft, directory.resolve("fleet.yaml"), ATOMIC_MOVE);
+        watcher.poll(fleet -> {}, fleet -> {});
+        assertThat(openFiles()).containsExactly("fleet.yaml (deleted)");
+
+        watcher.poll(fleet -> {}, fleet -> {});
+        assertThat(openFiles()).containsExactly("fleet.yaml");
+      }
+    }
+    assertThat(openFiles()).isEmpty();
+  }
+
+  private List<String> openFiles() throws IOException {
+    List<String> names = new ArrayList<>();
+    try (DirectoryStream<Path> descriptors = Files.newDirectoryStream(Path.of("/proc/self/fd"))) {
+      for (Path descriptor : descriptors) {
+        try {
+          Path target = Files.readSymbolicLink(descriptor);
+          if (target.startsWith(directory.toRealPath())) {
+            names.add(target.getFileName().toString());
+          }
+        } catch (NoSuchFileException closedMeanwhile) {
+          // It was another thread's.
+        }
+      }
+    }
+    return names;
+  }
+
+  @Test
+  void aBadCertificateThatWasSwappedInIsNamedAtTheNextEdit() throws Exception {
+    Programs.certify(directory);
+    String text = FILE + "tls: {certificate: cert.pem, key: key.pem, trust: cert.pem}\n";
+    Path file = Files.writeString(directory.resolve("fleet.yaml"), text);
+    try (FleetWatcher watcher = new FleetWatcher(file, true)) {
+      Files.writeString(directory.resolve("cert.pem"), "not a certificate");
+
+      Files.writeString(file, text + "# A new certificate.\n");
+      watcher.poll(fleet -> {}, fleet -> {});
+      watcher.poll(fleet -> {}, fleet -> {});
+
+      assertThat(watcher.problem()).contains("cert.pem");
     }
   }
 

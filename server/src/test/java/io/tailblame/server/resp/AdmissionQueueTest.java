@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 class AdmissionQueueTest {
   private static final Map<Service, Long> COST_MICROS =
       Map.of(Service.FULL, 1000L, Service.HITS, 50L, Service.NONE, 5L);
+  private static final long STALL_NANOS = MILLISECONDS.toNanos(140);
 
   private record Served(Service service, long arrivedNanos, long waitedNanos) {}
 
@@ -80,19 +81,25 @@ class AdmissionQueueTest {
 
   @Test
   void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
-    long turnNanos = MILLISECONDS.toNanos(140);
-    stallNanos = 2 * turnNanos;
-    for (int turn = 0; turn < 10; turn++) {
-      for (int i = 0; i < 100; i++) {
-        arrive(nowNanos);
-      }
-      nowNanos += MILLISECONDS.toNanos(1);
-      tasks.remove().run();
-      nowNanos += turnNanos;
-    }
+    offerBetweenStalls();
+
     // The first hundred look like a burst that can be worked off, until they have met a stall.
-    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < 2 * turnNanos);
-    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < turnNanos);
+    long oneTurnNanos = MILLISECONDS.toNanos(10);
+    assertThat(served)
+        .hasSize(1000)
+        .allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
+    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  void oneThatIsSheddingAlreadyLeavesNoneToSitThroughEvenOne() {
+    offer(3000, 1);
+    served.clear();
+
+    offerBetweenStalls();
+
+    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
@@ -137,6 +144,19 @@ class AdmissionQueueTest {
     served.clear();
     offer(900, 1);
     assertThat(count(Service.FULL)).isEqualTo(served.size());
+  }
+
+  /** Gives the loop ten turns, with a hundred new pages before each and a stall after it. */
+  private void offerBetweenStalls() {
+    stallNanos = 2 * STALL_NANOS;
+    for (int turn = 0; turn < 10; turn++) {
+      for (int i = 0; i < 100; i++) {
+        arrive(nowNanos);
+      }
+      nowNanos += MILLISECONDS.toNanos(1);
+      tasks.remove().run();
+      nowNanos += STALL_NANOS;
+    }
   }
 
   private void offer(int pagesPerSecond, int seconds) {
