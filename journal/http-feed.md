@@ -25,7 +25,7 @@ The check above compared an answer with the feed alone, so once the feed was sil
 | option | verdict |
 | --- | --- |
 | Date a value from the feed's evidence, not from its fetch | Sound for replicas. But 1.5 s after the feed goes silent no answer is fresh enough to serve, so a dead feed or dead relays would take the backend down. Not built. |
-| The same, only while the feed answers | Removes an overshoot of about 0.25 s, and needs a second kind of evidence in the engine for lookups that must be fresh. The silent case stays, so no promise is gained. Not built. |
+| The same, only while the feed answers | Removes an overshoot of about 0.25 s, and needs a second kind of evidence in the engine for lookups that must be fresh. The silent case stays, so no promise is gained. Built only for [hits from a service that has lagged](bugs/lagged-value-held-past-bound.md). |
 | A header by which the primary names itself | Services that follow the released protocol do not send it, so its absence proves nothing. And an operator who knows to send it knows not to read from a replica. |
 | Remember the highest position on any answer | **Chosen.** Needs nothing new of a service: on a primary, a fetch that begins after an answer has arrived cannot be behind it. |
 

@@ -6,7 +6,7 @@
 
 **Cause.** Only the feed, or a fresher copy's answer, shows that a copy is behind.
 
-**Fix.** The feed is mostly silent because its relays are, and the service still knows its head. So after 750 ms with no evidence a server asks `feed_url` for the head at each poll, and refuses answers behind it. If that fails too, a service that has answered from behind in the last hour, in the same epoch, is refused until it gives its head again. Its values may also have been behind when they were fetched, so they are hits for only 750 ms unless the feed vouches for them.
+**Fix.** The feed is mostly silent because its relays are, and the service still knows its head. So after 750 ms with no evidence a server asks `feed_url` for the head at each poll, and refuses answers behind it. If that fails too, a service that has answered from behind in the last hour, in the same epoch, is refused until it gives its head again. Its values may also have been behind when they were fetched, so they are [dated by the last head that was known](lagged-value-held-past-bound.md).
 
 **Open.** What is left is a service whose feed endpoint is down, and whose replica has never been seen to lag. Take a primary at position P that gets no more writes, and a replica stuck at P whose primary gets many. Both send the same bytes at the same times, on old connections and new, with a nonce or without. Refusing both would fail every lookup of a sound service whenever its feed endpoint is down. [The options](../http-feed.md#a-lagging-replica-while-the-feed-is-silent) are compared elsewhere. Such a replica can also be read in the quarter second before a poll shows the write.
 

@@ -6,8 +6,8 @@
 
 **Cause.** A fix of [lagged-value-held-past-bound](lagged-value-held-past-bound.md) took no hit that the feed had not vouched for, so hot keys were fetched back to back.
 
-**Fix.** That was undone. Such a value is a hit for 750 ms again.
+**Fix.** That was undone. Such a value is now dated by the last head that was known, which a server asks for itself while its relays are down.
 
-**Cost.** That bug is open again.
+**Cost.** None.
 
-**Test.** `LaggedValueTest.isAHitAtFirst`.
+**Test.** `LaggedValueTest.whileTheRelaysAreSilentThatIsTheServicesOwn` and `LaggingSourceTest.withASilentFeedItIsAHitForJustAsLongAsItsPageCanWait`.

@@ -34,6 +34,11 @@ public abstract class ForwardingSource implements Source {
   }
 
   @Override
+  public long asOfNanos(long fetchedNanos) {
+    return inner.asOfNanos(fetchedNanos);
+  }
+
+  @Override
   public boolean distrustsFeed() {
     return inner.distrustsFeed();
   }

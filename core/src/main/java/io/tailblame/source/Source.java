@@ -48,6 +48,15 @@ public interface Source {
   }
 
   /**
+   * Returns the instant before which a value misses no write, if its fetch began at this reading of
+   * {@link io.tailblame.time.Clock#SYSTEM}. That is earlier only for a backend that has been seen
+   * to lag. Lookups call this, so it must be quick.
+   */
+  default long asOfNanos(long fetchedNanos) {
+    return fetchedNanos;
+  }
+
+  /**
    * Returns whether it has lately found that its feed cannot be naming every change. The whole cell
    * then stops believing the feed.
    */

@@ -60,9 +60,13 @@ public record FeedState(
 
   /** Returns the best evidence for an entry that was read <em>after</em> this state was. */
   long evidenceFor(long stamp) {
-    long own = Lease.evidenceNanos(stamp);
+    return evidenceFor(stamp, Lease.evidenceNanos(stamp));
+  }
+
+  /** Does the same for one whose own evidence may be older than its stamp says. */
+  long evidenceFor(long stamp, long own) {
     if (!renews(stamp)) {
-      return previous == null ? own : previous.evidenceFor(stamp);
+      return previous == null ? own : previous.evidenceFor(stamp, own);
     }
     return trust == Trust.BELIEVED
         ? Math.max(own, Math.min(evidenceNanos, Lease.renewalLimitNanos(stamp)))
@@ -70,9 +74,9 @@ public record FeedState(
   }
 
   /** Attaches that evidence to the entry's value. */
-  Evidenced vouchFor(Value value, long stamp) {
+  Evidenced vouchFor(Value value, long stamp, long ownNanos) {
     boolean everyChangeAnnounced = renews(stamp) && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
     Position goodAt = everyChangeAnnounced && trust == Trust.BELIEVED ? position : null;
-    return new Evidenced(value, evidenceFor(stamp), goodAt);
+    return new Evidenced(value, evidenceFor(stamp, ownNanos), goodAt);
   }
 }

@@ -149,7 +149,7 @@ public final class Freshness {
     boolean renewable =
         !mayHaveEnded && !peersDrops.bars(key, arrival) && missedNoChange(key, arrival, before);
     long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
-    Evidenced best = arrival.with(before.vouchFor(arrival.value(), stamp));
+    Evidenced best = arrival.with(new Reading(before, stamp).vouchFor(arrival.value()));
     Reading held = new Reading(before, partition.stamp(key));
     if (held.present() && outranks(key, held, arrival, best)) {
       return best;
@@ -239,9 +239,8 @@ public final class Freshness {
 
   private Reading reading(FeedState before, long stamp) {
     long ownNanos = Lease.evidenceNanos(stamp);
-    if (stamp != Partition.ABSENT
-        && before.evidenceFor(stamp) == ownNanos
-        && source.doubts(ownNanos)) {
+    boolean unvouched = stamp != Partition.ABSENT && before.evidenceFor(stamp) == ownNanos;
+    if (unvouched && source.doubts(ownNanos)) {
       return new Reading(before, Lease.stamp(Lease.NO_EVIDENCE, 0));
     }
     // A time to live may have run out while the clock stood still.
@@ -250,7 +249,8 @@ public final class Freshness {
             && Lease.renewable(stamp)
             && Lease.renewalLimitNanos(stamp) != Lease.FOREVER
             && isFromBeforeWaking(ownNanos);
-    return new Reading(before, mayHaveEnded ? Lease.stamp(ownNanos, 0) : stamp);
+    long asOfNanos = unvouched ? source.asOfNanos(ownNanos) : ownNanos;
+    return new Reading(before, mayHaveEnded ? Lease.stamp(ownNanos, 0) : stamp, asOfNanos);
   }
 
   /** Returns whether the clock has stood still since this reading of it. */

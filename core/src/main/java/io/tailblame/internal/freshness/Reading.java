@@ -9,8 +9,13 @@ import org.jspecify.annotations.Nullable;
  * What a read of one key found: its entry's stamp, with the feed's state from just before.
  *
  * @param stamp is {@link Partition#ABSENT} if there was no entry
+ * @param ownNanos its evidence without the feed: the stamp's, unless its backend lags
  */
-public record Reading(FeedState feed, long stamp) {
+public record Reading(FeedState feed, long stamp, long ownNanos) {
+  Reading(FeedState feed, long stamp) {
+    this(feed, stamp, Lease.evidenceNanos(stamp));
+  }
+
   public boolean present() {
     return stamp != Partition.ABSENT;
   }
@@ -22,7 +27,7 @@ public record Reading(FeedState feed, long stamp) {
 
   /** Returns the best evidence for an entry that is present. */
   public long evidenceNanos() {
-    return feed.evidenceFor(stamp);
+    return feed.evidenceFor(stamp, ownNanos);
   }
 
   /** Returns whether there is an entry, and the feed's next answer would renew it. */
@@ -32,7 +37,7 @@ public record Reading(FeedState feed, long stamp) {
 
   /** Attaches that evidence to the entry's value. */
   public Evidenced vouchFor(Value value) {
-    return feed.vouchFor(value, stamp);
+    return feed.vouchFor(value, stamp, ownNanos);
   }
 
   /** Returns a feed position up to which the entry reflects every change, if one is known. */

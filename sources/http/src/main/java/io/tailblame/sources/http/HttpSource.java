@@ -156,8 +156,8 @@ final class HttpSource implements OpenSource {
   }
 
   @Override
-  public boolean doubts(long evidenceNanos) {
-    return log.doubts(evidenceNanos);
+  public long asOfNanos(long fetchedNanos) {
+    return log.asOfNanos(fetchedNanos);
   }
 
   @Override

@@ -34,6 +34,7 @@ final class ServiceLog {
   private final @Nullable ChangeFeed direct;
   private final Clock clock;
   private final Positions positions = new Positions();
+  private final Heads heads = new Heads();
   private final RivalLogs rivals = new RivalLogs();
   private final SettlingKeys settling;
   private final AtomicBoolean askingForHead = new AtomicBoolean();
@@ -77,13 +78,16 @@ final class ServiceLog {
     if (askingForHead.compareAndSet(false, true)) {
       var unused =
           ChangeFeed.ask(service, null)
-              .thenAccept(
-                  start -> {
-                    positions.note(start.to());
-                    headNanos.accumulateAndGet(sentNanos, Math::max);
-                  })
+              .thenAccept(start -> noteHead(start.to(), sentNanos))
               .whenComplete((done, failure) -> askingForHead.set(false));
     }
+  }
+
+  /** Every later fetch must reach the head, and so misses no write from before that instant. */
+  private void noteHead(Position head, long asOfNanos) {
+    positions.note(head);
+    headNanos.accumulateAndGet(asOfNanos, Math::max);
+    heads.add(asOfNanos, clock.nanos());
   }
 
   private Changes judge(Changes changes, @Nullable Position since, long sentNanos) {
@@ -91,7 +95,9 @@ final class ServiceLog {
     long asOfNanos =
         changes.ageNanos() == Changes.NO_EVIDENCE ? Long.MIN_VALUE : sentNanos - changes.ageNanos();
     vouchedNanos.accumulateAndGet(asOfNanos, Math::max);
-    headNanos.accumulateAndGet(asOfNanos, Math::max);
+    if (changes.ageNanos() != Changes.NO_EVIDENCE) {
+      noteHead(changes.to(), asOfNanos);
+    }
     rivals.note(changes.to().epoch(), asOfNanos, nowNanos);
     if (!rivals.found(nowNanos)) {
       return changes;
@@ -135,9 +141,13 @@ final class ServiceLog {
     }
   }
 
-  /** Returns whether a value that was fetched then may be from a copy, and past the bound. */
-  boolean doubts(long fetchedNanos) {
-    return lags && clock.nanos() - fetchedNanos > BOUND_NANOS - UNKNOWN_HEAD_NANOS;
+  /** Dates a value that may be from a copy by the last head that was known as its fetch began. */
+  long asOfNanos(long fetchedNanos) {
+    if (!lags) {
+      return fetchedNanos;
+    }
+    boolean followed = headNanos.get() != NOT_YET;
+    return followed ? heads.knownAt(fetchedNanos) : fetchedNanos - UNKNOWN_HEAD_NANOS;
   }
 
   /** Returns which of these keys, whose values the service calls provisional, may yet change. */

@@ -150,11 +150,11 @@ class HttpFeedTest {
     Replica behind = new Replica(changes.headersFor("7"), "old");
     write("7", "second");
     assertThat(Outcomes.of("7").from(source)).containsExactly("second");
-    assertThat(source.doubts(secondAgoNanos)).isFalse();
+    assertThat(source.asOfNanos(secondAgoNanos)).isEqualTo(secondAgoNanos);
 
     lagging = behind;
     assertThat(Outcomes.of("7").from(source)).singleElement().asString().startsWith("failed: ");
-    assertThat(source.doubts(secondAgoNanos)).isTrue();
+    assertThat(source.asOfNanos(secondAgoNanos)).isLessThan(secondAgoNanos - 1_000_000_000);
   }
 
   @Test
