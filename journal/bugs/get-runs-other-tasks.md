@@ -6,7 +6,7 @@
 
 **Cause.** A thread of the common pool that waits for a `CompletableFuture` runs the tasks in its own queue meanwhile. The value was checked as it arrived, and handed over when those had ended.
 
-**Fix.** The cache's futures, and the stages that derive from them, hide the pool behind a plain executor, so their waiters only wait. The pool still starts a thread to stand in for each, since a loader may need it. Once it has none left, a lookup's waiter polls, and [a stage's is refused](async-stage-deadlocks-common-pool.md). A future that the app makes itself, as with `allOf`, is the JDK's, and its waiter still runs other tasks.
+**Fix.** Waiters for the cache's futures, and for the stages that derive from them, only wait. That was first done by hiding the pool, which [failed on Java 25](java25-get-runs-other-tasks.md). The pool still starts a thread to stand in for each, since a loader may need it. Once it has none left, a lookup's waiter goes on without one, and [a stage's is refused](async-stage-deadlocks-common-pool.md). A future that the app makes itself, as with `allOf`, is the JDK's, and its waiter still runs other tasks.
 
 **Cost.** A fan-out of blocking lookups can use all 256 of the pool's spare threads.
 

@@ -1,65 +1,44 @@
 package io.tailblame;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
-
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * A future whose waiter only waits. A plain one's runs tasks of the common pool meanwhile, on its
+ * A future whose waiter only waits. A plain one's runs other tasks of its pool meanwhile, on its
  * own stack and for as long as they take, so a lookup would come back late and with an old value.
  */
-class AwaitedFuture<T> extends CompletableFuture<T> {
-  /** A waiter helps only an executor that is itself a pool. */
-  @Override
-  @SuppressWarnings("UnnecessaryMethodReference") // It hides the pool.
-  public final Executor defaultExecutor() {
-    return super.defaultExecutor()::execute;
-  }
-
+abstract class AwaitedFuture<T> extends CompletableFuture<T> {
   /** Does what must come before a wait, within this time. */
-  void beforeWait(long limitNanos) throws InterruptedException {}
+  abstract void beforeWait(long limitNanos) throws InterruptedException;
 
   /**
    * Returns whether it will end with no help from any pool of the app's. If not, a waiter whose
    * pool has no thread left is refused, as the JDK's are: that pool could be deadlocked.
    */
-  boolean endsByItself() {
-    return true;
-  }
+  abstract boolean endsByItself();
 
   /** Returns whether it is done, once it is or the time is up. */
-  final boolean isDoneWithin(long limitNanos) throws InterruptedException {
+  private boolean isDoneWithin(long limitNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     beforeWait(limitNanos);
-    boolean poolIsFull = false;
-    while (!super.isDone()) {
-      long leftNanos = limitNanos - (System.nanoTime() - startNanos);
-      if (leftNanos <= 0) {
-        return false;
-      }
-      try {
-        if (poolIsFull) {
-          MILLISECONDS.sleep(1);
-        } else {
-          super.get(leftNanos, NANOSECONDS);
-        }
-      } catch (RejectedExecutionException e) {
-        if (!endsByItself()) {
-          throw e;
-        }
-        poolIsFull = true;
-      } catch (ExecutionException | CancellationException | TimeoutException e) {
-        // The caller asks for the outcome.
-      }
+    if (super.isDone()) {
+      return true;
     }
-    return true;
+    long leftNanos = limitNanos - (System.nanoTime() - startNanos);
+    if (leftNanos <= 0) {
+      return false;
+    }
+    Gate gate = new Gate();
+    // Unlike a stage of this future, anyOf takes itself off it when the wait is given up.
+    CompletableFuture<Boolean> givenUp = new CompletableFuture<>();
+    var unused = anyOf(this, givenUp).whenComplete((value, failure) -> gate.open());
+    try {
+      return gate.opensWithin(leftNanos, this::endsByItself) || super.isDone();
+    } finally {
+      givenUp.complete(true);
+    }
   }
 
   @Override

@@ -40,7 +40,7 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   private volatile int state;
 
   /** What waiting threads block on. The first of them makes it. */
-  private volatile @Nullable AwaitedFuture<Boolean> gate;
+  private volatile @Nullable Gate gate;
 
   MissFuture(
       Page page,
@@ -142,26 +142,26 @@ final class MissFuture<T> extends AwaitedFuture<T> {
     }
   }
 
-  /** Returns a future that completes once this one is ready, or is done in some other way. */
-  private AwaitedFuture<Boolean> gate() {
-    AwaitedFuture<Boolean> made;
+  /** Returns a gate that opens once this future is ready, or is done in some other way. */
+  private Gate gate() {
+    Gate made;
     synchronized (decode) { // Not this, which the app can lock.
       made = gate;
       if (made == null) {
-        made = new AwaitedFuture<>();
+        made = new Gate();
         gate = made;
       }
     }
     if (!mustWait()) {
-      made.complete(true);
+      made.open();
     }
     return made;
   }
 
   private void openGate() {
-    AwaitedFuture<Boolean> made = gate;
+    Gate made = gate;
     if (made != null) {
-      made.complete(true);
+      made.open();
     }
   }
 
@@ -200,7 +200,7 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   }
 
   private boolean opensWithin(long nanos) throws InterruptedException {
-    return !mustWait() || gate().isDoneWithin(Math.max(0, nanos));
+    return !mustWait() || gate().opensWithin(nanos, () -> true);
   }
 
   private void poll() {

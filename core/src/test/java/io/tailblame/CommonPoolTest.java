@@ -5,19 +5,30 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.engine.LookupException;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Properties;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Lookups that wait on threads of the common pool. The JDK uses it from three cores up. */
 @Timeout(60)
@@ -53,6 +64,65 @@ class CommonPoolTest {
 
     assertThat(runsAnotherTask(() -> first.thenCompose(it -> prices.getAsync("k")).join()))
         .isFalse();
+  }
+
+  /** Releases of Java differ in when a waiter runs other tasks. */
+  @ParameterizedTest
+  @MethodSource("installedJavas")
+  void norOnAnyJavaThatIsInstalled(Path home, @TempDir Path folder) throws Exception {
+    Path output = folder.resolve("output");
+    Process app =
+        new ProcessBuilder(
+                home.resolve("bin/java").toString(),
+                "-Djava.util.concurrent.ForkJoinPool.common.parallelism=2",
+                "-cp",
+                System.getProperty("java.class.path"),
+                CommonPoolTest.class.getName())
+            .redirectErrorStream(true)
+            .redirectOutput(output.toFile())
+            .start();
+    try {
+      assertThat(app.waitFor()).as(Files.readString(output)).isZero();
+    } finally {
+      app.destroyForcibly();
+    }
+  }
+
+  /** Returns this one, and those beside it that are as new. */
+  static List<Path> installedJavas() throws IOException {
+    try (Stream<Path> homes = Files.list(Path.of(System.getProperty("java.home")).getParent())) {
+      return homes.filter(CommonPoolTest::isAsNew).toList();
+    }
+  }
+
+  private static boolean isAsNew(Path home) {
+    Properties release = new Properties();
+    try (Reader file = Files.newBufferedReader(home.resolve("release"))) {
+      release.load(file);
+    } catch (IOException notJava) {
+      return false;
+    }
+    String feature = release.getProperty("JAVA_VERSION", "\"0\"").split("\\D", -1)[1];
+    return !Files.isSymbolicLink(home) && Integer.parseInt(feature) >= Runtime.version().feature();
+  }
+
+  public static void main(String[] args) {
+    CommonPoolTest test = new CommonPoolTest();
+    try {
+      test.aWaitForALookupRunsNoOtherTask();
+      test.norDoesAWaitForAStageOfOne();
+      test.norForAMissThatFollowsAHit();
+    } finally {
+      test.cache.close();
+    }
+  }
+
+  @Test
+  void aWaitThatTimesOutLeavesNothingBehind() {
+    CompletableFuture<?> never = prices.getAsync("k").newIncompleteFuture();
+
+    assertThatThrownBy(() -> never.get(5, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+    assertThat(never.getNumberOfDependents()).isZero();
   }
 
   @Test
