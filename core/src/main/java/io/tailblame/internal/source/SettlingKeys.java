@@ -31,12 +31,20 @@ public final class SettlingKeys {
     }
   }
 
+  private static final long NEVER = Long.MIN_VALUE;
+
   private final Clock clock;
   private final Predicate<Changes> heeded;
   private final Deque<Named> oldestFirst = new ArrayDeque<>();
 
   /** The keys whose latest fetch began before they had settled. */
   private final Set<Key> fetchedEarly = new HashSet<>();
+
+  /**
+   * When the feed last started or was reset, which hides what it had just named. So every key is
+   * settling, unless the next answer is not provisional.
+   */
+  private long gapNanos = NEVER;
 
   public SettlingKeys(Clock clock) {
     this(clock, changes -> true);
@@ -54,7 +62,21 @@ public final class SettlingKeys {
         ChangeFeed.askThen(
             feed,
             since,
-            all -> heeded.test(all) ? note(all, since != null && all.from() == null) : all);
+            all -> {
+              noteGap(all);
+              return heeded.test(all) ? note(all, since != null && all.from() == null) : all;
+            });
+  }
+
+  private synchronized void noteGap(Changes changes) {
+    if (changes.from() == null) {
+      gapNanos = clock.nanos();
+    } else if (!changes.provisional()) {
+      gapNanos = NEVER;
+    }
+    if (!heeded.test(changes)) {
+      fetchedEarly.clear(); // Only an answer that is heeded names them again.
+    }
   }
 
   private Changes note(Changes changes, boolean reset) {
@@ -99,6 +121,9 @@ public final class SettlingKeys {
   }
 
   private boolean isSettling(Key key) {
+    if (gapNanos != NEVER) {
+      return true;
+    }
     for (Named named : oldestFirst) {
       if (named.has(key)) {
         return true;
@@ -109,6 +134,9 @@ public final class SettlingKeys {
 
   private void forgetSettled() {
     long settledNanos = clock.nanos() - Lease.NANOS;
+    if (gapNanos < settledNanos) {
+      gapNanos = NEVER;
+    }
     while (!oldestFirst.isEmpty() && oldestFirst.element().nanos() < settledNanos) {
       oldestFirst.remove();
     }
