@@ -55,6 +55,10 @@ public final class Controller {
   private final RunningPolicies running = new RunningPolicies();
   private Policy inForce = Policy.INITIAL;
   private long inForceSinceNanos;
+
+  /** The last policy of another controller that this one went on from. */
+  private PolicyVersion inherited = PolicyVersion.NONE;
+
   private boolean wasLed;
   private long rounds;
   private long roundNanos;
@@ -148,12 +152,13 @@ public final class Controller {
 
   /**
    * A controller that first hears only new servers starts from nothing. It goes on from the fleet's
-   * policy when the rest arrive. Both sides of a split share most of their history.
+   * policy when the rest arrive. Both sides of a split share most of their history. A server that
+   * outlived a restart of the rest has more learning than they have, but no newer policy.
    */
   private boolean isFromLongerHistory(Report report) {
     PolicyVersion version = report.applied().version();
     return report.learnedSteps() > 2 * learner.steps()
-        && !version.equals(PolicyVersion.NONE)
+        && version.isAfter(inherited)
         && !ControllerId.issuerOf(version).equals(self);
   }
 
@@ -213,6 +218,9 @@ public final class Controller {
   private void adopt(Policy policy, long nowNanos) {
     inForceSinceNanos = policy.version().equals(inForce.version()) ? inForceSinceNanos : nowNanos;
     inForce = policy;
+    if (!ControllerId.issuerOf(policy.version()).equals(self)) {
+      inherited = policy.version();
+    }
   }
 
   /** Leaves out fetch budgets that no newer policy has renewed. */

@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A policy does not come into force merely because it has the highest version. */
 class OldPolicyTest {
@@ -173,6 +174,105 @@ class OldPolicyTest {
   }
 
   @Test
+  void soDoesOneThatFirstHearsOnlyAnOldDisk() {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = new SimulatedFleet(seed, 1, 4);
+      ControllerProcess controller = fleet.controllers.get(0);
+      fleet.time.runMillis(60_000);
+      Policy backup = fleet.servers.get(0).policy;
+      keepIssuing(fleet, controller, 3);
+      List<ServerProcess> rest = fleet.servers.subList(1, 4);
+      rest.forEach(server -> fleet.cutBothWays(server, controller));
+      restartKeepingTheSplit(controller);
+      fleet.time.runMillis(10);
+      Allocation before = rest.get(0).policy.allocation();
+      fleet.servers.get(0).policy = backup;
+      fleet.servers.get(0).start();
+      fleet.time.runMillis(10_000);
+      fleet.cuts.clear();
+      fleet.time.runMillis(5000);
+
+      fleet.assertSettled();
+      assertThat(rest.get(0).policy.allocation()).isEqualTo(before);
+    }
+  }
+
+  @Test
+  void aServerThatOutlivedARestartOfTheRestDoesNotBringItsPolicyBack() {
+    assertASurvivorMovesNothing(0);
+  }
+
+  @Test
+  @ExpectedToFail("it looks like the first of a fleet whose controller has heard only old disks")
+  void norDoesOneThatHeardAPolicyWhichTheRestMissed() {
+    assertASurvivorMovesNothing(3);
+  }
+
+  private static void assertASurvivorMovesNothing(int secondsAlone) {
+    for (long seed = 0; seed < 30; seed++) {
+      SimulatedFleet fleet = new SimulatedFleet(seed, 1, 4);
+      ControllerProcess controller = fleet.controllers.get(0);
+      fleet.time.runMillis(60_000);
+      List<ServerProcess> rest = fleet.servers.subList(0, 3);
+      rest.forEach(ServerProcess::leave);
+      keepIssuing(fleet, controller, secondsAlone);
+      fleet.cutBothWays(fleet.servers.get(3), controller);
+      rest.forEach(ServerProcess::start);
+      controller.start();
+      keepIssuing(fleet, controller, 10);
+      controller.logic.configure(keepingTheSplit());
+      fleet.time.runMillis(2000);
+      Allocation before = rest.get(0).policy.allocation();
+      rest.forEach(server -> server.ran.clear());
+      fleet.cuts.clear();
+      fleet.time.runMillis(5000);
+
+      fleet.assertSettled();
+      assertThat(rest)
+          .flatExtracting(server -> server.ran)
+          .allMatch(policy -> policy.allocation().equals(before));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("the first to return looks like a stray with an earlier fleet's policy")
+  void aFleetThatRestartsBehindANewServerKeepsItsSplit() {
+    SimulatedFleet fleet = new SimulatedFleet(1, 1, 4);
+    fleet.time.runMillis(60_000);
+    List<ServerProcess> rest = fleet.servers.subList(1, 4);
+    Allocation before = rest.get(0).policy.allocation();
+    fleet.servers.forEach(ServerProcess::leave);
+    fleet.time.runMillis(1000);
+    restartKeepingTheSplit(fleet.controllers.get(0));
+    fleet.servers.get(0).policy = Policy.INITIAL;
+    fleet.servers.get(0).start();
+    fleet.time.runMillis(5000);
+    rest.forEach(ServerProcess::start);
+    fleet.time.runMillis(5000);
+
+    assertThat(rest)
+        .flatExtracting(server -> server.ran)
+        .extracting(Policy::allocation)
+        .containsOnly(before);
+  }
+
+  @Test
+  void aStrayThatANewFleetHasNeverHeardMovesNothingOnIt() {
+    SimulatedFleet fleet = new SimulatedFleet(1, 1, 4);
+    ServerProcess stray = fleet.servers.get(3);
+    stray.alive = false;
+    restartKeepingTheSplit(fleet.controllers.get(0));
+    fleet.time.runMillis(5000);
+    Allocation before = fleet.servers.get(0).policy.allocation();
+    stray.policy = OLD;
+    stray.start();
+    fleet.time.runMillis(5000);
+
+    fleet.assertSettled();
+    assertThat(fleet.servers.get(0).ran).extracting(Policy::allocation).containsOnly(before);
+  }
+
+  @Test
   void aStandbyThatWasAwayForgetsAServerThatTheLeaderHeardLeave() {
     for (long seed = 0; seed < 30; seed++) {
       SimulatedFleet fleet = settled(seed, 4);
@@ -208,6 +308,16 @@ class OldPolicyTest {
     assertThat(observer.status().policy().allocation()).isEqualTo(paced);
     fleet.time.runMillis(5000);
     assertThat(observer.status().policy()).isEqualTo(OLD);
+  }
+
+  /** With no pages this keeps the hard limits that it finds, and starts from equal ones. */
+  private static ControllerSettings keepingTheSplit() {
+    return new ControllerSettings("robinhood", SimulatedFleet.wanting(0.5).allocator(), false);
+  }
+
+  private static void restartKeepingTheSplit(ControllerProcess controller) {
+    controller.settings = keepingTheSplit();
+    controller.start();
   }
 
   private static void keepIssuing(SimulatedFleet fleet, ControllerProcess leader, int seconds) {
