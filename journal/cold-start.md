@@ -85,7 +85,7 @@ count, the driver was held to 6 cores. The last column is `bench --chaos`, poole
 Both were kept. The late pages vary too much between runs to rank the last four rows. Simply letting every line wait 250 ms, and 350 ms
 before it loses its hits, had 329 late pages in 7 runs where the new margin alone had 99 in 3, and was dropped. All these are properties at fec80d5.
 
-One thing changed after that table. A line that is already shedding gets neither favour, since `LineTest` showed the end of an overload waiting longer than before.
+One thing changed after that table. A line that is already shedding gets neither favour, since `AdmissionQueueTest` showed the end of an overload waiting longer than before.
 
 | on 8 cores, 36 runs each | longest | its 90th percentile | its maximum | pages in the first second | runs that failed lookups |
 | --- | --- | --- | --- | --- | --- |

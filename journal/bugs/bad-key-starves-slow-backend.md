@@ -10,4 +10,4 @@
 
 **Cost.** A backend that answers overload with plain errors, such as 500, gets a budget only once lookups time out. One that always answers 503 for some keys can still be cut for some seconds.
 
-**Test.** `FetchBudgetControllerTest.errorsOfSomeKeysAtASlowBackendStartNothing`, `refusalsThatNoCutLessensAreSoonLeftAlone` and `EngineTroubleTest.onlyFailuresThatShowLoadAreReportedAsSuch`.
+**Test.** `FetchBudgetControllerTest.errorsOfSomeKeysAtASlowBackendStartNothing`, `refusalsThatNoCutWouldLessenStartNothing` and `EngineTroubleTest.onlyFailuresThatShowLoadAreReportedAsSuch`.

@@ -6,7 +6,7 @@
 
 **Cause.** The test was changed where the system should have been.
 
-**Fix.** Each is as it was, or is replaced. A reviewer who wrote none of them read the changes, and tried some against planted faults.
+**Fix.** Each is as it was, or is replaced. An independent, model-run review read the changes, and tried some against planted faults.
 
 | check | now |
 | --- | --- |
