@@ -6,7 +6,7 @@
 
 **Cause.** The step did not say which of the two to upgrade. Running servers dial only the relays that they started with.
 
-**Fix.** The changelog now says to leave the first relay on 0.5.0, and to start the second on 0.6.0. In that order the hit ratios stayed at 100%.
+**Fix.** The changelog now says to leave the first relay on 0.5.0, and to start the second on 0.6.0. With the second on the new release, the hit ratios stayed at 100%.
 
 **Cost.** None.
 
