@@ -66,7 +66,7 @@ would make the budget useless for a large fleet.
 
 **That a vain cut would always show itself.** The outside check stalled a service, and then gave it a flat 30 ms, against a goal of 20 ms and a
 deadline of 500. The budget from the stall sat at its floor, so there was no cut to be found vain, and lookups failed for as long as the delay
-lasted. In `ThrottleTest` it held back 97% of fetches for good. A budget with late answers and nothing left to cut now grows until the latency
+lasted. In `FetchBudgetControllerTest` it held back 97% of fetches for good. A budget with late answers and nothing left to cut now grows until the latency
 rises (`25a606e`). That takes some tens of seconds, so servers also hold nothing back while answers are under a tenth of the deadline.
 That rule has to use the mean. `stale-policy`, seed 1, as *slow pages / failed pages*:
 

@@ -11,7 +11,8 @@ memory, so a server that has restarted brings none.
 **Tried and failed.** A leader that started from nothing took the policy of any server that it heard for the first time. That passed the test below,
 but [one stray disk again moved a whole fleet](returning-server-revives-policy.md): `aStrayThatANewFleetHasNeverHeardMovesNothingOnIt` failed.
 
-**Open.** The first old server to return looks just like such a stray, and is given the leader's policy before the next is heard. After a full stop, start
+**Open.** The first old server to return looks just like such a stray, and is given the leader's policy before the next is heard. So a vote of servers
+would come too late, and was not tried. After a full stop, start
 the servers that have a saved policy before the controllers.
 
 **Test.** `OldPolicyTest.aFleetThatRestartsBehindANewServerKeepsItsSplit`, which is expected to fail.

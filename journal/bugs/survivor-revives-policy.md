@@ -1,8 +1,8 @@
 # A server that outlived a restart of the rest brought its old policy back
 
-**Found by** a lead from an independent, model-run test of the cluster, and then shown on real processes. It was never released.
+**Found by** an independent, model-run test of the cluster. It was never released.
 
-**Showed as** a backend falling from 50% of the cache to the 20% that it once had, and from 8.0 MB to 3.2 MB, under `robinhood`. A server had been
+**Showed as** a backend falling from 80% of the cache to the 20% that it once had, and from 9.4 MB to 3.2 MB, under `robinhood`. A server had been
 paused while the controller and the other three restarted, and had then woken.
 
 **Cause.** A leader [goes on from a server that keeps far more learning than it has](lone-server-resets-fleet-policy.md). Learning is only in
