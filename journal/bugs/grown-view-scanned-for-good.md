@@ -1,12 +1,13 @@
-# Pages fail briefly after a grouped view's table has grown
+# Pages failed after a grouped view's table had grown
 
 **Found by** an independent, model-run test of the fixes to the PostgreSQL connector, as a lead. It was never released.
 
-**Showed as** 5 of 80 pages failing, in each of two runs, just after a table grew from 100 rows to 2 million. None failed before the
-[fix for ranking views](ranked-view-worked-out-for-each-key.md), or when the first page came after the load. Despite the name, it does not last.
+**Showed as** 4 of 80 pages failing just after a table grew from 100 rows to 2 million, and 80 of 80 if it had yet to be analyzed.
 
-**Cause.** Not traced. A connection keeps its choice of a join for 10 s, and a join suits a tiny table.
+**Cause.** A connection kept its [choice of a join](ranked-view-worked-out-for-each-key.md) for 10 s, and a join suits a tiny table. With the tiny table's statistics, each key seemed to match a fifth of the large one, so the join was chosen again.
 
-**Open.** No fix has been tried.
+**Fix.** A join is decided afresh for each batch. It is never chosen if the plan for each key looks that key up in an index below every grouping. Both cases gave 0 of 80.
 
-**Test.** None yet.
+**Cost.** One more round trip for each batch that is joined. That includes a tiny table's view.
+
+**Test.** `PlanTest.aGroupedViewIsNotScannedOnceItsTableHasGrown`, with and without `ANALYZE`.

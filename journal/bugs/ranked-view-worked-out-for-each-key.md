@@ -11,6 +11,6 @@ such a window, a `LIMIT` or an `EXCEPT`, so each run did all of that work.
 **Fix.** If the plan for one key has a subquery, both forms are planned for the first batch of several keys, and a join is used if
 [one key alone costs about as much](grouped-view-scans-table-again.md).
 
-**Cost.** For such queries, one more round trip on each connection every 10 s.
+**Cost.** For such queries, one more round trip on each connection every 10 s, and [for each batch that is joined](grown-view-scanned-for-good.md).
 
 **Test.** `PlanTest.aViewThatNoKeyNarrowsIsWorkedOutOnceForTheBatch`.

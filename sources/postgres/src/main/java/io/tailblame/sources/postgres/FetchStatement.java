@@ -15,8 +15,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,7 +50,10 @@ final class FetchStatement {
    */
   private static final String FENCE = "OFFSET 0";
 
-  private static final Pattern TOTAL_COST = Pattern.compile("\\(cost=[\\d.]+\\.\\.([\\d.]+) ");
+  /** Both forms are weighed for this many keys, so that no batch's size decides for the next. */
+  private static final int KEYS_WEIGHED = 4;
+
+  private static final String KEY = "tailblame_keys.tailblame_key";
 
   /** A plan for one key. The planner sees the key, so it leaves other partitions unlocked. */
   private static final String APART = "SELECT ?::%s, * FROM (%s\n) q";
@@ -101,7 +102,7 @@ final class FetchStatement {
 
   // The first batch that needs each of these settles it.
   private QueryShape.@Nullable Plan plan;
-  private @Nullable String cheaper;
+  private boolean keyNarrows;
 
   FetchStatement(Transactions transactions, String query, TimeLimit limit)
       throws SQLException, Refusal {
@@ -109,10 +110,9 @@ final class FetchStatement {
     this.query = query;
     shape = QueryShape.of(transactions, query, limit);
     String type = shape.keyType().sqlName();
-    String lateralKey = "(ARRAY[tailblame_keys.tailblame_key])";
-    String forEach = QueryShape.replaceParameter(query, lateralKey);
+    String forEach = QueryShape.replaceParameter(query, "(ARRAY[" + KEY + "])");
     fenced = TOGETHER.formatted(type, forEach, FENCE);
-    joined = TOGETHER.formatted(type, forEach, "");
+    joined = TOGETHER.formatted(type, QueryShape.forOneKey(query, KEY), "");
     apart = APART.formatted(type, QueryShape.forOneKey(query, "?::" + type));
   }
 
@@ -138,7 +138,7 @@ final class FetchStatement {
     }
     if (keys.size() > plan.mostKeysApart()) {
       String[] all = keys.toArray(String[]::new);
-      rows = plan.hasSubquery() && all.length > 1 ? cheaper(all, limit) : fenced;
+      rows = plan.gathersRows() && all.length > 1 ? cheaper(all[0], limit) : fenced;
       parameters.add(all);
     } else {
       rows = String.join(" UNION ALL ", Collections.nCopies(keys.size(), apart));
@@ -161,25 +161,25 @@ final class FetchStatement {
   }
 
   /**
-   * Joins only if one key alone costs about as much as the whole join, so that it narrows nothing.
-   * The two totals would mislead, since the planner overrates a batch's index scans many times.
+   * Joins only if no index narrows some part, and one key alone costs about as much as the whole
+   * join. The two totals would mislead, since the planner overrates a batch's index scans many
+   * times.
+   *
+   * <p>Each join is decided afresh, since one suits any table that has yet to be filled.
    */
-  private String cheaper(String[] keys, TimeLimit limit) throws SQLException, Refusal, Unanswered {
-    if (cheaper == null) {
+  private String cheaper(String key, TimeLimit limit) throws SQLException, Refusal, Unanswered {
+    if (!keyNarrows) {
+      String[] keys = Collections.nCopies(KEYS_WEIGHED, key).toArray(String[]::new);
       String both = "EXPLAIN " + fenced + "; EXPLAIN " + joined;
       try (Transaction plans = transactions.run(both, List.of(keys, keys), limit)) {
-        double oneKeysCost = nextCost(plans.results()) / keys.length;
-        cheaper = 2 * oneKeysCost < nextCost(plans.results()) ? fenced : joined;
+        Explained forEach = Explained.read(plans.results().next());
+        double joinsCost = Explained.read(plans.results().next()).cost();
+        keyNarrows = forEach.isNarrowedBy(KEY) || 2 * forEach.cost() / keys.length < joinsCost;
       } catch (SQLException e) {
         throw unanswered(e);
       }
     }
-    return cheaper;
-  }
-
-  private static double nextCost(Results plans) throws SQLException {
-    Matcher cost = TOTAL_COST.matcher(plans.nextRow().getString(1));
-    return Double.parseDouble(cost.results().findFirst().orElseThrow().group(1));
+    return keyNarrows ? fenced : joined;
   }
 
   private Unanswered unanswered(SQLException error) throws SQLException {

@@ -40,7 +40,7 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
   /** Plans the query, and counts its partitioned tables' members, and the tables that it reads. */
   private static final String PLAN =
       """
-      EXPLAIN (FORMAT JSON) SELECT * FROM (%s
+      EXPLAIN SELECT * FROM (%s
       ) q;
       WITH RECURSIVE %s, family(id) AS (
         SELECT partrelid FROM pg_partitioned_table WHERE partrelid IN (TABLE locked)
@@ -53,16 +53,14 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
   private static final String UNPLANNED =
       "SELECT * FROM (SELECT * FROM (%s\n) q OFFSET 0) q WHERE false";
 
-  private static final Pattern SUBQUERY = Pattern.compile("\"(Subquery|CTE) Scan\"");
-
   /**
    * What the plan for one key shows.
    *
    * @param mostKeysApart up to how many keys planning the query for each is less work than planning
    *     it once for every partition
-   * @param hasSubquery whether some part may be worked out in full, whatever the key
+   * @param gathersRows whether some part may be worked out in full, whatever the key
    */
-  record Plan(int mostKeysApart, boolean hasSubquery) {}
+  record Plan(int mostKeysApart, boolean gathersRows) {}
 
   /** Throws unless the query can be parsed, and the user may run it. */
   static QueryShape of(Transactions transactions, String query, TimeLimit limit)
@@ -101,13 +99,13 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
       throws SQLException, Refusal {
     String sql = forOneKey(query, "?::" + keyType.sqlName());
     try (Transaction plan = transactions.run(PLAN.formatted(sql, LOCKED), List.of(key), limit)) {
-      boolean hasSubquery = SUBQUERY.matcher(plan.results().nextRow().getString(1)).find();
+      boolean gathersRows = Explained.read(plan.results().next()).gathersRows();
       ResultSet counts = plan.results().nextRow();
       long members = counts.getLong(1);
       long tables = Math.max(1, counts.getLong(2));
       // The work of planning a join grows at least with the square of its tables.
       long mostKeys = 2 * tables > members ? 0 : Math.max(1, members / (tables * tables));
-      return new Plan((int) mostKeys, hasSubquery);
+      return new Plan((int) mostKeys, gathersRows);
     } catch (SQLException e) {
       if (transactions.blamesStatement(e)) {
         return new Plan(Integer.MAX_VALUE, false);
@@ -118,7 +116,7 @@ record QueryShape(KeyType keyType, boolean binaryValues) {
 
   /**
    * Returns the query for just this key. The planner carries {@code id = key} across a join, and so
-   * prunes both tables, which it does not do for {@code id = ANY(array)}.
+   * prunes both tables, and can hash it. It does neither for {@code id = ANY(array)}.
    */
   static String forOneKey(String sql, String key) {
     int at = parameterAt(sql);

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A fetch reads what the query would for its keys, and nothing from an earlier plan. */
 class PlanTest extends EachVersion {
@@ -101,10 +102,76 @@ class PlanTest extends EachVersion {
           + CASE WHEN id = 1 THEN counted(id) ELSE 0 END AS place FROM wide
         """);
     try (OpenSource source = open("SELECT id, place FROM ranked WHERE id = ANY(?)")) {
-      assertThat(Outcomes.of("999", "998", "997", "5000").from(source))
-          .containsExactly("1", "2", "3", Outcomes.NOT_FOUND);
+      assertThat(Outcomes.of("999", "998", "997", "1", "5000").from(source))
+          .containsExactly("1", "2", "3", "999", Outcomes.NOT_FOUND);
       assertThat(db.sql("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
           .isEqualTo("1");
+    }
+  }
+
+  /** Whatever the batch's size, and though the plan may show no subquery. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, place FROM ranked WHERE id = ANY(?)",
+        "SELECT id, place FROM ranked WHERE id = ANY(CAST(? AS int[]))",
+        "SELECT id, place FROM wide JOIN brands USING (brand) WHERE id = ANY(?)",
+        "SELECT id, place FROM wide LEFT JOIN brands USING (brand) WHERE id = ANY(?)"
+      })
+  void soIsItForALargeBatch(String query) {
+    assertTheViewIsWorkedOutOnce(query);
+  }
+
+  @Test
+  @ExpectedToFail("PostgreSQL cannot make a join of such a query, so each key runs all of it")
+  void andInAQueryThatItselfGroups() {
+    assertTheViewIsWorkedOutOnce("SELECT id, min(place) FROM ranked WHERE id = ANY(?) GROUP BY id");
+  }
+
+  private void assertTheViewIsWorkedOutOnce(String query) {
+    db.sql(
+        """
+        CREATE TABLE wide (id int PRIMARY KEY, brand int);
+        INSERT INTO wide SELECT n, n % 50 FROM generate_series(1, 5000) n; ANALYZE wide;
+        CREATE FUNCTION counted(id int) RETURNS int STABLE LANGUAGE plpgsql COST 1 AS $$BEGIN
+          PERFORM pg_advisory_lock(count(*)) FROM pg_locks WHERE locktype = 'advisory';
+          RETURN 0;
+        END$$;
+        CREATE VIEW ranked AS SELECT id,
+          rank() OVER (ORDER BY CASE WHEN id = 1 THEN counted(id) ELSE 0 END) AS place FROM wide;
+        CREATE VIEW brands AS SELECT brand,
+          count(DISTINCT CASE WHEN id = 1 THEN counted(id) ELSE 0 END) AS place
+          FROM wide GROUP BY brand
+        """);
+    String[] keys = IntStream.rangeClosed(1, 40).mapToObj(String::valueOf).toArray(String[]::new);
+    try (OpenSource source = open(query)) {
+      assertThat(Outcomes.of(keys).from(source)).containsOnly("1");
+      assertThat(db.sql("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+          .isEqualTo("1");
+    }
+  }
+
+  /** A join suits the tiny table. Row 0, which leaves an advisory lock, comes with the rest. */
+  @ParameterizedTest
+  @ValueSource(strings = {"ANALYZE wide", ""})
+  void aGroupedViewIsNotScannedOnceItsTableHasGrown(String then) {
+    db.sql(
+        """
+        CREATE TABLE wide AS SELECT 1 + n % 5 id FROM generate_series(1, 100) n;
+        CREATE INDEX ON wide (id); ANALYZE wide;
+        CREATE FUNCTION seen(id int) RETURNS int STABLE LANGUAGE plpgsql COST 1 AS $$BEGIN
+          IF id = 0 THEN PERFORM pg_advisory_lock(0); END IF;
+          RETURN 0;
+        END$$;
+        CREATE VIEW whole(id, v) AS SELECT id, min(1 + seen(id)) FROM wide GROUP BY id
+        """);
+    try (OpenSource source = open("SELECT id, v || '' FROM whole WHERE id = ANY(?)")) {
+      assertThat(Outcomes.of("1", "2").from(source)).containsOnly("1");
+      db.sql("INSERT INTO wide SELECT n / 20 FROM generate_series(1, 50000) n;" + then);
+
+      assertThat(Outcomes.of("1", "2").from(source)).containsOnly("1");
+      assertThat(db.sql("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+          .isEqualTo("0");
     }
   }
 
