@@ -10,8 +10,7 @@
 cell fetches the key once. A silent peer is probed until it answers, and is then sent what it missed, even for a backend that an app opens late. If the log no longer reaches back,
 it gives up that backend's entries. If a home hears late, the drop is [made again](stalled-link-undoes-drop.md).
 
-**Open.** With a change that the feed omits, a server keeps the old value, and may hand it out, while [no server that holds the drop](restarted-dropper-forgets-drops.md) can reach it. Other cells and unpooled backends are not told, and a peer that
-first meets the dropping server after the log has wrapped hears only what is left in it.
+**Open.** With a change that the feed omits, a server keeps the old value, and may hand it out, while [no server that holds the drop](restarted-dropper-forgets-drops.md) can reach it. Other cells and unpooled backends are not told.
 
 **Tried and failed.** Having peers remove the entry. A hot key of a slow backend was then a miss everywhere after each drop, with a median of 151 ms.
 

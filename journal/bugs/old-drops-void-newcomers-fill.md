@@ -4,9 +4,11 @@
 
 **Showed as** 490 and 937 of a new server's 1,200 keys being fetched again, against 8 with no drops. No value was wrong.
 
-**Cause.** By reading: since the fix of [newcomer-ignores-drops](newcomer-ignores-drops.md), one value from a peer makes a server heed drops of any age. It
-dates them from when it hears them, so what it pulls in the next second is not renewed.
+**Cause.** Since the fix of [newcomer-ignores-drops](newcomer-ignores-drops.md), one value from a peer makes a server heed drops of any age. It
+dated them from when it heard them, so what it pulled in the next second was not renewed.
 
-**Open.** No fix has been tried. Undoing that fix would bring back stale values, which is worse.
+**Fix.** A drop from before the server's feed began ends the entry that it holds, and bars no value that arrives later. A server that was not read early takes those too.
 
-**Test.** None yet. One in virtual time failed without the early read too, so it did not show this bug.
+**Cost.** None. Keys that it already holds when it hears are still fetched again.
+
+**Test.** `DropNewsTest.norOneThatIsReadBeforeItHearsThem`.

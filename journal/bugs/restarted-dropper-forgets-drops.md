@@ -9,16 +9,19 @@
 **Fix.** Drops that a server has not acknowledged are lodged with two others within half a second, and at a clean stop. These deputies pass
 them on too, and lodge them in turn when they stop. That also reaches a server that is cut off from the dropping one alone.
 
+A clean stop also saves the log, the drops held for others, and how far each server has heard, with the kept cache. The next process goes on from there, which covers a cell of two and
+a restart of all at once.
+
 **Open.** With a feed that names its changes, nothing is stale. With one that does not, two cases are left.
 
-- No other server is up to take the drops, as in a cell of two or when all restart at once. Or the dropping server and both deputies crash, or
-  it is gone and their logs have wrapped. A clean stop could save the drops with the cache, which was not built: the returning server would
-  still serve old values until the other was back.
+- No server that holds the drops is running. The returning server serves old values until one is back. It keeps them if they all crashed or kept no cache, or if
+  the dropping server is gone and its deputies' logs have wrapped.
 - A server is cut off from the dropping one and its deputies, but not from the feed. To it, that looks the same as their having crashed with
   no drop made, when its entries are right. Only giving up the feed whenever servers are silent would be safe in both.
 
 **Cost.** Up to 4 MB more heap. While a server is away or has left for good, each drop is sent twice more, and it gets each three times on its return.
-Repeats of late drops also take room in the log, but a log that wraps costs a peer its entries and never a right answer.
+Repeats of late drops also take room in the log, but a log that wraps costs a peer its entries and never a right answer. The saved drops take about 1 MB of the tmpfs for each full
+log of short keys, and 4 MB at most. The downtime is not measured, so a server that joined during it may take old drops for new ones, and lose its entries once.
 
-**Test.** `DropNewsTest.soIsAServerThatIsCutOffFromTheDropper`, `soIsOneThatWasAwayUntilAfterTheDropperRestarted` and the three after it.
-`orAfterTheyAllRestartedAtOnce` and `orOneThatIsCutOffFromThemAll` are expected to fail.
+**Test.** `DropNewsTest.soIsAServerThatIsCutOffFromTheDropper`, `soIsOneThatWasAwayUntilAfterTheDropperRestarted` and the seven after it.
+`orOneThatIsCutOffFromThemAll` is expected to fail.

@@ -86,6 +86,7 @@ public final class Backend {
     this.refreshes = new Refreshes(pooled);
     this.addedNanos = scheduler.nanos();
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
+    pooled.keepDrops(kept.takeDrops());
     ChangeFeed feed = settings.feed();
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);

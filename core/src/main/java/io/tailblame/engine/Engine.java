@@ -343,7 +343,9 @@ public final class Engine implements AutoCloseable {
   private synchronized void close(Dispatch dispatch) {
     closed = true;
     leaveCell(dispatch);
-    backends.values().forEach(backend -> backend.kept.keep(scheduler.nanos()));
+    backends
+        .values()
+        .forEach(backend -> backend.kept.keep(backend.pooled.keptDrops(), scheduler.nanos()));
     backends.keySet().forEach(name -> removeBackend(name, dispatch));
   }
 }

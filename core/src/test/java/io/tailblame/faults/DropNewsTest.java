@@ -30,6 +30,9 @@ class DropNewsTest {
   private static final String[] KEYS =
       IntStream.range(0, 50).mapToObj(rank -> "k" + rank).toArray(String[]::new);
 
+  private static final String[] OTHERS =
+      IntStream.range(0, 200).mapToObj(rank -> "o" + rank).toArray(String[]::new);
+
   private final Cell cell = new Cell(1);
   private final Time time = cell.time;
   private final Origin origin = cell.addOrigin("prices");
@@ -392,6 +395,47 @@ class DropNewsTest {
     assertThat(fetches()).isEqualTo(before);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true", "true,true"})
+  void norOneThatIsReadBeforeItHearsThem(boolean readEarly, boolean wrapped) {
+    if (wrapped) {
+      dropManyOthers();
+    }
+    writeAndDrop();
+    time.pass(2 * SECOND);
+    cell.servers.values().forEach(this::read);
+    cell.servers.get("b").send(origin, OTHERS);
+    time.pass(10 * SECOND);
+    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    Server newcomer = cell.start("h", settings -> settings);
+    cell.servers.values().forEach(server -> server.pool.setMembers(cell.servers.keySet()));
+    time.pass(300 * MS);
+    if (readEarly) {
+      newcomer.send(origin, OTHERS);
+    }
+    dropper.lostFrames.clear();
+    time.pass(5 * SECOND);
+    int before = fetches();
+
+    assertThat(read(newcomer)).containsOnly("v1");
+    assertThat(fetches()).isEqualTo(before);
+  }
+
+  @Test
+  void norDoesAWrappedLogThatItHearsOfAfterItsFill() {
+    dropManyOthers();
+    time.pass(10 * SECOND);
+    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    Server newcomer = cell.start("h", settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+    read(newcomer);
+    dropper.lostFrames.clear();
+    time.pass(4 * SECOND);
+
+    assertThat(newcomer.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
   @Test
   void butOneThatWasFilledBeforeItHeardHeedsThem() {
     dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
@@ -499,7 +543,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("Drops are lost if no server runs for the whole time that another is away")
   void orAfterTheyAllRestartedAtOnce() {
     ArenaStore kept = cell.servers.remove("b").stop();
     writeAndDrop();
@@ -513,6 +556,161 @@ class DropNewsTest {
   }
 
   @Test
+  void orAfterItsDeputiesDidWithTheDropperGone() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    writeAndDrop();
+    time.pass(SECOND);
+    cell.servers.remove("a").host.kill();
+    restartAll();
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  void orAfterTheyDidTwiceWithALogThatHadWrapped() {
+    dropper.send(origin, OTHERS); // A server with no entry keeps nothing.
+    time.pass(SECOND);
+    ArenaStore kept = cell.servers.remove("b").stop();
+    writeAndDrop();
+    dropManyOthers();
+    time.pass(SECOND);
+    restartAll();
+    restartAll();
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  @Test
+  void whatItHandsOutUntilTheDropperIsBackIsTakenBack() {
+    dropper.send(origin, OTHERS);
+    time.pass(SECOND);
+    loseDeputies();
+    ArenaStore kept = cell.servers.remove("b").stop();
+    writeAndDrop();
+    time.pass(10 * MS);
+    ArenaStore droppers = cell.servers.remove("a").stop();
+    cell.start("b", 1, kept, settings -> settings);
+    cell.join();
+    assertThat(read(cell.servers.get("c"))).contains("v0");
+
+    cell.start("a", 1, droppers, settings -> settings);
+    cell.join();
+    time.pass(2 * SECOND);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  void serversThatHadHeardKeepTheirEntriesThroughRestarts() {
+    dropper.send(origin, OTHERS);
+    dropManyOthers();
+    writeAndDrop();
+    time.pass(4 * SECOND);
+    cell.servers.values().forEach(this::read);
+
+    restartAll();
+    time.pass(4 * SECOND);
+    cell.servers.values().forEach(this::read);
+
+    assertThat(fetches()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "true,false", "false,true"})
+  void aServerThatRanElsewhereHearsAgainForItsOlderCache(boolean wrapped, boolean dropperRestarts) {
+    dropper.send(origin, OTHERS);
+    time.pass(SECOND);
+    ArenaStore older = cell.servers.get("b").stop();
+    Server elsewhere = cell.start("b", settings -> settings);
+    cell.join();
+    writeAndDrop();
+    if (wrapped) {
+      dropManyOthers();
+    }
+    time.pass(3 * SECOND);
+    elsewhere.stop();
+    if (dropperRestarts) {
+      cell.start("a", 1, dropper.stop(), settings -> settings);
+    }
+
+    assertThat(readOnReturn(older)).containsOnly("v1");
+  }
+
+  @Test
+  @ExpectedToFail("Drops that every server has acknowledged are held by the dropping one alone")
+  void evenIfTheDropperHasCrashed() {
+    ArenaStore older = cell.servers.get("b").stop();
+    Server elsewhere = cell.start("b", settings -> settings);
+    cell.join();
+    writeAndDrop();
+    time.pass(3 * SECOND);
+    elsewhere.stop();
+    cell.servers.remove("a").host.kill();
+
+    assertThat(readOnReturn(older)).containsOnly("v1");
+  }
+
+  @Test
+  void butNotOneThatKeepsTheCacheThatItBeganAfterACrash() {
+    dropManyOthers();
+    time.pass(SECOND);
+    Server second = cell.start("b", settings -> settings);
+    cell.join();
+    time.pass(4 * SECOND);
+    read(second);
+    Server third = cell.start("b", 1, second.stop(), settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(third.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deputiesTellAServerThatTheDropperHasOnlyHeardOf(boolean droppedBefore) {
+    cell.peerWire("a", "b").lose(1);
+    cell.peerWire("b", "a").lose(1);
+    Server restarted = cell.start("a", settings -> settings);
+    restarted.pool.setMembers(List.of("c", "d", "e", "f", "g"));
+    if (droppedBefore) {
+      restarted.drop(origin, "first");
+    }
+    time.pass(3 * SECOND);
+    restarted.pool.expect("b");
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      restarted.drop(origin, key);
+    }
+    time.pass(1500 * MS);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  @ExpectedToFail("A dropper that never heard of a server leaves no drop with others for it")
+  void orOneThatWasAwayForTheDroppersWholeLife() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    Server restarted = cell.start("a", settings -> settings);
+    cell.join();
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      restarted.drop(origin, key);
+    }
+    time.pass(SECOND);
+    cell.servers.remove("a").stop();
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
+  private void restartAll() {
+    Map<String, ArenaStore> stores = new TreeMap<>();
+    cell.servers.forEach((name, server) -> stores.put(name, server.stop()));
+    time.pass(SECOND);
+    stores.forEach((name, store) -> cell.start(name, 1, store, settings -> settings));
+    cell.join();
+  }
+
+  @Test
   @ExpectedToFail("A server that no peer can reach keeps a dropped key that the feed omits")
   void orOneThatIsCutOffFromThemAll() {
     cell.servers.keySet().forEach(name -> cell.peerWire(name, "b").lose(1));
@@ -523,7 +721,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A dropper that never met a server does not say that its log has wrapped")
   void orOneThatMissedTooManyFromADropperThatStartedMeanwhile() {
     ArenaStore kept = cell.servers.remove("b").stop();
     Server restarted = cell.start("a", 1, dropper.stop(), settings -> settings);
@@ -539,7 +736,6 @@ class DropNewsTest {
   }
 
   @Test
-  @ExpectedToFail("A late home that has restarted names no key, so no drop is repeated")
   void whatALateHomeHandedOutIsTakenBackThoughItRestarts() {
     loseDeputies();
     cell.peerWire("a", "b").lose(1);
@@ -553,6 +749,62 @@ class DropNewsTest {
     time.pass(3 * SECOND);
 
     assertThat(read(cell.servers.get("c"))).containsOnly("v1");
+  }
+
+  @Test
+  void orStopsCleanlyAndComesBackWithItsMemory() {
+    handOutOldValuesToC();
+    Server late = cell.servers.get("b");
+    late.pool.handOver();
+    time.pass(SECOND);
+    cell.start("b", 1, late.stop(), settings -> settings);
+    cell.peerWire("a", "b").heal();
+    cell.join();
+    time.pass(3 * SECOND);
+
+    cell.servers.values().forEach(server -> assertThat(read(server)).containsOnly("v1"));
+  }
+
+  @Test
+  @ExpectedToFail("A late home that is gone for good names no key, so no drop is repeated")
+  void orNeverComesBack() {
+    handOutOldValuesToC();
+    cell.servers.remove("b").host.kill();
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(read(cell.servers.get("c"))).containsOnly("v1");
+  }
+
+  private void handOutOldValuesToC() {
+    loseDeputies();
+    cell.peerWire("a", "b").lose(1);
+    writeAndDrop();
+    time.pass(1400 * MS);
+    read(cell.servers.get("c"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,0", "false,25"})
+  void aRestartRepeatsNoDropOrAfterACrashOnlyThoseOfItsOwnKeys(boolean clean, int mostLost) {
+    Server leaver = cell.servers.get("b");
+    if (clean) {
+      leaver.pool.handOver();
+      time.pass(SECOND);
+    }
+    cell.servers.remove("b");
+    ArenaStore store = clean ? leaver.stop() : new ArenaStore(Server.CAPACITY_BYTES);
+    leaver.host.kill();
+    cell.join();
+    writeAndDrop();
+    time.pass(4 * SECOND);
+    cell.servers.values().forEach(this::read);
+    cell.start("b", 1, store, settings -> settings);
+    cell.join();
+    time.pass(5 * SECOND);
+
+    assertThat(cell.servers.get("c").peek(origin, KEYS))
+        .hasSizeGreaterThanOrEqualTo(KEYS.length - mostLost);
   }
 
   private List<String> readOnReturn(ArenaStore kept) {

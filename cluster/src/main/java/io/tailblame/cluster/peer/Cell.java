@@ -164,6 +164,7 @@ public final class Cell implements AutoCloseable {
 
   /** Says where a peer can be dialled. */
   public void discover(String name, Address address) {
+    pool.expect(name);
     membership.discover(name, address);
   }
 
@@ -268,7 +269,9 @@ public final class Cell implements AutoCloseable {
             welcome(link, Wire.readAddress(frame.slice(frame.readerIndex(), length)));
         case Records.MEMBER -> {
           ByteBuf member = frame.slice(frame.readerIndex(), length);
-          membership.hearOf(Wire.readText(member), Wire.readAddress(member));
+          String name = Wire.readText(member);
+          membership.hearOf(name, Wire.readAddress(member));
+          pool.expect(name);
         }
         case Records.POLICY ->
             peerPolicies.accept(
@@ -279,7 +282,7 @@ public final class Cell implements AutoCloseable {
 
     /** Names the others to a server that has dialled in. They learn of it when it dials them. */
     private void welcome(PeerLink link, Address address) {
-      membership.discover(link.peer.name, address);
+      discover(link.peer.name, address);
       for (PeerLink other : open.values()) {
         if (other.advertised != null && link.link.format() >= 2) {
           ByteBuf member = Unpooled.buffer();

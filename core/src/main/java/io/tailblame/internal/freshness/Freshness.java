@@ -382,6 +382,11 @@ public final class Freshness {
    */
   public synchronized void droppedByPeer(Key key, long droppedNanos) {
     peersDrops.add(key, clock.nanos());
+    droppedLongAgo(key, droppedNanos);
+  }
+
+  /** Does the same for the key's entry alone, and bars no value that arrives later. */
+  public synchronized void droppedLongAgo(Key key, long droppedNanos) {
     FeedState before = feed;
     partition.restamp(
         key,
@@ -404,9 +409,13 @@ public final class Freshness {
 
   /** Returns whether it may yet serve a value fetched before this instant, as any peer's may be. */
   public boolean mayHoldValuesFrom(long nanos) {
+    return tookPeersValue || mayHoldOwnValuesFrom(nanos);
+  }
+
+  /** Does the same for the values that it fetched itself, or kept from its last process. */
+  public boolean mayHoldOwnValuesFrom(long nanos) {
     long firstNanos = feed.firstNanos();
-    return tookPeersValue
-        || firstNanos == Lease.NO_EVIDENCE
+    return firstNanos == Lease.NO_EVIDENCE
         || nanos > Math.min(firstNanos, clock.nanos()) - Lease.NANOS;
   }
 

@@ -33,11 +33,12 @@ public final class KeptEntries {
 
   /**
    * A hash of the dataset, the feed's epoch and offset, the count of good entries, and how much
-   * longer the feed is not to be believed. Samples follow.
+   * longer the feed is not to be believed. The length and bytes of its drops follow, and then
+   * samples.
    */
-  private static final int NOTE_BYTES = 5 * Long.BYTES;
+  private static final int NOTE_BYTES = 5 * Long.BYTES + Integer.BYTES;
 
-  private static final int NOTE_FORMAT = 2;
+  private static final int NOTE_FORMAT = 3;
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
@@ -48,6 +49,7 @@ public final class KeptEntries {
   private final BackendRecorder recorder;
   private final long openedNanos;
   private final boolean resumed;
+  private byte[] drops = {};
 
   /**
    * Opens a backend's partition, with the last process's entries if they came from this dataset.
@@ -80,8 +82,17 @@ public final class KeptEntries {
       freshness.resumeAt(new Position(note.getLong(), note.getLong()));
       recorder.add(Counter.REATTACHED, note.getLong());
       freshness.checks().distrustFor(note.getLong(), nowNanos);
+      drops = new byte[note.getInt()];
+      note.get(drops);
       recorder.loadSamples(note);
     }
+  }
+
+  /** Returns, once, the drops that the last process gave to {@link #keep}. */
+  public byte[] takeDrops() {
+    byte[] taken = drops;
+    drops = new byte[0];
+    return taken;
   }
 
   /** Returns whether entries are waiting for a replay that should soon end. */
@@ -92,7 +103,7 @@ public final class KeptEntries {
   }
 
   /** Closes the partition, and leaves in it what the next process could prove fresh. */
-  public void keep(long nowNanos) {
+  public void keep(byte[] savedDrops, long nowNanos) {
     long distrustNanos = freshness.checks().distrustLeftNanos(nowNanos);
     freshness.whileFeedStandsStill(
         feed -> {
@@ -113,7 +124,7 @@ public final class KeptEntries {
                 good.increment();
                 return GOOD;
               },
-              () -> note(position, good.sum(), distrustNanos));
+              () -> note(position, good.sum(), distrustNanos, savedDrops));
         });
   }
 
@@ -122,14 +133,16 @@ public final class KeptEntries {
     return Key.of(NOTE_FORMAT + "\n" + dataset).hash();
   }
 
-  private byte[] note(Position position, long entries, long distrustNanos) {
+  private byte[] note(Position position, long entries, long distrustNanos, byte[] savedDrops) {
     ByteBuffer samples = recorder.saveSamples();
-    return ByteBuffer.allocate(NOTE_BYTES + samples.remaining())
+    return ByteBuffer.allocate(NOTE_BYTES + savedDrops.length + samples.remaining())
         .putLong(hash(dataset))
         .putLong(position.epoch())
         .putLong(position.offset())
         .putLong(entries)
         .putLong(distrustNanos)
+        .putInt(savedDrops.length)
+        .put(savedDrops)
         .put(samples)
         .array();
   }

@@ -45,7 +45,7 @@ final class Deputies {
       for (Peer peer : members.known()) {
         Cursor cursor = peer.drops.get(section);
         if (cursor != null
-            && (log == held || peer.knowsFormatTwo())
+            && (log == held || peer.needsDeputies())
             && (members.get(peer.name) == null || due.test(cursor))
             && Math.max(cursor.heard, cursor.lodged) < section.newest) {
           behind.add(peer);
@@ -88,10 +88,7 @@ final class Deputies {
   private void write(long backendId, List<Peer> behind, List<Drop> drops, long nowNanos) {
     frame.begin(MessageKind.DROPS_LODGED).putLong(backendId).putShort((short) behind.size());
     behind.forEach(peer -> frame.putKey(Key.of(peer.name)));
-    for (Drop drop : drops) {
-      frame.putKey(drop.key()).putLong(nowNanos - drop.nanos());
-      frame.room(1).put((byte) (drop.repeat() ? 1 : 0));
-    }
+    drops.forEach(drop -> drop.write(frame, nowNanos));
   }
 
   /** Takes what a peer lodges here. */
@@ -104,9 +101,7 @@ final class Deputies {
     }
     for (int count = 0; in.hasRemaining(); count++) {
       Frame.checkCount(count);
-      Key key = Frame.readKey(in);
-      long nanos = nowNanos - in.getLong();
-      held.add(section.backendId, key, /* repeat= */ in.get() != 0, nanos);
+      held.read(section.backendId, in, nowNanos);
     }
   }
 }

@@ -1,6 +1,9 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.data.Key;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -18,8 +21,21 @@ final class DropLog {
   /** What a drop takes of the heap, beyond its key. */
   private static final int DROP_BYTES = 128;
 
+  /** By then, the servers that heard at once will soon store a home's value again. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
+
   /** A repeat is made for a peer that heard late, and is not itself repeated. */
-  record Drop(Key key, long nanos, boolean repeat) {}
+  record Drop(Key key, long nanos, boolean repeat) {
+    /** Returns whether it must be made again, if a home that held its key hears no sooner. */
+    boolean needsRepeat(long nowNanos) {
+      return !repeat && nowNanos - nanos > LATE_NANOS;
+    }
+
+    void write(Frame frame, long nowNanos) {
+      frame.putKey(key).putLong(nowNanos - nanos);
+      frame.room(1).put((byte) (repeat ? 1 : 0));
+    }
+  }
 
   /** How far one peer has got with one section. */
   static final class Cursor {
@@ -35,15 +51,26 @@ final class DropLog {
     /** It should by now have heard those up to here. */
     long due;
 
+    /** Those up to here had left the log before this server met the peer. */
+    long lostBeforeMet;
+
+    /** The peer's entries that have heard, or 0 before its first answer. */
+    long cacheId;
+
     Cursor(long start) {
       sent = start;
       heard = start;
+      lostBeforeMet = start;
     }
   }
 
   /** One backend's drops, numbered in order. */
   static final class Section {
     final long backendId;
+
+    /** The number before its first drop. */
+    final long start;
+
     private final NavigableMap<Long, Drop> drops = new TreeMap<>();
 
     /** The number of the newest drop. */
@@ -56,8 +83,25 @@ final class DropLog {
 
     private Section(long backendId, long start) {
       this.backendId = backendId;
+      this.start = start;
       this.newest = start;
       this.lost = start;
+    }
+
+    /** Returns the cursor of a server that is not known to have heard any. */
+    Cursor cursorOfStranger() {
+      Cursor cursor = new Cursor(start);
+      cursor.lostBeforeMet = lost;
+      return cursor;
+    }
+
+    /** Counts drops that an earlier process had already lost, if it has had none of its own. */
+    void beginAfter(long count, long nanos) {
+      if (newest == start) {
+        newest += count;
+        lost = newest;
+        lostNanos = nanos;
+      }
     }
 
     @Nullable Drop get(long number) {
@@ -100,6 +144,13 @@ final class DropLog {
       bytes -= DROP_BYTES + drop.key().length();
     }
     return section;
+  }
+
+  /** Adds what {@link Drop#write} wrote. */
+  void read(long backendId, ByteBuffer in, long nowNanos) {
+    Key key = Frame.readKey(in);
+    long nanos = nowNanos - in.getLong();
+    add(backendId, key, /* repeat= */ in.get() != 0, nanos);
   }
 
   @Nullable Section section(long backendId) {

@@ -25,6 +25,7 @@ import java.util.function.LongConsumer;
  * hears late may have handed the old value out meanwhile, so the drop is then made once more.
  *
  * <p>The drops that this server holds as one of another's {@link Deputies} go out in the same way.
+ * A clean stop keeps both kinds, as {@link KeptDrops}.
  */
 final class DropNews {
   /** Drops that come closer together than this share frames. */
@@ -32,8 +33,11 @@ final class DropNews {
 
   private static final long SILENT_AFTER_NANOS = MILLISECONDS.toNanos(200);
 
-  /** By then, the servers that heard at once will soon store a home's value again. */
-  private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
+  /** What a frame says of the drops before its own, which the log no longer has. */
+  private static final byte NONE_LOST = 0;
+
+  private static final byte LOST = 1;
+  private static final byte LOST_BEFORE_MET = 2;
 
   private final Members members;
   private final PeerNetwork network;
@@ -41,6 +45,7 @@ final class DropNews {
   private final LongConsumer flushIn;
   private final DropLog log;
   private final Deputies deputies;
+  private final KeptDrops kept;
   private boolean flushDue;
   private long nextFlushNanos;
 
@@ -52,6 +57,23 @@ final class DropNews {
     this.flushIn = flushIn;
     this.log = new DropLog(members.self.run);
     this.deputies = new Deputies(members, network, frame);
+    this.kept = new KeptDrops(members, log, deputies.held);
+  }
+
+  /** Goes on with the drops that came with the backend's entries. */
+  void open(PooledBackend backend, long nowNanos) {
+    kept.load(backend, nowNanos);
+    members.known().stream().filter(peer -> peer.expected).forEach(this::expect);
+  }
+
+  /** Has later drops lodged for a server while it is not met. Most are met a moment later. */
+  void expect(Peer peer) {
+    peer.expected = true;
+    for (Section section : log.sections()) {
+      if (!peer.drops.containsKey(section)) {
+        cursorOf(peer, section).lodged = section.newest;
+      }
+    }
   }
 
   void dropped(PooledBackend backend, Key key, long nowNanos) {
@@ -62,7 +84,7 @@ final class DropNews {
     boolean first = log.section(backendId) == null;
     Section section = log.add(backendId, key, repeat, nowNanos);
     if (first) {
-      // Only a server that has never been met is excused what the log no longer has.
+      // Servers that have left are owed these drops too.
       members.known().forEach(peer -> cursorOf(peer, section));
     }
     if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
@@ -80,9 +102,10 @@ final class DropNews {
     forEachCursor((section, peer, cursor) -> sendRest(section, peer, cursor, nowNanos));
   }
 
-  /** Leaves with others whatever any peer has yet to hear. */
-  void close(long nowNanos) {
+  /** Leaves with others, and with its next process, whatever any peer has yet to hear. */
+  void close(BackendTable backends, long nowNanos) {
     flush(nowNanos);
+    backends.all.forEach(backend -> kept.save(backend, nowNanos));
     deputies.lodge(log, cursor -> true, nowNanos);
     deputies.lodge(deputies.held, cursor -> true, nowNanos);
   }
@@ -93,7 +116,12 @@ final class DropNews {
   }
 
   /** Probes the peers that owe an answer, and catches up those that have joined. */
-  void tick(long nowNanos) {
+  void tick(BackendTable backends, long nowNanos) {
+    for (Peer peer : members.peers()) {
+      if (peer.prompt && peer.phase == Phase.SERVING) {
+        repeatUnheard(peer, backends, nowNanos);
+      }
+    }
     forEachCursor(
         (section, peer, cursor) -> {
           cursor.silent |=
@@ -132,7 +160,7 @@ final class DropNews {
   }
 
   private static Cursor cursorOf(Peer peer, Section section) {
-    return peer.drops.computeIfAbsent(section, unused -> new Cursor(section.lost));
+    return peer.drops.computeIfAbsent(section, Section::cursorOfStranger);
   }
 
   private void sendRest(Section section, Peer peer, Cursor cursor, long nowNanos) {
@@ -149,11 +177,18 @@ final class DropNews {
       begin(MessageKind.DROP, section.backendId, cursor.sent, through)
           .putLong(nowNanos - nanos.getMax())
           .putLong(nowNanos - nanos.getMin())
-          .put((byte) (cursor.sent < section.lost && isOwn(section) ? 1 : 0));
+          .put(lossOf(section, cursor));
       drops.forEach(drop -> frame.putKey(drop.key()));
       network.send(peer.name, frame);
       cursor.sent = through;
     }
+  }
+
+  private byte lossOf(Section section, Cursor cursor) {
+    if (cursor.sent >= section.lost || !isOwn(section)) {
+      return NONE_LOST;
+    }
+    return section.lost > cursor.lostBeforeMet ? LOST : LOST_BEFORE_MET;
   }
 
   private boolean isOwn(Section section) {
@@ -172,18 +207,26 @@ final class DropNews {
     if (backend == null) {
       return;
     }
-    boolean applies =
-        in.hasRemaining() && backend.freshness.mayHoldValuesFrom(nowNanos - in.getLong());
-    List<Long> handedOut = applies ? apply(in, backend.freshness, through, nowNanos) : List.of();
-    begin(MessageKind.DROPS_HEARD, backend.id, after, through);
+    List<Long> handedOut =
+        in.hasRemaining() ? apply(in, backend.freshness, through, nowNanos) : List.of();
+    begin(MessageKind.DROPS_HEARD, backend.id, after, through)
+        .putLong(backend.cacheId)
+        .put((byte) (backend.cacheWasKept ? 1 : 0));
     handedOut.forEach(number -> frame.room(Long.BYTES).putLong(number));
     network.send(from, frame);
   }
 
   /** Returns the numbers of the drops whose old values it may have given to others. */
   private List<Long> apply(ByteBuffer in, Freshness freshness, long through, long nowNanos) {
+    long newestNanos = nowNanos - in.getLong();
     long droppedNanos = nowNanos - in.getLong();
-    if (in.get() != 0) {
+    if (!freshness.mayHoldValuesFrom(newestNanos)) {
+      return List.of();
+    }
+    // A server that began empty after these drops must not lose the fill that it has yet to take.
+    boolean longAgo = !freshness.mayHoldOwnValuesFrom(newestNanos);
+    byte loss = in.get();
+    if (loss == LOST || (loss == LOST_BEFORE_MET && freshness.mayHoldOwnValuesFrom(droppedNanos))) {
       freshness.missedDrops();
     }
     List<Key> keys = new ArrayList<>();
@@ -200,7 +243,11 @@ final class DropNews {
           && (!freshness.holdsCopy(key) || members.homeOf(key) == null)) {
         handedOut.add(number);
       }
-      freshness.droppedByPeer(key, droppedNanos);
+      if (longAgo) {
+        freshness.droppedLongAgo(key, droppedNanos);
+      } else {
+        freshness.droppedByPeer(key, droppedNanos);
+      }
     }
     return handedOut;
   }
@@ -209,6 +256,8 @@ final class DropNews {
     long backendId = in.getLong();
     long after = in.getLong();
     long through = in.getLong();
+    long cacheId = in.getLong();
+    boolean cacheWasKept = in.get() != 0;
     Peer peer = members.get(from);
     Section own = log.section(backendId, through);
     Section section = own != null ? own : deputies.held.section(backendId, through);
@@ -216,6 +265,12 @@ final class DropNews {
     if (peer == null || section == null || cursor == null) {
       return;
     }
+    if (own != null && cacheWasKept && cursor.cacheId != 0 && cursor.cacheId != cacheId) {
+      // What it heard while it ran elsewhere never reached the entries that it has come back to.
+      cursor = section.cursorOfStranger();
+      peer.drops.put(section, cursor);
+    }
+    cursor.cacheId = cacheId;
     if (after <= cursor.heard && cursor.heard < through && through <= cursor.sent) {
       cursor.heard = through;
       cursor.waitingSinceNanos = nowNanos;
@@ -235,10 +290,30 @@ final class DropNews {
     for (int count = 0; backend != null && in.hasRemaining(); count++) {
       Frame.checkCount(count);
       Drop drop = section.get(in.getLong());
-      if (drop != null && !drop.repeat() && nowNanos - drop.nanos() > LATE_NANOS) {
-        backend.freshness.droppedByPeer(drop.key(), nowNanos);
-        announce(backendId, drop.key(), /* repeat= */ true, nowNanos);
+      if (drop != null && drop.needsRepeat(nowNanos)) {
+        repeat(backend, drop.key(), nowNanos);
       }
     }
+  }
+
+  /** Takes a peer that is back from a restart to have held the keys that are now its own. */
+  private void repeatUnheard(Peer peer, BackendTable backends, long nowNanos) {
+    peer.heardAtStop.forEach(
+        (section, heard) -> {
+          PooledBackend backend = backends.get(section.backendId);
+          for (Drop drop : section.after(heard, Integer.MAX_VALUE)) {
+            if (backend != null
+                && drop.needsRepeat(peer.stoppedNanos)
+                && members.holders().homes(drop.key(), backend.redundancy.homes()).contains(peer)) {
+              repeat(backend, drop.key(), nowNanos);
+            }
+          }
+        });
+    peer.heardAtStop.clear();
+  }
+
+  private void repeat(PooledBackend backend, Key key, long nowNanos) {
+    backend.freshness.droppedByPeer(key, nowNanos);
+    announce(backend.id, key, /* repeat= */ true, nowNanos);
   }
 }

@@ -85,6 +85,13 @@ final class Members {
     return Stream.concat(peers.values().stream(), departed.values().stream()).toList();
   }
 
+  /** Returns as many of those as it could remember if all had left, the peers last. */
+  List<Peer> latestKnown() {
+    return Stream.concat(departed.values().stream(), peers.values().stream())
+        .skip(Math.max(0, departed.size() + peers.size() - Ranking.MAX_SERVERS))
+        .toList();
+  }
+
   /** Returns the names of the servers that were last heard to be stopping cleanly. */
   Set<String> stopped() {
     return Stream.concat(peers.values().stream(), departed.values().stream())
@@ -216,6 +223,14 @@ final class Members {
     boolean restarted = status.run() != peer.run;
     peer.format = status.format();
     peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
+    if (peer.phase == Phase.SERVING
+        && (status.phase() == Phase.LEAVING || !status.isOfProcess(peer.run))) {
+      peer.stoppedServing(nowNanos);
+    }
+    if (restarted) {
+      // It is probed, so that it says which entries it has come back with.
+      peer.drops.values().forEach(cursor -> cursor.silent |= cursor.cacheId != 0);
+    }
     if (restarted || status.phase().compareTo(peer.phase) > 0) {
       peer.run = status.run();
       peer.phase = status.phase();

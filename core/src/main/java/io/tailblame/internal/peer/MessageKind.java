@@ -55,11 +55,13 @@ public enum MessageKind {
   /**
    * Has a backend, and the numbers after which and up to which it covers the sender's drops (8
    * each). Unless it is only a probe, it goes on with the ages of the newest and the oldest (8
-   * each), whether any are left out (1), and their keys. Since format 2.
+   * each), whether any are left out (1: 0 for no, 1 for yes, 2 for only some from before the two
+   * met), and their keys. Since format 2.
    */
   DROP,
   /**
-   * Echoes the backend and the two numbers of drops that have been applied, and then has the number
+   * Echoes the backend and the two numbers of drops that have been applied. It has the id of the
+   * sender's entries (8), whether they were kept from an earlier process (1), and then the number
    * (8) of each whose key the sender holds as a home. Since format 2.
    */
   DROPS_HEARD,

@@ -16,6 +16,9 @@ final class Peer {
   long capacityBytes;
   int format;
 
+  /** Whether a controller or a peer has said that it is in the cell. */
+  boolean expected;
+
   /** Whether it has given this server every entry that it should. */
   boolean filledUs;
 
@@ -36,6 +39,14 @@ final class Peer {
 
   /** How far it has heard of the drops that this server has for it. */
   final Map<DropLog.Section, DropLog.Cursor> drops = new HashMap<>();
+
+  /**
+   * How far it had heard when it stopped serving. It may have handed out the old values of later
+   * drops, and its next process cannot say which.
+   */
+  final Map<DropLog.Section, Long> heardAtStop = new HashMap<>();
+
+  long stoppedNanos;
 
   /** The ask that is being put together for it. */
   @Nullable Ask forming;
@@ -63,6 +74,17 @@ final class Peer {
             .anyMatch(
                 it ->
                     it.getKey().backendId == backendId && it.getValue().heard < it.getValue().due);
+  }
+
+  /** Notes that it is leaving, or has been found to have restarted without a word. */
+  void stoppedServing(long nowNanos) {
+    stoppedNanos = nowNanos;
+    drops.forEach((section, cursor) -> heardAtStop.putIfAbsent(section, cursor.heard));
+  }
+
+  /** Returns whether others should pass it the drops that it has not heard from this server. */
+  boolean needsDeputies() {
+    return knowsFormatTwo() || (expected && format == 0);
   }
 
   /** Format 2 has drops and busy outcomes, and makes a real fetch for a second ask. */

@@ -13,6 +13,9 @@ import java.nio.ByteBuffer;
 record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int format) {
   static final int FORMAT = 2;
 
+  /** A run begins at random, and counts up each time that its server asks to be filled again. */
+  private static final long MAX_RUNS_A_PROCESS = 1 << 16;
+
   static PeerStatus read(ByteBuffer in) {
     long run = in.getLong();
     int phase = in.get();
@@ -23,6 +26,10 @@ record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int fo
     long filled = in.getLong();
     int format = in.hasRemaining() ? in.get() : 1;
     return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format);
+  }
+
+  boolean isOfProcess(long otherRun) {
+    return Math.abs(run - otherRun) < MAX_RUNS_A_PROCESS;
   }
 
   void write(ByteBuffer out) {

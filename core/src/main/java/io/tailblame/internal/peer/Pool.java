@@ -74,7 +74,12 @@ public final class Pool {
     synchronized (lock) {
       backends = new BackendTable(shared);
       rebalancer.setBackends(shared);
-      shared.forEach(backend -> backend.cell = this);
+      for (PooledBackend backend : shared) {
+        if (backend.cell != this) {
+          drops.open(backend, scheduler.nanos());
+          backend.cell = this;
+        }
+      }
     }
   }
 
@@ -91,6 +96,15 @@ public final class Pool {
     }
     synchronized (lock) {
       members.set(peers, scheduler.nanos());
+    }
+  }
+
+  /** Names a server of the cell that this one may be unable to reach. It is owed drops too. */
+  public void expect(String name) {
+    synchronized (lock) {
+      if (!name.equals(members.self.name)) {
+        drops.expect(members.remember(name));
+      }
     }
   }
 
@@ -243,8 +257,8 @@ public final class Pool {
   public void close(Dispatch dispatch) {
     synchronized (lock) {
       closed = true;
+      drops.close(backends, scheduler.nanos());
       backends = new BackendTable(List.of());
-      drops.close(scheduler.nanos());
       client.bypassAll(scheduler.nanos(), dispatch);
     }
     dispatch.later(() -> lifecycle.handedOver.complete(null));
@@ -281,7 +295,7 @@ public final class Pool {
     members.tick(nowNanos);
     client.tick(nowNanos);
     spares.tick();
-    drops.tick(nowNanos);
+    drops.tick(backends, nowNanos);
     backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
     advance(nowNanos, dispatch);
   }

@@ -36,9 +36,16 @@ public final class PooledBackend implements KeyHomes {
   /** The pool that last named it to peers, even if its misses do not go through that. */
   volatile @Nullable Pool cell;
 
+  /** Names its entries, here and in each process that keeps them. Guarded by the pool's lock. */
+  long cacheId;
+
+  /** Whether that came from an earlier process. Guarded likewise. */
+  boolean cacheWasKept;
+
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
   private volatile long maxAgeNanos;
+  private volatile byte[] keptDrops = {};
 
   /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
   public PooledBackend(
@@ -91,6 +98,15 @@ public final class PooledBackend implements KeyHomes {
     if (current != null && key.length() <= Key.MAX_BYTES) {
       current.dropped(this, key);
     }
+  }
+
+  /** Returns its drops as the last pool left them, until another has taken them up. */
+  public byte[] keptDrops() {
+    return keptDrops;
+  }
+
+  public void keepDrops(byte[] saved) {
+    keptDrops = saved;
   }
 
   /** Tells the cell at once of a check that has just begun, before any peer makes its own. */

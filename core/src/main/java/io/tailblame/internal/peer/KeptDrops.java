@@ -1,0 +1,96 @@
+package io.tailblame.internal.peer;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.peer.DropLog.Cursor;
+import io.tailblame.internal.peer.DropLog.Drop;
+import io.tailblame.internal.peer.DropLog.Section;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Carries a backend's drops from one process to the next, with how far each server has heard. A
+ * server that is away with its entries is then told, though all the others have restarted. Guarded
+ * by the pool's lock.
+ */
+final class KeptDrops {
+  /** The downtime is not measured. A peer that has yet to hear must at least count as late. */
+  private static final long DOWNTIME_NANOS = Lease.NANOS;
+
+  private final Members members;
+  private final DropLog own;
+  private final DropLog held;
+
+  KeptDrops(Members members, DropLog own, DropLog held) {
+    this.members = members;
+    this.own = own;
+    this.held = held;
+  }
+
+  void save(PooledBackend backend, long nowNanos) {
+    Frame out = new Frame();
+    out.room(Long.BYTES).putLong(backend.cacheId);
+    if (own.section(backend.id) != null || held.section(backend.id) != null) {
+      List<Peer> peers = members.latestKnown();
+      save(own.open(backend.id), peers, /* whole= */ true, out, nowNanos + DOWNTIME_NANOS);
+      save(held.open(backend.id), peers, /* whole= */ false, out, nowNanos + DOWNTIME_NANOS);
+    }
+    backend.keepDrops(Arrays.copyOf(out.array(), out.length()));
+  }
+
+  /** Its own drops are all kept, since a server that it has never met may be owed them. */
+  private static void save(
+      Section section, List<Peer> peers, boolean whole, Frame out, long nowNanos) {
+    long after = whole ? section.lost : section.newest;
+    for (Peer peer : peers) {
+      Cursor cursor = peer.drops.get(section);
+      after = cursor == null ? after : Math.min(after, Math.max(cursor.heard, section.lost));
+    }
+    List<Drop> drops = section.after(after, Integer.MAX_VALUE);
+    out.room(3 * Long.BYTES)
+        .putLong(whole ? after - section.start : 0)
+        .putLong(nowNanos - section.lostNanos)
+        .putInt(drops.size());
+    drops.forEach(drop -> drop.write(out, nowNanos));
+    for (Peer peer : peers) {
+      Cursor cursor = peer.drops.get(section);
+      if (cursor != null && (whole || (cursor.heard < section.newest && !drops.isEmpty()))) {
+        out.room(1).put((byte) 1);
+        out.putKey(Key.of(peer.name))
+            .putLong(section.newest - (whole ? cursor.heard : Math.max(cursor.heard, after)));
+        out.room(Long.BYTES).putLong(cursor.cacheId);
+      }
+    }
+    out.room(1).put((byte) 0);
+  }
+
+  /** Takes what {@link #save} left, before this server's first drop of the backend. */
+  void load(PooledBackend backend, long nowNanos) {
+    ByteBuffer in = ByteBuffer.wrap(backend.keptDrops());
+    backend.keepDrops(new byte[0]);
+    backend.cacheWasKept = in.hasRemaining();
+    backend.cacheId = in.hasRemaining() ? in.getLong() : members.self.run | 1;
+    if (in.hasRemaining()) {
+      load(own, backend.id, in, nowNanos);
+      load(held, backend.id, in, nowNanos);
+    }
+  }
+
+  private void load(DropLog log, long backendId, ByteBuffer in, long nowNanos) {
+    Section section = log.open(backendId);
+    section.beginAfter(in.getLong(), nowNanos - in.getLong());
+    for (int count = in.getInt(); count > 0; count--) {
+      log.read(backendId, in, nowNanos);
+    }
+    while (in.get() != 0) {
+      Peer peer = members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
+      Cursor cursor = new Cursor(section.newest - in.getLong());
+      cursor.cacheId = in.getLong();
+      cursor.due = section.newest;
+      peer.drops.putIfAbsent(section, cursor);
+    }
+  }
+}
