@@ -12,6 +12,8 @@ That left two faults where a manager is no bean. Its transactions inside such a 
 
 **Open.** Both remain for an empty scope that is made with a `TransactionTemplate`, which is in no list. The missed repeat is then [a commit that the cache cannot see](known-S3-change-before-commit.md).
 
+**Tried and failed.** Counting one frame on the stack as the empty scope that a transaction had suspended, and watching if there were more. That mended the missed repeat, but brought the flood back for two empty scopes, one inside the other, where every manager is a bean. From inside, the two cases look the same. The other fault needs the status of the inner template, which nothing gives.
+
 **Cost.** None.
 
-**Test.** `NestedTransactionsTest.aScopeWithNoTransactionIsNotWatched`, `norIsItAroundATransactionWhoseManagerIsNoBean` and `butATransactionThatItHasSuspendedIs`.
+**Test.** `NestedTransactionsTest.aScopeWithNoTransactionIsNotWatched`, `norIsItAroundATransactionWhoseManagerIsNoBean` and `butATransactionThatItHasSuspendedIs`. The open part is `aTemplatesEmptyScopeIsNotWatchedAroundAManagerThatIsNoBean` and `butATransactionThatATemplatesEmptyScopeHasSuspendedIs`, expected to fail. The attempt broke `twoEmptyScopesOfTemplatesAreNotWatched`.

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.aop.framework.ProxyFactory;
 import org.springframework.boot.autoconfigure.AutoConfigurations;
 import org.springframework.boot.test.context.runner.ApplicationContextRunner;
@@ -149,6 +150,51 @@ class NestedTransactionsTest {
     new TransactionTemplate(catalog).executeWithoutResult(outer -> job.run());
 
     assertThat(announcedAfterCommit.await(20, SECONDS)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail("a template's empty scope is in no list, so it is taken for a transaction")
+  void aTemplatesEmptyScopeIsNotWatchedAroundAManagerThatIsNoBean() throws InterruptedException {
+    Semaphore runs = new Semaphore(0);
+    Runnable chunk =
+        () ->
+            new TransactionTemplate(catalog)
+                .executeWithoutResult(status -> Transactions.afterAny(runs::release));
+    inEmptyTemplate(chunk);
+    runs.drainPermits();
+
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail("a template's empty scope is in no list, so what it suspended is not known")
+  void butATransactionThatATemplatesEmptyScopeHasSuspendedIs() throws InterruptedException {
+    orders.addListener(OpenTransaction.LISTENER);
+    Runnable chunk = () -> announceIn(orders, PROPAGATION_REQUIRES_NEW);
+    new TransactionTemplate(catalog).executeWithoutResult(outer -> inEmptyTemplate(chunk));
+
+    assertThat(announcedAfterCommit.await(3, SECONDS)).isTrue();
+  }
+
+  /** From inside, this looks just like the last case. */
+  @Test
+  void twoEmptyScopesOfTemplatesAreNotWatched() throws InterruptedException {
+    catalog.addListener(OpenTransaction.LISTENER);
+    Semaphore runs = new Semaphore(0);
+    Runnable chunk =
+        () ->
+            new TransactionTemplate(catalog)
+                .executeWithoutResult(status -> Transactions.afterAny(runs::release));
+    inEmptyTemplate(() -> inEmptyTemplate(chunk));
+    runs.drainPermits();
+
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+  }
+
+  private void inEmptyTemplate(Runnable job) {
+    TransactionTemplate empty = new TransactionTemplate(catalog);
+    empty.setPropagationBehavior(PROPAGATION_NOT_SUPPORTED);
+    empty.executeWithoutResult(none -> job.run());
   }
 
   @Test
