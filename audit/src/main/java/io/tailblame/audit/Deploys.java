@@ -22,6 +22,10 @@ final class Deploys {
   private static final int FIRST_CHANGED = 101;
 
   private static final int CHANGED = 30;
+  private static final List<Key> CHANGED_KEYS =
+      Backend.STEADY.stream()
+          .flatMap(backend -> Key.range(backend, FIRST_CHANGED, CHANGED).stream())
+          .toList();
   private static final int WARMING_READS = 3;
 
   private final Fleet fleet;
@@ -42,8 +46,11 @@ final class Deploys {
     var readBack = new ReadBack(fleet, history);
     // A direct Redis feed cannot be replayed.
     List<Backend> replayed = List.of(CATALOG, ACCOUNTS, STOCK, ORDERS);
+    fleet.logQueries();
     history.revivals.addAll(
-        readBack.across("a deploy in place", replayed, () -> deploys.inTurn(Restart.CLEAN)));
+        readBack.across(
+            "a deploy in place", replayed, CHANGED_KEYS, () -> deploys.inTurn(Restart.CLEAN)));
+    fleet.stopLoggingQueries();
     if (fleet.pool) {
       List<Backend> pooled = List.of(CATALOG, STOCK, ORDERS);
       history.handovers.addAll(
@@ -89,28 +96,24 @@ final class Deploys {
   }
 
   private void restart(Server server, Restart how, Task afterWrites) throws Exception {
-    List<Key> changed =
-        Backend.STEADY.stream()
-            .flatMap(backend -> Key.range(backend, FIRST_CHANGED, CHANGED).stream())
-            .toList();
     for (int i = 0; i < WARMING_READS; i++) {
-      read(server, changed);
+      read(server, CHANGED_KEYS);
     }
     Child child = server.child();
     Task down =
         () -> {
           how.stop(child);
-          changed.forEach(load::write);
+          CHANGED_KEYS.forEach(load::write);
           afterWrites.run();
         };
     striker.hold(
         child.name, how.name(), Effect.SERVER_DOWN, PageJudge.STALE_MS, down, child::restart);
-    read(server, changed);
+    read(server, CHANGED_KEYS);
     long entries = (long) server.http().meter("tailblame_reattached_total", ACCOUNTS);
     history.attachments.add(new Attachment(child.name, how, History.now(), entries));
     // Once more when the feeds have had their say.
     Threads.sleep(1000);
-    read(server, changed);
+    read(server, CHANGED_KEYS);
   }
 
   private void read(Server server, List<Key> keys) {

@@ -282,6 +282,11 @@ final class Fleet {
     postgres.set("log_statement", "all");
   }
 
+  void stopLoggingQueries() throws IOException {
+    redis("CONFIG SET slowlog-log-slower-than -1");
+    postgres.set("log_statement", "none");
+  }
+
   /** How many times its database has been asked for that key's value since {@link #logQueries}. */
   long queries(Key key) throws IOException {
     String queries =

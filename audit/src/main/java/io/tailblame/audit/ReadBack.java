@@ -21,10 +21,12 @@ final class ReadBack {
   private record Place(Server server, Client client, Backend backend) {}
 
   private final Map<Server, Client> clients = new LinkedHashMap<>();
+  private final Fleet fleet;
   private final History history;
 
   ReadBack(Fleet fleet, History history) {
     fleet.servers.forEach(server -> clients.put(server, fleet.client(server)));
+    this.fleet = fleet;
     this.history = history;
   }
 
@@ -47,6 +49,12 @@ final class ReadBack {
 
   /** Has every server cache the hottest keys, and says what is left of them after the wait. */
   List<Reread> across(String what, List<Backend> backends, Task wait) throws Exception {
+    return across(what, backends, List.of(), wait);
+  }
+
+  /** The wait changes those other keys, which servers may then fetch again at any time. */
+  List<Reread> across(String what, List<Backend> backends, List<Key> changed, Task wait)
+      throws Exception {
     Map<Place, Long> held = new HashMap<>();
     // In turn, since pipelined misses share one fetch, and an entry read once is soon evicted.
     for (int times = 0; times < WARMING_READS; times++) {
@@ -55,9 +63,11 @@ final class ReadBack {
     wait.run();
     List<Reread> rereads = new ArrayList<>();
     for (Place place : places(backends)) {
+      var seen = changed.isEmpty() ? null : new FetchedKeys(fleet, history, place.backend());
       long fetchedBefore = fetched(place.backend());
       long expiredBefore = expired(place);
       long hits = hits(place);
+      long fetched = fetched(place.backend()) - fetchedBefore;
       rereads.add(
           new Reread(
               place.server().child().name,
@@ -66,10 +76,21 @@ final class ReadBack {
               PAGE_KEYS,
               Objects.requireNonNull(held.get(place)),
               hits,
-              fetched(place.backend()) - fetchedBefore,
+              seen == null ? fetched : ofUnchangedKeys(fetched, seen.keys(), changed),
               expired(place) - expiredBefore));
     }
     return rereads;
+  }
+
+  /**
+   * Takes the fetches that servers counted, and those that the backend saw over a slightly longer
+   * time. One is left out only if the backend saw that it was of a changed key, and never so as to
+   * hide one of a hot key.
+   */
+  static long ofUnchangedKeys(long counted, List<Key> seen, List<Key> changed) {
+    long ofChanged = seen.stream().filter(changed::contains).count();
+    long ofHottest = seen.stream().filter(key -> key.rank() <= PAGE_KEYS).count();
+    return Math.max(counted - ofChanged, ofHottest);
   }
 
   private List<Place> places(List<Backend> backends) {
