@@ -1,5 +1,6 @@
 package io.tailblame.internal.freshness;
 
+import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -10,6 +11,7 @@ import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,14 +28,26 @@ final class FeedJudge {
    */
   private static final long SHORT_SPELL_NANOS = SECONDS.toNanos(30);
 
+  /** Long enough to reach the peers. A source that keeps to its verdict prolongs it. */
+  private static final long BRIEF_SPELL_NANOS = SECONDS.toNanos(5);
+
+  /** A verdict with less left might end before the next tick has acted on it. */
+  private static final long ALL_BUT_OVER_NANOS = SECONDS.toNanos(1);
+
   /** This many omissions in a row are a broken feed. */
   private static final int STRIKES = 3;
 
   /** Omissions are forgotten, and a broken feed is believed again, after this long with none. */
-  static final long CLEAN_NANOS = MINUTES.toNanos(10);
+  private static final long CLEAN_NANOS = MINUTES.toNanos(10);
 
   /** A server that has just started hears within this long, before it has served an old entry. */
   private static final long WARN_EVERY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** How often peers are reminded of a verdict that ended over ten minutes ago. */
+  private static final long REMIND_EVERY_NANOS = SECONDS.toNanos(5);
+
+  private static final long LONGEST_AGO_NANOS = DAYS.toNanos(3650);
+  private static final int MAX_MARK_STEP = 1 << 20;
 
   private static final int MAX_LOGGED_KEYS = 20;
   private static final int MAX_LOGGED_KEY_CHARS = 200;
@@ -49,19 +63,25 @@ final class FeedJudge {
   /** A logger may block, and every arriving value needs the locks that are held here. */
   private final List<Runnable> logLines = new ArrayList<>();
 
+  /** Each server has its own, so that two which are cut apart do not arrive at the same mark. */
+  private final int markStep;
+
+  private long mark;
   private long omissions;
   private long cleanAtNanos;
   private long distrustedUntilNanos = Long.MIN_VALUE;
-  private long warnAtNanos = Long.MIN_VALUE;
+  private long warnedNanos = Long.MIN_VALUE;
   private boolean wary;
   private Trust trust = Trust.BELIEVED;
 
-  FeedJudge(String backend, BackendRecorder recorder) {
+  FeedJudge(String backend, BackendRecorder recorder, long seed) {
+    this.markStep = new SplittableRandom(seed).nextInt(1, MAX_MARK_STEP);
     this.backend = backend;
     this.recorder = recorder;
   }
 
   void omitted(Key key, long nowNanos) {
+    mark += markStep;
     omissions++;
     cleanAtNanos = nowNanos + CLEAN_NANOS;
     distrustUntil(nowNanos + (omissions < STRIKES ? SHORT_SPELL_NANOS : CLEAN_NANOS));
@@ -79,11 +99,51 @@ final class FeedJudge {
     }
   }
 
-  /** Returns whether it is time to tell peers that the feed is not believed. */
+  void accusedBySource(long nowNanos) {
+    mark += markStep;
+    distrustUntil(nowNanos + BRIEF_SPELL_NANOS);
+  }
+
+  /** Returns whether it is time to tell peers that the feed is not believed, or once was not. */
   boolean takeWarning(long nowNanos) {
-    boolean due = nowNanos < distrustedUntilNanos && nowNanos >= warnAtNanos;
-    warnAtNanos = due ? nowNanos + WARN_EVERY_NANOS : warnAtNanos;
+    long everyNanos =
+        nowNanos < distrustedUntilNanos + CLEAN_NANOS ? WARN_EVERY_NANOS : REMIND_EVERY_NANOS;
+    boolean due =
+        (mark != 0 || nowNanos < distrustedUntilNanos) && nowNanos >= warnedNanos + everyNanos;
+    warnedNanos = due ? nowNanos : warnedNanos;
     return due;
+  }
+
+  Verdict verdict(long nowNanos) {
+    return new Verdict(
+        mark, Math.max(nowNanos - LONGEST_AGO_NANOS, distrustedUntilNanos) - nowNanos);
+  }
+
+  /** Takes on a verdict that was reached elsewhere. */
+  void adopt(Verdict verdict, long nowNanos) {
+    if (verdict.leftNanos() > 0 || verdict.mark() > mark) {
+      mark = Math.max(mark, verdict.mark());
+      distrustUntil(endOf(verdict, nowNanos));
+    }
+  }
+
+  /**
+   * Does the same for a peer's. One that came and went unheard is served now, and by the whole
+   * cell, which may have taken this server's old values since.
+   *
+   * @param firstNanos see {@link FeedState#firstNanos}
+   */
+  void hear(Verdict verdict, long firstNanos, long nowNanos) {
+    boolean cameAfter =
+        mark == 0 && firstNanos != Lease.NO_EVIDENCE && firstNanos > endOf(verdict, nowNanos);
+    if (verdict.mark() > mark && verdict.leftNanos() < ALL_BUT_OVER_NANOS && !cameAfter) {
+      distrustUntil(nowNanos + BRIEF_SPELL_NANOS);
+    }
+    adopt(verdict, nowNanos);
+  }
+
+  private static long endOf(Verdict verdict, long nowNanos) {
+    return nowNanos + Math.max(-LONGEST_AGO_NANOS, Math.min(verdict.leftNanos(), CLEAN_NANOS));
   }
 
   void distrustUntil(long nanos) {

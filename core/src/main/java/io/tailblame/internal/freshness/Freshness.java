@@ -1,7 +1,5 @@
 package io.tailblame.internal.freshness;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -41,9 +39,6 @@ public final class Freshness {
 
   /** A full store is offered one new copy in this many. */
   private static final int COPIES_AN_OFFER = 8;
-
-  /** Long enough to reach the peers. A source that keeps to its verdict prolongs it. */
-  private static final long SOURCES_VERDICT_NANOS = SECONDS.toNanos(5);
 
   private final Source source;
   private final Partition partition;
@@ -351,7 +346,7 @@ public final class Freshness {
   /** Moves the spot checks on, and acts on their verdict. */
   void tick() {
     if (source.distrustsFeed()) {
-      checks.distrustFor(SOURCES_VERDICT_NANOS, clock.nanos());
+      checks.accusedBySource(clock.nanos());
     }
     Trust trust;
     synchronized (this) {

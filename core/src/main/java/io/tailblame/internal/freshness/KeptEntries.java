@@ -32,13 +32,12 @@ public final class KeptEntries {
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
   /**
-   * A hash of the dataset, the feed's epoch and offset, the count of good entries, and how much
-   * longer the feed is not to be believed. The length and bytes of its drops follow, and then
-   * samples.
+   * A hash of the dataset, the feed's epoch and offset, the count of good entries, and the {@link
+   * Verdict} on the feed. The length and bytes of its drops follow, and then samples.
    */
-  private static final int NOTE_BYTES = 5 * Long.BYTES + Integer.BYTES;
+  private static final int NOTE_BYTES = 6 * Long.BYTES + Integer.BYTES;
 
-  private static final int NOTE_FORMAT = 3;
+  private static final int NOTE_FORMAT = 4;
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
@@ -81,7 +80,7 @@ public final class KeptEntries {
       note.position(Long.BYTES);
       freshness.resumeAt(new Position(note.getLong(), note.getLong()));
       recorder.add(Counter.REATTACHED, note.getLong());
-      freshness.checks().distrustFor(note.getLong(), nowNanos);
+      freshness.checks().resume(new Verdict(note.getLong(), note.getLong()), nowNanos);
       drops = new byte[note.getInt()];
       note.get(drops);
       recorder.loadSamples(note);
@@ -104,7 +103,7 @@ public final class KeptEntries {
 
   /** Closes the partition, and leaves in it what the next process could prove fresh. */
   public void keep(byte[] savedDrops, long nowNanos) {
-    long distrustNanos = freshness.checks().distrustLeftNanos(nowNanos);
+    Verdict verdict = freshness.checks().verdict(nowNanos);
     freshness.whileFeedStandsStill(
         feed -> {
           Position position = feed.position();
@@ -112,7 +111,7 @@ public final class KeptEntries {
             partition.close();
             return;
           }
-          boolean believed = feed.trust() == Trust.BELIEVED && distrustNanos == 0;
+          boolean believed = feed.trust() == Trust.BELIEVED && verdict.leftNanos() <= 0;
           LongAdder good = new LongAdder();
           partition.keep(
               stamp -> {
@@ -124,7 +123,7 @@ public final class KeptEntries {
                 good.increment();
                 return GOOD;
               },
-              () -> note(position, good.sum(), distrustNanos, savedDrops));
+              () -> note(position, good.sum(), verdict, savedDrops));
         });
   }
 
@@ -133,14 +132,15 @@ public final class KeptEntries {
     return Key.of(NOTE_FORMAT + "\n" + dataset).hash();
   }
 
-  private byte[] note(Position position, long entries, long distrustNanos, byte[] savedDrops) {
+  private byte[] note(Position position, long entries, Verdict verdict, byte[] savedDrops) {
     ByteBuffer samples = recorder.saveSamples();
     return ByteBuffer.allocate(NOTE_BYTES + savedDrops.length + samples.remaining())
         .putLong(hash(dataset))
         .putLong(position.epoch())
         .putLong(position.offset())
         .putLong(entries)
-        .putLong(distrustNanos)
+        .putLong(verdict.mark())
+        .putLong(verdict.leftNanos())
         .putInt(savedDrops.length)
         .put(savedDrops)
         .put(samples)

@@ -49,12 +49,6 @@ public final class SpotChecks {
   /** A fetch that was asked for has begun by this much later, or was passed over. */
   private static final long BEGINS_WITHIN_NANOS = MILLISECONDS.toNanos(100);
 
-  /** What a server tells its cell. */
-  public enum News {
-    CHECKED,
-    FEED_CAUGHT
-  }
-
   private static final class Suspect {
     final Key key;
     final long valueHash;
@@ -118,7 +112,7 @@ public final class SpotChecks {
   public SpotChecks(String backend, BackendRecorder recorder, long seed) {
     this.random = new SplittableRandom(seed);
     this.recorder = recorder;
-    this.judge = new FeedJudge(backend, recorder);
+    this.judge = new FeedJudge(backend, recorder, seed);
     restartWait();
   }
 
@@ -203,11 +197,16 @@ public final class SpotChecks {
         : evidenceNanos >= suspect.unexplainedNanos;
   }
 
-  /** Returns what the cell should be told now, if anything. */
-  public synchronized @Nullable News takeNews(long nowNanos) {
+  /** Returns whether the cell should now be told of a check. */
+  public synchronized boolean takeCheckNews() {
     boolean checked = checkIsNews;
     checkIsNews = false;
-    return judge.takeWarning(nowNanos) ? News.FEED_CAUGHT : checked ? News.CHECKED : null;
+    return checked;
+  }
+
+  /** Returns the verdict, if the cell should now be told of one. */
+  public synchronized @Nullable Verdict takeWarning(long nowNanos) {
+    return judge.takeWarning(nowNanos) ? judge.verdict(nowNanos) : null;
   }
 
   /** Counts a peer's check as this server's, which starts its wait again. */
@@ -226,16 +225,22 @@ public final class SpotChecks {
     judge.distrustUntil(nanos);
   }
 
-  /** Does the same for one that has this long left to run, as read from a frame or a file. */
-  public void distrustFor(long leftNanos, long nowNanos) {
-    if (leftNanos > 0) {
-      distrustUntil(nowNanos + Math.min(leftNanos, FeedJudge.CLEAN_NANOS));
-    }
+  /** Does the same for the last process's. */
+  synchronized void resume(Verdict verdict, long nowNanos) {
+    judge.adopt(verdict, nowNanos);
   }
 
-  /** Returns how long the verdict has left to run, or 0 if there is none. */
-  public long distrustLeftNanos(long nowNanos) {
-    return Math.max(nowNanos, distrustedUntilNanos()) - nowNanos;
+  /** Does the same for a peer's, which may have ended while this server was away. */
+  public synchronized void hear(Verdict verdict, FeedState feed, long nowNanos) {
+    judge.hear(verdict, feed.firstNanos(), nowNanos);
+  }
+
+  synchronized void accusedBySource(long nowNanos) {
+    judge.accusedBySource(nowNanos);
+  }
+
+  synchronized Verdict verdict(long nowNanos) {
+    return judge.verdict(nowNanos);
   }
 
   /**

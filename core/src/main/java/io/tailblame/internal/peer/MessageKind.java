@@ -49,7 +49,8 @@ public enum MessageKind {
 
   /**
    * Has a backend that the sender has spot-checked, whether the feed has been caught (1) and, since
-   * format 2, for how long it is not to be believed (8).
+   * format 2, how long its verdict has left to run, or minus how long ago it ended (8), and the
+   * verdict's mark (8).
    */
   SPOT_CHECK,
   /**

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.freshness.SpotChecks;
+import io.tailblame.internal.freshness.Verdict;
 import java.nio.ByteBuffer;
 
 /**
@@ -18,16 +19,23 @@ record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
   private static final long TRANSIT_NANOS = SECONDS.toNanos(1);
 
   void send(PooledBackend backend, long nowNanos) {
-    SpotChecks.News news = backend.freshness.checks().takeNews(nowNanos);
-    if (news != null) {
-      boolean caught = news == SpotChecks.News.FEED_CAUGHT;
-      long leftNanos = backend.freshness.checks().distrustLeftNanos(nowNanos) - TRANSIT_NANOS;
+    SpotChecks checks = backend.freshness.checks();
+    if (checks.takeCheckNews()) {
+      frame.begin(MessageKind.SPOT_CHECK).putLong(backend.id).put((byte) 0);
+      members.peers().forEach(peer -> network.send(peer.name, frame));
+    }
+    Verdict verdict = checks.takeWarning(nowNanos);
+    if (verdict != null) {
       frame
           .begin(MessageKind.SPOT_CHECK)
           .putLong(backend.id)
-          .put((byte) (caught ? 1 : 0))
-          .putLong(leftNanos);
-      members.peers().forEach(peer -> network.send(peer.name, frame));
+          .put((byte) 1)
+          .putLong(verdict.leftNanos() - TRANSIT_NANOS)
+          .putLong(verdict.mark());
+      // Format 1 would take a verdict that is over for a new one.
+      members.peers().stream()
+          .filter(peer -> verdict.leftNanos() > 0 || peer.knowsFormatTwo())
+          .forEach(peer -> network.send(peer.name, frame));
     }
   }
 
@@ -40,7 +48,9 @@ record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
     if (in.get() == 0) {
       checks.peerChecked();
     } else {
-      checks.distrustFor(in.hasRemaining() ? in.getLong() : UNTIMED_VERDICT_NANOS, nowNanos);
+      long leftNanos = in.hasRemaining() ? in.getLong() : UNTIMED_VERDICT_NANOS;
+      long mark = in.hasRemaining() ? in.getLong() : 0;
+      checks.hear(new Verdict(mark, leftNanos), backend.freshness.feed(), nowNanos);
     }
   }
 }
