@@ -18,6 +18,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server is away for the whole time in which its cell does not believe a feed. */
 class MissedVerdictTest {
@@ -70,6 +71,19 @@ class MissedVerdictTest {
     }
 
     withWiresOfAway(Wire::heal);
+
+    assertSoonMended();
+  }
+
+  @Test
+  @ExpectedToFail("nobody is left who knows of the verdict")
+  void butNotIfAllThatHeardItCrashTogether() {
+    ArenaStore kept = server("away").stop();
+    mendByHandAndPassAVerdict();
+    List.of("finder", "other").forEach(name -> cell.start(name, settings -> settings));
+    cell.join();
+
+    start("away", kept);
 
     assertSoonMended();
   }
