@@ -15,7 +15,7 @@ were about ten times as hot as the coldest home entry. The thousands of writes a
 **The rest.** The audit with seed 9203 still lost up to 11 of 50 hot keys on its smallest server. A log of evictions showed ordinary misses taking them. Under load the allocator had given
 copies next to no space, and they were spared only while under 1/32 of the cache, which the hot keys alone just passed. Then every eviction fell on them, though they were ten times as hot as the
 coldest home entry. Now copies that are in use bear only their part of the evictions. In four deploys of that audit, no server lost more than one hot key.
-One still broke `ENTRIES_KEPT`, with 50 hits of 50 and six fetches. The line also counts background fetches, and in another run those were of keys that the audit had changed.
+One still broke `ENTRIES_KEPT`, with 50 hits of 50 and six fetches. The line [also counted background fetches](audit-counts-changed-keys.md) of keys that the audit had changed.
 
 Sparing more of them failed. Up to a tenth of the cache cost up to 6% more fetches in scarce scenarios. With a sixteenth, the load filled that allowance too, and 3 keys were lost.
 
