@@ -172,6 +172,34 @@ class OverloadOrFaultTest {
     assertThat(failedOver(10)).isCloseTo(excess(), within(0.08));
   }
 
+  @Test
+  @ExpectedToFail("no cut goes below the workers that a backend has been seen to have")
+  void soDoesOneAtABackendThatHasLostMostOfItsWorkers() {
+    assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ false)).isLessThan(0.85);
+  }
+
+  @Test
+  @ExpectedToFail("a trial has room for the most that the backend has served")
+  void orThatComesBackSoFromAHang() {
+    assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ true)).isLessThan(0.85);
+  }
+
+  /** The backend has served five times the present load, and can now serve a third of it. */
+  private double failedOnceLeftWithOneWorker(boolean afterAHang) {
+    backend.millis = 25;
+    fleet.run(12);
+    fleet.thinning = 5;
+    fleet.run(5);
+    backend.hungPart = afterAHang ? 1 : 0;
+    fleet.run(10);
+    backend.hungPart = 0;
+    backend.workers = 1;
+    backend.millis = 70;
+    backend.cutsOff = !afterAHang;
+    fleet.run(40);
+    return fleet.thinning * failedOver(20);
+  }
+
   @ParameterizedTest
   @CsvSource({"200, 200", "10, 200"})
   void aHungShardFailsOnlyItsOwnKeys(int usualMillis, int millis) {
