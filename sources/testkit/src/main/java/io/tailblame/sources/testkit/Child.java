@@ -132,7 +132,10 @@ public class Child implements AutoCloseable {
             .map(entry -> Path.of(entry).toAbsolutePath().toString())
             .collect(Collectors.joining(File.pathSeparator));
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    return List.of(java, "-Xmx256m", "-XX:+UseSerialGC", "-cp", classPath, main.getName());
+    // As the launcher does. Java 24 and later would write a warning, even to a pipe that is full.
+    String nativeAccess = "--enable-native-access=ALL-UNNAMED";
+    return List.of(
+        java, "-Xmx256m", "-XX:+UseSerialGC", nativeAccess, "-cp", classPath, main.getName());
   }
 
   /** Looks for a program on the PATH, and then in the other directories. */
