@@ -27,9 +27,25 @@ final class OpenTransaction implements TransactionSynchronization {
       new TransactionExecutionListener() {
         @Override
         public void afterBegin(TransactionExecution transaction, @Nullable Throwable failure) {
-          if (failure == null) {
-            hookCurrent(/* atItsStart= */ true, EmptyScopes.hasSuspendedARealOne(transaction));
+          if (failure != null) {
+            return;
           }
+          boolean nested = EmptyScopes.hasSuspendedARealOne(transaction);
+          if (isSynchronizationActive()) {
+            hookCurrent(/* atItsStart= */ true, nested);
+          } else {
+            INNERMOST.set(new OpenTransaction(innermost(), true, nested, transaction));
+          }
+        }
+
+        @Override
+        public void afterCommit(TransactionExecution transaction, @Nullable Throwable failure) {
+          endHookless(transaction);
+        }
+
+        @Override
+        public void afterRollback(TransactionExecution transaction, @Nullable Throwable failure) {
+          endHookless(transaction);
         }
       };
 
@@ -39,8 +55,11 @@ final class OpenTransaction implements TransactionSynchronization {
   private final boolean hookedAtItsStart;
   private final boolean maybeNested;
 
+  /** Is set if its manager takes no hooks, so that only the listener hears of its end. */
+  private final @Nullable TransactionExecution hookless;
+
   /** Spring also takes hooks in a scope with no transaction, such as {@code NOT_SUPPORTED}. */
-  private final boolean real = isActualTransactionActive();
+  private final boolean real;
 
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
 
@@ -48,7 +67,12 @@ final class OpenTransaction implements TransactionSynchronization {
   private volatile boolean ended;
 
   private OpenTransaction(
-      @Nullable OpenTransaction outer, boolean hookedAtItsStart, boolean maybeNested) {
+      @Nullable OpenTransaction outer,
+      boolean hookedAtItsStart,
+      boolean maybeNested,
+      @Nullable TransactionExecution hookless) {
+    this.hookless = hookless;
+    this.real = hookless != null || isActualTransactionActive();
     this.maybeNested = maybeNested;
     this.outer = outer;
     this.hookedAtItsStart = hookedAtItsStart;
@@ -65,9 +89,18 @@ final class OpenTransaction implements TransactionSynchronization {
   private static void hookCurrent(boolean atItsStart, boolean maybeNested) {
     OpenTransaction known = innermost();
     if (isSynchronizationActive() && (known == null || !getSynchronizations().contains(known))) {
-      OpenTransaction hooked = new OpenTransaction(known, atItsStart, maybeNested);
+      OpenTransaction hooked = new OpenTransaction(known, atItsStart, maybeNested, null);
       registerSynchronization(hooked);
       INNERMOST.set(hooked);
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private static void endHookless(TransactionExecution transaction) {
+    for (OpenTransaction each = innermost(); each != null; each = each.outer) {
+      if (each.hookless == transaction) {
+        each.afterCompletion(STATUS_UNKNOWN);
+      }
     }
   }
 

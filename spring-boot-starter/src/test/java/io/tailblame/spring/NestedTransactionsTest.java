@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_NOT_SUPPORTED;
 import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRES_NEW;
+import static org.springframework.transaction.support.AbstractPlatformTransactionManager.SYNCHRONIZATION_NEVER;
 
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
@@ -303,6 +304,48 @@ class NestedTransactionsTest {
     catalog.reallyCommit();
 
     assertThat(announcedAfterCommit.getCount()).isZero();
+  }
+
+  @Test
+  void soIsOneWhoseManagerTakesNoHooks() {
+    catalog.setTransactionSynchronization(SYNCHRONIZATION_NEVER);
+    app.run(
+        context -> {
+          announceIn(catalog, PROPAGATION_REQUIRES_NEW);
+
+          assertThat(announcedAfterCommit.getCount()).isZero();
+        });
+  }
+
+  @Test
+  @ExpectedToFail("it takes no hook, and has no listener")
+  void evenIfThatIsNoBean() throws InterruptedException {
+    catalog.setTransactionSynchronization(SYNCHRONIZATION_NEVER);
+    announceIn(catalog, PROPAGATION_REQUIRES_NEW);
+
+    assertThat(announcedAfterCommit.await(3, SECONDS)).isTrue();
+  }
+
+  /** As a message listener's transaction is, around a database's. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void suchATransactionIsForgottenHoweverItEnds(boolean commits) throws InterruptedException {
+    orders.setTransactionSynchronization(SYNCHRONIZATION_NEVER);
+    orders.addListener(OpenTransaction.LISTENER);
+    catalog.addListener(OpenTransaction.LISTENER);
+    Semaphore runs = new Semaphore(0);
+    new TransactionTemplate(orders)
+        .executeWithoutResult(
+            message -> {
+              new TransactionTemplate(catalog)
+                  .executeWithoutResult(status -> Transactions.afterAny(runs::release));
+              if (!commits) {
+                message.setRollbackOnly();
+              }
+            });
+
+    assertThat(runs.drainPermits()).isEqualTo(2);
+    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
   }
 
   @Test
