@@ -4,11 +4,13 @@ The [README](../../README.md#known-issues) lists those that are open.
 
 | file | bug |
 | --- | --- |
+| [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
 | [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
+| [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
 | [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
 | [bad-key-disables-retry](bad-key-disables-retry.md) | One refused server failed good keys on the others |
 | [bad-key-shuts-retries](bad-key-shuts-retries.md) | A few bad keys made healthy servers pass on one peer's errors |
@@ -31,6 +33,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [bulk-append-loses-its-repeats](bulk-append-loses-its-repeats.md) | A large append lost its repeats |
 | [bulk-append-repeats-reset-feed](bulk-append-repeats-reset-feed.md) | The repeats of a bulk append overflowed the log |
 | [bulk-drop-bypasses-pool](bulk-drop-bypasses-pool.md) | A bulk of drops turned the pool off |
+| [bulk-feed-holds-deadline-timer](bulk-feed-holds-deadline-timer.md) | A bulk write at one backend makes other backends' callbacks late |
 | [bulk-feeds-silence-quiet-feed](bulk-feeds-silence-quiet-feed.md) | Bulk loads in hundreds of backends silenced a quiet backend's feed |
 | [bulk-update-ends-relay](bulk-update-ends-relay.md) | One bulk update ended a relay that followed several backends |
 | [burst-test-fails-under-load](burst-test-fails-under-load.md) | The test of a burst of large values failed on a busy machine |
@@ -40,6 +43,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
 | [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
+| [changelog-reset-skips-settling](changelog-reset-skips-settling.md) | After a ChangeLog's reset, a value from before a commit was renewed |
 | [clean-stop-fails-peers](clean-stop-fails-peers.md) | A clean stop failed lookups on the other servers |
 | [clock-step-fails-feedless-lookups](clock-step-fails-feedless-lookups.md) | A forward step of the wall clock fails lookups at a slow backend with no feed |
 | [clock-step-fails-lookups](clock-step-fails-lookups.md) | A small forward step of the wall clock failed lookups |
@@ -90,13 +94,14 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
 | [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
 | [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
+| [full-restart-resets-split](full-restart-resets-split.md) | After a restart of the whole fleet, one new server reset the split |
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
-| [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages fail briefly after a grouped view's table has grown |
+| [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
 | [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
@@ -127,8 +132,10 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
+| [java25-get-runs-other-tasks](java25-get-runs-other-tasks.md) | On Java 25 a blocking lookup still ran the app's other tasks |
 | [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
+| [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md) | A grouped view that was joined on another column was worked out for each key |
 | [known-L10](known-L10.md) | The replay's test no longer counted its pages |
 | [known-R1](known-R1.md) | Two unnamed fleets served each other's values |
 | [known-R10-use-counter](known-R10-use-counter.md) | The store's use counter could corrupt a value |
@@ -164,7 +171,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [known-S7-embedded-overload](known-S7-embedded-overload.md) | An overloaded embedded server missed its deadlines by seconds |
 | [known-S9-cold-server](known-S9-cold-server.md) | A cold server fails pages that a warm one serves |
 | [lagged-service-loses-all-hits](lagged-service-loses-all-hits.md) | After one lagging answer, a backend had no hits while its relay was down |
-| [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged can pass the bound while its page waits |
+| [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged could pass the bound while its page waited |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
@@ -208,6 +215,8 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
 | [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
+| [old-survivor-revives-policy](old-survivor-revives-policy.md) | A server that outlived a restart of the rest brought its old policy back |
+| [older-kept-cache-undoes-drops](older-kept-cache-undoes-drops.md) | A server that returned to an older kept cache undid the drops that it had heard elsewhere |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
 | [one-way-peer-stalls-handover](one-way-peer-stalls-handover.md) | One peer that took no entries stalled everyone's handover |
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
@@ -219,7 +228,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [partitions-fill-lock-table](partitions-fill-lock-table.md) | Each fetch locked every partition |
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
-| [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak makes a trial budget too large |
+| [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak keeps a fetch budget too large |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
@@ -236,6 +245,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
+| [ranked-view-large-page-fails](ranked-view-large-page-fails.md) | A ranking was still worked out for each key of a large batch |
 | [ranked-view-worked-out-for-each-key](ranked-view-worked-out-for-each-key.md) | A view that ranks its whole table was worked out again for each key |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
 | [ready-fails-skips-response](ready-fails-skips-response.md) | While callbacks were blocked, a page's own future failed |
@@ -284,6 +294,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
+| [second-relay-not-dialled-in-upgrade](second-relay-not-dialled-in-upgrade.md) | With one relay, the upgrade's steps could silence every HTTP and PostgreSQL feed |
 | [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
 | [seeds-do-not-join-cell](seeds-do-not-join-cell.md) | With seeds and no controller, other servers never found each other |
 | [selected-verdict-stays](selected-verdict-stays.md) | A selected headline kept its old verdict |
@@ -348,6 +359,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [underscore-host-refused](underscore-host-refused.md) | A backend whose host had an underscore was refused |
 | [undone-ddl-behind-lock-renewed](undone-ddl-behind-lock-renewed.md) | A fetch that waited for a migration's lock was renewed after the DDL was undone |
 | [undone-ddl-during-relay-pause](undone-ddl-during-relay-pause.md) | DDL that was undone between two rounds left wrong values |
+| [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
 | [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
 | [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
 | [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
