@@ -137,7 +137,8 @@ public final class Page implements AutoCloseable {
   /**
    * Sends the misses gathered so far, and returns a future that completes once no lookup of the
    * page is waiting, whether they found values or failed. Joining their futures then waits for no
-   * backend.
+   * backend. One that another thread is to decode may not be done yet, so do not use {@code
+   * getNow}.
    *
    * <p>It wakes one thread for the page, where {@code allOf} wakes one whenever some miss ends.
    */
