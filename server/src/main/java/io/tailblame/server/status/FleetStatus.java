@@ -216,6 +216,8 @@ public record FleetStatus(
 
   private void register(Meters meters, BackendStatus backend) {
     Double cut = backend.down() ? Double.valueOf(0) : backend.cutAtTwiceTheSpace();
+    // Fetches can fail in a stretch in which none begins.
+    boolean fetched = backend.fetchesPerSecond() > 0 || backend.failureRatio() > 0;
     meters
         .gauge("tailblame.fleet.share", backend.share())
         .gauge("tailblame.fleet.fetch.budget", backend.fetchBudget())
@@ -223,8 +225,10 @@ public record FleetStatus(
         .gauge(
             "tailblame.fleet.hit.ratio",
             backend.lookupsPerSecond() > 0 ? backend.hitRatio() : Double.NaN)
-        .gauge("tailblame.fleet.failure.ratio", backend.failureRatio())
-        .gauge("tailblame.fleet.failed.page.ratio", backend.failedPageRatio())
+        .gauge("tailblame.fleet.failure.ratio", fetched ? backend.failureRatio() : Double.NaN)
+        .gauge(
+            "tailblame.fleet.failed.page.ratio",
+            pagesPerSecond > 0 ? backend.failedPageRatio() : Double.NaN)
         .gauge("tailblame.fleet.cut.at.twice.the.space", requireNonNullElse(cut, Double.NaN));
     for (Condition condition : Condition.values()) {
       var reported = backend.conditions().get(condition.label());

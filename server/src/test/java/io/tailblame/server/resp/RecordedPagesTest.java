@@ -16,6 +16,7 @@ import java.util.concurrent.Phaser;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each page is recorded once, from its arrival, with the outcome that its client saw. */
 class RecordedPagesTest {
@@ -69,6 +70,35 @@ class RecordedPagesTest {
       assertThat(List.of(client.read(), client.read()))
           .allMatch(reply -> reply.toString().startsWith("-TIMEOUT"));
       assertRecorded(rig, 3, 2);
+    }
+  }
+
+  @Test
+  void aPageWhoseConnectionIsResetHasFailed() throws IOException {
+    assertAnAbandonedPageHasFailed(true);
+  }
+
+  @Test
+  @ExpectedToFail("until it is written to, it looks like a half-closed client that awaits a reply")
+  void soHasOneWhoseClientClosesItsSocket() throws IOException {
+    assertAnAbandonedPageHasFailed(false);
+  }
+
+  private static void assertAnAbandonedPageHasFailed(boolean reset) throws IOException {
+    try (Rig rig = new Rig()) {
+      RawClient client = rig.connect();
+      rig.slow.hold();
+      client.send(frame("GET", "slow:1"));
+      rig.awaitSlowFetches(1);
+      client.socket.setSoLinger(reset, 0);
+      client.close();
+      await().until(() -> !reset || rig.server.clients().connections() == 0);
+
+      rig.slow.release();
+
+      await().until(() -> rig.engine.measure().pages().sum() == 1);
+      rig.afterTimersOf(Duration.ZERO, () -> true);
+      assertRecorded(rig, 1, 1);
     }
   }
 

@@ -56,6 +56,16 @@ class FleetStatusTest {
     assertThat(fleet.run(8).describe()).contains("no pages").doesNotContain("within", "ALARM");
   }
 
+  @Test
+  void norHasItARatioOfFailures() {
+    assertThat(metrics(fleet.run(1)))
+        .contains("failure_ratio{cache=\"stock\"} 0", "failed_page_ratio{cache=\"stock\"} 0");
+    fleet.idle = true;
+
+    assertThat(metrics(fleet.run(8)))
+        .contains("failure_ratio{cache=\"stock\"} NaN", "failed_page_ratio{cache=\"stock\"} NaN");
+  }
+
   /** After only 60 s, shares are still settling in a twin fleet that has no outage. */
   @ParameterizedTest
   @ValueSource(ints = {60, 160, 300})
