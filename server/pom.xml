@@ -107,4 +107,18 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- These JDKs hold a closed app's classes by soft references. That is no leak, but UndeployTest
+         would see one until the heap ran short. -->
+    <profile>
+      <id>clear-soft-references</id>
+      <activation>
+        <jdk>[22,)</jdk>
+      </activation>
+      <properties>
+        <argLine>-XX:SoftRefLRUPolicyMSPerMB=0</argLine>
+      </properties>
+    </profile>
+  </profiles>
 </project>
