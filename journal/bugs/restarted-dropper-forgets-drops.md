@@ -20,8 +20,8 @@ a restart of all at once.
   no drop made, when its entries are right. Only giving up the feed whenever servers are silent would be safe in both.
 
 **Cost.** Up to 4 MB more heap. While a server is away or has left for good, each drop is sent twice more, and it gets each three times on its return.
-Repeats of late drops also take room in the log, but a log that wraps costs a peer its entries and never a right answer. The saved drops take about 1 MB of the tmpfs for each full
-log of short keys, and 4 MB at most. The downtime is not measured, so a server that joined during it may take old drops for new ones, and lose its entries once.
+Repeats of late drops also take room in the log, but a log that wraps costs a peer its entries and never a right answer. Only the
+[last 256 KB](saved-drops-overflow-tmpfs.md) of each log is saved. A server that joins meanwhile [can lose its entries](restarted-dropper-voids-newcomer.md).
 
 **Test.** `DropNewsTest.soIsAServerThatIsCutOffFromTheDropper`, `soIsOneThatWasAwayUntilAfterTheDropperRestarted` and the seven after it.
 `orOneThatIsCutOffFromThemAll` is expected to fail.

@@ -702,6 +702,82 @@ class DropNewsTest {
     assertThat(readOnReturn(kept)).containsOnly("v1");
   }
 
+  @Test
+  void theDropsThatAreKeptFitTheRoomThatIsReservedForThem() {
+    dropper.send(origin, OTHERS);
+    cell.servers.remove("b").stop();
+    cell.join();
+    for (String name : List.of("a", "g")) {
+      IntStream.range(0, 20_000)
+          .forEach(key -> cell.servers.get(name).drop(origin, "x".repeat(120) + key));
+    }
+    time.pass(2 * SECOND);
+
+    dropper.engine.close();
+
+    assertThat(((ArenaStore) dropper.engine.store()).save()).hasSizeLessThan(600 << 10);
+  }
+
+  @Test
+  void aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries() {
+    dropper.send(origin, OTHERS);
+    dropManyOthers();
+    time.pass(SECOND);
+    ArenaStore kept = cell.servers.remove("a").stop();
+    time.pass(10 * SECOND);
+    Server newcomer = cell.start("h", settings -> settings);
+    cell.join();
+    time.pass(10 * SECOND);
+    read(newcomer);
+
+    cell.start("a", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(newcomer.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @Test
+  @ExpectedToFail("A kept cache does not say whether it is older than the drops that were lost")
+  void soDoesOneThatAlsoRestartedMeanwhile() {
+    dropper.send(origin, OTHERS);
+    dropManyOthers();
+    time.pass(SECOND);
+    ArenaStore kept = cell.servers.remove("a").stop();
+    time.pass(10 * SECOND);
+    Server newcomer = cell.start("h", settings -> settings);
+    cell.join();
+    time.pass(10 * SECOND);
+    read(newcomer);
+    newcomer = cell.start("h", 1, newcomer.stop(), settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+    assertThat(newcomer.peek(origin, KEYS)).hasSize(KEYS.length);
+
+    cell.start("a", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(newcomer.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @Test
+  void butNotOneThatWasAwayWithItsCacheThroughTwoOfTheDroppersStarts() {
+    ArenaStore kept = cell.servers.remove("b").stop();
+    Server restarted = cell.start("a", settings -> settings);
+    cell.join();
+    restarted.send(origin, OTHERS);
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      restarted.drop(origin, key);
+    }
+    IntStream.range(0, 20_000).forEach(key -> restarted.drop(origin, "other" + key));
+    time.pass(SECOND);
+    cell.start("a", 1, restarted.stop(), settings -> settings);
+
+    assertThat(readOnReturn(kept)).containsOnly("v1");
+  }
+
   private void restartAll() {
     Map<String, ArenaStore> stores = new TreeMap<>();
     cell.servers.forEach((name, server) -> stores.put(name, server.stop()));

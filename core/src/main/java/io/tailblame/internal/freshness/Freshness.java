@@ -407,7 +407,12 @@ public final class Freshness {
     return tookPeersValue || mayHoldOwnValuesFrom(nanos);
   }
 
-  /** Does the same for the values that it fetched itself, or kept from its last process. */
+  /** Returns whether the feed has gone on unbroken from its last process. */
+  public boolean renewsKeptEntries() {
+    return feed.firstNanos() == Lease.NO_EVIDENCE;
+  }
+
+  /** Is {@link #mayHoldValuesFrom}, for the values that it fetched itself or kept. */
   public boolean mayHoldOwnValuesFrom(long nanos) {
     long firstNanos = feed.firstNanos();
     return firstNanos == Lease.NO_EVIDENCE

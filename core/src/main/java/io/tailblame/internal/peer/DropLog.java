@@ -21,6 +21,9 @@ final class DropLog {
   /** What a drop takes of the heap, beyond its key. */
   private static final int DROP_BYTES = 128;
 
+  /** What {@link Drop#write} adds to its key. */
+  private static final int WRITTEN_BYTES = Short.BYTES + Long.BYTES + 1;
+
   /** By then, the servers that heard at once will soon store a home's value again. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
 
@@ -81,6 +84,9 @@ final class DropLog {
 
     long lostNanos;
 
+    /** Those up to here came from an earlier process, so their times are only bounds. */
+    long inherited;
+
     private Section(long backendId, long start) {
       this.backendId = backendId;
       this.start = start;
@@ -137,13 +143,24 @@ final class DropLog {
     order.add(section);
     bytes += DROP_BYTES + key.length();
     while (bytes > MAX_BYTES) {
-      Section oldest = order.remove();
-      Drop drop = oldest.drops.pollFirstEntry().getValue();
-      oldest.lost++;
-      oldest.lostNanos = drop.nanos();
-      bytes -= DROP_BYTES + drop.key().length();
+      loseOldest();
     }
     return section;
+  }
+
+  /** Loses drops until the rest take no more than this once they are written. */
+  void trimToWritten(int mostBytes) {
+    while (bytes - order.size() * (DROP_BYTES - WRITTEN_BYTES) > mostBytes) {
+      loseOldest();
+    }
+  }
+
+  private void loseOldest() {
+    Section oldest = order.remove();
+    Drop drop = oldest.drops.pollFirstEntry().getValue();
+    oldest.lost++;
+    oldest.lostNanos = drop.nanos();
+    bytes -= DROP_BYTES + drop.key().length();
   }
 
   /** Adds what {@link Drop#write} wrote. */

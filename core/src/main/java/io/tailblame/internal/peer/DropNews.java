@@ -38,6 +38,7 @@ final class DropNews {
 
   private static final byte LOST = 1;
   private static final byte LOST_BEFORE_MET = 2;
+  private static final byte LOST_BEFORE_START = 3;
 
   private final Members members;
   private final PeerNetwork network;
@@ -105,9 +106,9 @@ final class DropNews {
   /** Leaves with others, and with its next process, whatever any peer has yet to hear. */
   void close(BackendTable backends, long nowNanos) {
     flush(nowNanos);
-    backends.all.forEach(backend -> kept.save(backend, nowNanos));
     deputies.lodge(log, cursor -> true, nowNanos);
     deputies.lodge(deputies.held, cursor -> true, nowNanos);
+    backends.all.forEach(backend -> kept.save(backend, nowNanos));
   }
 
   void onLodged(ByteBuffer in, long nowNanos) {
@@ -188,7 +189,10 @@ final class DropNews {
     if (cursor.sent >= section.lost || !isOwn(section)) {
       return NONE_LOST;
     }
-    return section.lost > cursor.lostBeforeMet ? LOST : LOST_BEFORE_MET;
+    if (section.lost > cursor.lostBeforeMet) {
+      return LOST;
+    }
+    return section.lost > section.inherited ? LOST_BEFORE_MET : LOST_BEFORE_START;
   }
 
   private boolean isOwn(Section section) {
@@ -226,7 +230,9 @@ final class DropNews {
     // A server that began empty after these drops must not lose the fill that it has yet to take.
     boolean longAgo = !freshness.mayHoldOwnValuesFrom(newestNanos);
     byte loss = in.get();
-    if (loss == LOST || (loss == LOST_BEFORE_MET && freshness.mayHoldOwnValuesFrom(droppedNanos))) {
+    if (loss == LOST
+        || (loss == LOST_BEFORE_MET && freshness.mayHoldOwnValuesFrom(droppedNanos))
+        || (loss == LOST_BEFORE_START && freshness.renewsKeptEntries())) {
       freshness.missedDrops();
     }
     List<Key> keys = new ArrayList<>();

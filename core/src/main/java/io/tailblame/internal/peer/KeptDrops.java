@@ -20,6 +20,9 @@ final class KeptDrops {
   /** The downtime is not measured. A peer that has yet to hear must at least count as late. */
   private static final long DOWNTIME_NANOS = Lease.NANOS;
 
+  /** For each log, of all backends together. Little room is reserved beside a kept cache. */
+  private static final int MAX_BYTES = 256 << 10;
+
   private final Members members;
   private final DropLog own;
   private final DropLog held;
@@ -31,6 +34,8 @@ final class KeptDrops {
   }
 
   void save(PooledBackend backend, long nowNanos) {
+    own.trimToWritten(MAX_BYTES);
+    held.trimToWritten(MAX_BYTES);
     Frame out = new Frame();
     out.room(Long.BYTES).putLong(backend.cacheId);
     if (own.section(backend.id) != null || held.section(backend.id) != null) {
@@ -41,7 +46,10 @@ final class KeptDrops {
     backend.keepDrops(Arrays.copyOf(out.array(), out.length()));
   }
 
-  /** Its own drops are all kept, since a server that it has never met may be owed them. */
+  /**
+   * Its own drops are kept though all have heard them, since a server that it has never met may be
+   * owed them.
+   */
   private static void save(
       Section section, List<Peer> peers, boolean whole, Frame out, long nowNanos) {
     long after = whole ? section.lost : section.newest;
@@ -85,6 +93,7 @@ final class KeptDrops {
     for (int count = in.getInt(); count > 0; count--) {
       log.read(backendId, in, nowNanos);
     }
+    section.inherited = section.newest;
     while (in.get() != 0) {
       Peer peer = members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
       Cursor cursor = new Cursor(section.newest - in.getLong());

@@ -57,7 +57,7 @@ public enum MessageKind {
    * Has a backend, and the numbers after which and up to which it covers the sender's drops (8
    * each). Unless it is only a probe, it goes on with the ages of the newest and the oldest (8
    * each), whether any are left out (1: 0 for no, 1 for yes, 2 for only some from before the two
-   * met), and their keys. Since format 2.
+   * met, 3 if also from before the sender started), and their keys. Since format 2.
    */
   DROP,
   /**
