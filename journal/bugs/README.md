@@ -4,11 +4,13 @@ The [README](../../README.md#known-issues) lists those that are open.
 
 | file | bug |
 | --- | --- |
+| [abandoned-page-counts-as-served](abandoned-page-counts-as-served.md) | A page whose client had closed its socket counted as served |
 | [absent-server-misses-verdict](absent-server-misses-verdict.md) | A server that was away for a whole verdict kept the values that its cell had given up |
 | [added-backend-toolarge](added-backend-toolarge.md) | A 3-byte key was refused as too large |
 | [advice-omits-later-partitions](advice-omits-later-partitions.md) | The advised publication left out later partitions |
 | [allof-in-callbacks-hangs-for-good](allof-in-callbacks-hangs-for-good.md) | Over 1,024 callbacks that waited for later ones never ended |
 | [appended-line-fails-lookups](appended-line-fails-lookups.md) | A line added to the file's last backend failed its lookups |
+| [archive-keeps-umask](archive-keeps-umask.md) | An archive that was made under a strict umask ran for no other user |
 | [async-stage-deadlocks-common-pool](async-stage-deadlocks-common-pool.md) | A fan-out that joined async stages deadlocked the common pool |
 | [audit-counts-changed-keys](audit-counts-changed-keys.md) | The audit held fetches of changed keys against a deploy |
 | [bad-gateway-fails-good-keys](bad-gateway-fails-good-keys.md) | One shard's 502s made the healthy shards' lookups time out |
@@ -129,10 +131,12 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [hung-shard-throttles-good-keys](hung-shard-throttles-good-keys.md) | A hung shard got the healthy ones throttled |
 | [idle-backend-emptied-by-new-controller](idle-backend-emptied-by-new-controller.md) | A new controller emptied a backend that had no lookups |
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
+| [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
 | [java25-get-runs-other-tasks](java25-get-runs-other-tasks.md) | On Java 25 a blocking lookup still ran the app's other tasks |
+| [java25-stage-join-refused](java25-stage-join-refused.md) | Joining a plain stage of a lookup was refused in a large fan-out |
 | [jdbc-escape-bad-row-fails-all](jdbc-escape-bad-row-fails-all.md) | With a JDBC escape in the query, one bad row failed its batch |
 | [joined-partitions-all-locked](joined-partitions-all-locked.md) | A join still locked every partition of the joined table |
 | [joined-view-worked-out-per-key](joined-view-worked-out-per-key.md) | A grouped view that was joined on another column was worked out for each key |
@@ -189,6 +193,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
+| [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
 | [many-bulk-loads-exit](many-bulk-loads-exit.md) | Bulk loads in many backends filled the heap |
 | [many-views-fail-pooled-fetches](many-views-fail-pooled-fetches.md) | A scan of many views failed every pooled fetch |
 | [map-order-accuses-feed](map-order-accuses-feed.md) | The order of a map's members got an honest feed distrusted |

@@ -6,8 +6,8 @@
 
 **Cause.** A pool with no spare thread left refuses a wait, which is its guard against deadlock. The fix of [get-runs-other-tasks](get-runs-other-tasks.md) waited on regardless, also for stages that were queued in that pool.
 
-**Fix.** Only a wait that needs no pool goes on, such as that for a lookup, which its deadline ends. A stage's waiter is refused, as the JDK's would be. It still runs no other task, since that is what made values stale.
+**Fix.** Only a wait that needs no pool goes on, such as that for a lookup, which its deadline ends. A stage's waiter is refused, as the JDK's would be, unless [the stage is a plain one](java25-stage-join-refused.md). It still runs no other task, since that is what made values stale.
 
-**Cost.** Past the pool's 256 spare threads, joining a stage throws `RejectedExecutionException`, as with any future.
+**Cost.** Past the pool's 256 spare threads, joining such a stage throws `RejectedExecutionException`, as with any future.
 
 **Test.** `CommonPoolTest.thoseThatWaitForStagesOnThePoolItselfAllEnd`.

@@ -4,6 +4,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
 
 /**
  * A future whose waiter only waits. A plain one's runs other tasks of its pool meanwhile, on its
@@ -39,6 +43,46 @@ abstract class AwaitedFuture<T> extends CompletableFuture<T> {
     } finally {
       givenUp.complete(true);
     }
+  }
+
+  /**
+   * Returns a stage that runs on whichever thread completes this future, and so ends as it does.
+   */
+  private <U> CompletableFuture<U> direct(CompletableFuture<U> stage) {
+    if (stage instanceof SendingFuture<U> ours && endsByItself()) {
+      ours.markEndsByItself();
+    }
+    return stage;
+  }
+
+  @Override
+  public final <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> step) {
+    return direct(super.thenApply(step));
+  }
+
+  @Override
+  public final CompletableFuture<Void> thenAccept(Consumer<? super T> step) {
+    return direct(super.thenAccept(step));
+  }
+
+  @Override
+  public final CompletableFuture<Void> thenRun(Runnable step) {
+    return direct(super.thenRun(step));
+  }
+
+  @Override
+  public final <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> step) {
+    return direct(super.handle(step));
+  }
+
+  @Override
+  public final CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> step) {
+    return direct(super.whenComplete(step));
+  }
+
+  @Override
+  public final CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> step) {
+    return direct(super.exceptionally(step));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.tailblame;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
@@ -12,6 +13,9 @@ import java.util.function.BooleanSupplier;
  * starts another thread in its place.
  */
 final class Gate {
+  /** Far past any deadline. By then a stage's own code may be waiting for the full pool. */
+  private static final long PATIENCE_NANOS = SECONDS.toNanos(5);
+
   private final CountDownLatch latch = new CountDownLatch(1);
 
   void open() {
@@ -22,7 +26,8 @@ final class Gate {
    * Returns whether it is open, once it is or the time is up.
    *
    * @param opensByItself whether it needs no help from any pool of the app's
-   * @throws RejectedExecutionException if it may, and the waiter's pool has no thread left
+   * @throws RejectedExecutionException if the waiter's pool has no thread left, and it may need
+   *     such help or stays shut for seconds
    */
   boolean opensWithin(long nanos, BooleanSupplier opensByItself) throws InterruptedException {
     ForkJoinPool.ManagedBlocker wait =
@@ -41,10 +46,10 @@ final class Gate {
     try {
       ForkJoinPool.managedBlock(wait);
     } catch (RejectedExecutionException poolIsFull) {
-      if (!opensByItself.getAsBoolean()) {
+      long patienceNanos = opensByItself.getAsBoolean() ? PATIENCE_NANOS : 0;
+      if (!latch.await(Math.min(nanos, patienceNanos), NANOSECONDS) && nanos > patienceNanos) {
         throw poolIsFull;
       }
-      wait.block();
     }
     return wait.isReleasable();
   }

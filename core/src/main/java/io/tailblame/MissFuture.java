@@ -193,10 +193,12 @@ final class MissFuture<T> extends AwaitedFuture<T> {
     finishIfFree();
   }
 
-  /** Until some thread has claimed it, it may be waiting for the app's executor. */
+  /**
+   * Until some thread has claimed it, it may be waiting for the app's executor, if there is one.
+   */
   @Override
   boolean endsByItself() {
-    return state == CLAIMED;
+    return state == CLAIMED || waiters.appExecutor() == null;
   }
 
   private boolean opensWithin(long nanos) throws InterruptedException {

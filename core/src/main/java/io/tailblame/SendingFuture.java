@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class SendingFuture<T> extends AwaitedFuture<T> {
   private final Page page;
+  private volatile boolean endsByItself;
 
   SendingFuture(Page page) {
     this.page = page;
@@ -25,9 +26,13 @@ final class SendingFuture<T> extends AwaitedFuture<T> {
     return new SendingFuture<>(page);
   }
 
+  void markEndsByItself() {
+    endsByItself = true;
+  }
+
   @Override
   boolean endsByItself() {
-    return false;
+    return endsByItself;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -21,6 +22,8 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Lookups that wait on threads of the common pool. The JDK uses it from three cores up. */
 @Timeout(60)
@@ -43,6 +47,9 @@ class CommonPoolTest {
                 MILLISECONDS.sleep(200);
                 return Map.of();
               });
+
+  @AutoClose("shutdownNow")
+  private final ForkJoinPool small = poolOfEight();
 
   @Test
   void aWaitForALookupRunsNoOtherTask() {
@@ -140,18 +147,7 @@ class CommonPoolTest {
 
   @Test
   void thoseThatWaitForStagesOnThePoolItselfAllEnd() {
-    ForkJoinPool pool =
-        new ForkJoinPool(
-            2,
-            ForkJoinPool.defaultForkJoinWorkerThreadFactory,
-            null,
-            false,
-            2,
-            8,
-            1,
-            null,
-            1,
-            SECONDS);
+    ForkJoinPool pool = poolOfEight();
     try {
       CompletableFuture<?>[] lookups =
           IntStream.range(0, 50)
@@ -167,6 +163,61 @@ class CommonPoolTest {
     } finally {
       pool.shutdownNow();
     }
+  }
+
+  @Test
+  void moreMayWaitForStagesThatNeedNoPool() {
+    assertThat(
+            fanOut(
+                lookup ->
+                    lookup
+                        .thenApply(it -> it)
+                        .whenComplete((value, failure) -> {})
+                        .thenAccept(it -> {})
+                        .thenRun(() -> {})
+                        .handle((none, failure) -> true)
+                        .exceptionally(failure -> null)))
+        .succeedsWithin(50, SECONDS);
+  }
+
+  @Test
+  @ExpectedToFail("a composed stage might need the pool, so its waiter is refused")
+  void orForOnesThatAreComposed() {
+    assertThat(fanOut(lookup -> lookup.thenCompose(CompletableFuture::completedFuture)))
+        .succeedsWithin(50, SECONDS);
+  }
+
+  @Test
+  void aStageThatWaitsForTheFullPoolAfterAllDoesNotDeadlockIt() {
+    CompletableFuture<?> lookups =
+        fanOut(lookup -> lookup.handle((value, failure) -> runAsync(() -> {}, small).join()));
+
+    assertThat(lookups.exceptionally(refused -> null)).succeedsWithin(50, SECONDS);
+  }
+
+  /** Joins a stage of a lookup in more tasks than the pool has threads, all waiting at once. */
+  private CompletableFuture<?> fanOut(Function<CompletableFuture<?>, CompletableFuture<?>> stage) {
+    CompletableFuture<Map<String, String>> answer = new CompletableFuture<>();
+    BackendCache<String> held =
+        cache
+            .backend("held", Codec.utf8())
+            .deadline(Duration.ofMillis(1500))
+            .buildAsync(keys -> answer.copy());
+    Runnable task = () -> evenIfLate(() -> stage.apply(held.getAsync("k")).join());
+    CompletableFuture<?>[] tasks =
+        IntStream.range(0, 10)
+            .mapToObj(unused -> runAsync(task, small))
+            .toArray(CompletableFuture[]::new);
+    while (small.getPoolSize() < 8 && !CompletableFuture.allOf(tasks).isDone()) {
+      LockSupport.parkNanos(MILLISECONDS.toNanos(1));
+    }
+    answer.completeOnTimeout(Map.of(), 1, SECONDS);
+    return CompletableFuture.allOf(tasks);
+  }
+
+  private static ForkJoinPool poolOfEight() {
+    return new ForkJoinPool(
+        2, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, false, 2, 8, 1, null, 1, SECONDS);
   }
 
   /** Leaves more tasks in the waiter's queue than the other threads can take. */
