@@ -24,16 +24,16 @@ class FirstPolicyTest {
 
   @Test
   void aSidecarDoesNotWaitForControllersThatAreDown() throws IOException {
-    boolean answeredDuringTheWait = false;
+    int answeredDuringTheWait = 0;
     for (int i = 0; i < STARTS; i++) {
       try (Running server = start(new ServerCommand(), "s", "1");
           RawClient client = new RawClient(server.address().port())) {
         assertThat(client.call("PING")).asString().contains("PONG");
-        answeredDuringTheWait |= !server.ready().toCompletableFuture().isDone();
+        answeredDuringTheWait += server.ready().toCompletableFuture().isDone() ? 0 : 1;
       }
     }
 
-    assertThat(answeredDuringTheWait).isTrue();
+    assertThat(answeredDuringTheWait).isGreaterThanOrEqualTo(STARTS - 1);
   }
 
   @Test
