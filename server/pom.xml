@@ -109,16 +109,41 @@
   </build>
 
   <profiles>
-    <!-- These JDKs hold a closed app's classes by soft references. That is no leak, but UndeployTest
-         would see one until the heap ran short. -->
+    <!-- A newer JDK's cache of method handles holds the last record class that was hashed, by a soft
+         reference. That is no leak, but UndeployTest would see one until the heap ran short. -->
     <profile>
       <id>clear-soft-references</id>
       <activation>
-        <jdk>[22,)</jdk>
+        <jdk>[18,)</jdk>
       </activation>
-      <properties>
-        <argLine>-XX:SoftRefLRUPolicyMSPerMB=0</argLine>
-      </properties>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>default-test</id>
+                <configuration>
+                  <excludedGroups>undeploy</excludedGroups>
+                </configuration>
+              </execution>
+              <execution>
+                <id>undeploy</id>
+                <goals>
+                  <goal>test</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>UndeployTest</include>
+                  </includes>
+                  <groups>undeploy</groups>
+                  <argLine>-XX:SoftRefLRUPolicyMSPerMB=0</argLine>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
   </profiles>
 </project>

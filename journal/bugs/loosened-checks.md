@@ -26,6 +26,9 @@
 The virtual-time tests hold such a reply to the moment of serving and 500 ms more, and all others to their deadline. The judge at first let the engine say which replies those were. It now
 tells from its own record of fetches. The audit's default upgrade does not name the fleet, as 0.5.0's did; only `--naming` does.
 
+After Java 17, `UndeployTest` runs with soft references cleared at once, so one that held a closed app would pass. It failed on Java 25 without that. A heap dump showed no strong path to the
+class loader, and a soft one from the JDK's `ObjectMethods.OBJECTS_HASHCODE`, through `asTypeSoftCache`. On Java 17 the test is unchanged.
+
 **Cost.** None.
 
 **Test.** Those above.

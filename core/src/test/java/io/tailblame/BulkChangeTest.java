@@ -55,7 +55,7 @@ class BulkChangeTest {
             : new Changes(since, new Position(1, since.offset() + 1), manyKeys, 0, false));
   }
 
-  private boolean anotherBackendsLookupEnds() throws InterruptedException {
+  private boolean anotherBackendsLookupEnds() throws Exception {
     BackendCache<String> down =
         cache
             .backend("down", Codec.utf8())
@@ -65,14 +65,14 @@ class BulkChangeTest {
         .backend("loaded", Codec.utf8())
         .feed((ChangeFeed & NonBlocking) this::changesSince)
         .buildOn((Source & NonBlocking) batch -> {});
-    begun.join();
+    begun.get(20, SECONDS);
     CountDownLatch ended = new CountDownLatch(1);
     var unused = down.getAsync("k").whenComplete((value, failure) -> ended.countDown());
     return ended.await(3, SECONDS);
   }
 
   @Test
-  void anotherBackendsLookupEndsOnceItIsApplied() throws InterruptedException {
+  void anotherBackendsLookupEndsOnceItIsApplied() throws Exception {
     mayEnd.complete(true);
 
     assertThat(anotherBackendsLookupEnds()).isTrue();
@@ -80,7 +80,7 @@ class BulkChangeTest {
 
   @Test
   @ExpectedToFail("the thread that keeps deadlines also applies such a feed's changes")
-  void andWhileItIsBeingApplied() throws InterruptedException {
+  void andWhileItIsBeingApplied() throws Exception {
     assertThat(anotherBackendsLookupEnds()).isTrue();
   }
 }

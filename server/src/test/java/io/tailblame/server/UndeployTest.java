@@ -22,10 +22,12 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A web app that closes its cache leaves nothing behind in a container whose threads live on. */
+@Tag("undeploy")
 class UndeployTest {
   @TempDir Path directory;
 
