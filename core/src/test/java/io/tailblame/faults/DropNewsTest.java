@@ -437,6 +437,23 @@ class DropNewsTest {
   }
 
   @Test
+  void notEvenIfOldDropsLeaveItMeanwhile() {
+    dropManyOthers();
+    time.pass(10 * SECOND);
+    dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
+    Server newcomer = cell.start("h", settings -> settings);
+    dropper.pool.expect("h");
+    cell.join();
+    time.pass(3 * SECOND);
+    read(newcomer);
+    dropper.drop(origin, "one more");
+    dropper.lostFrames.clear();
+    time.pass(4 * SECOND);
+
+    assertThat(newcomer.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @Test
   void butOneThatWasFilledBeforeItHeardHeedsThem() {
     dropper.lostFrames.addAll(List.of(MessageKind.DROP, MessageKind.DROPS_LODGED));
     writeAndDrop();
@@ -658,6 +675,25 @@ class DropNewsTest {
     cell.join();
     time.pass(4 * SECOND);
     read(second);
+    Server third = cell.start("b", 1, second.stop(), settings -> settings);
+    cell.join();
+    time.pass(3 * SECOND);
+
+    assertThat(third.peek(origin, KEYS)).hasSize(KEYS.length);
+  }
+
+  @Test
+  void norOneWhoseBackendWasRemovedAndAddedAgain() {
+    dropManyOthers();
+    time.pass(SECOND);
+    Server second = cell.start("b", 1, cell.servers.get("b").stop(), settings -> settings);
+    cell.join();
+    time.pass(301 * SECOND); // Until then it would ask to be filled again, and so be probed.
+    second.engine.removeBackend(origin.name);
+    second.add(origin, settings -> settings);
+    time.pass(4 * SECOND);
+    read(second);
+
     Server third = cell.start("b", 1, second.stop(), settings -> settings);
     cell.join();
     time.pass(3 * SECOND);

@@ -54,8 +54,8 @@ final class DropLog {
     /** It should by now have heard those up to here. */
     long due;
 
-    /** Those up to here had left the log before this server met the peer. */
-    long lostBeforeMet;
+    /** Those up to here were made before this server knew of the peer. */
+    long madeBeforeMet;
 
     /** The peer's entries that have heard, or 0 before its first answer. */
     long cacheId;
@@ -63,7 +63,7 @@ final class DropLog {
     Cursor(long start) {
       sent = start;
       heard = start;
-      lostBeforeMet = start;
+      madeBeforeMet = start;
     }
   }
 
@@ -97,7 +97,7 @@ final class DropLog {
     /** Returns the cursor of a server that is not known to have heard any. */
     Cursor cursorOfStranger() {
       Cursor cursor = new Cursor(start);
-      cursor.lostBeforeMet = lost;
+      cursor.madeBeforeMet = newest;
       return cursor;
     }
 

@@ -82,12 +82,11 @@ final class DropNews {
   }
 
   private void announce(long backendId, Key key, boolean repeat, long nowNanos) {
-    boolean first = log.section(backendId) == null;
-    Section section = log.add(backendId, key, repeat, nowNanos);
-    if (first) {
+    if (log.section(backendId) == null) {
       // Servers that have left are owed these drops too.
-      members.known().forEach(peer -> cursorOf(peer, section));
+      members.known().forEach(peer -> cursorOf(peer, log.open(backendId)));
     }
+    Section section = log.add(backendId, key, repeat, nowNanos);
     if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
       flush(nowNanos);
     } else if (!flushDue) {
@@ -189,7 +188,7 @@ final class DropNews {
     if (cursor.sent >= section.lost || !isOwn(section)) {
       return NONE_LOST;
     }
-    if (section.lost > cursor.lostBeforeMet) {
+    if (section.lost > cursor.madeBeforeMet) {
       return LOST;
     }
     return section.lost > section.inherited ? LOST_BEFORE_MET : LOST_BEFORE_START;

@@ -9,7 +9,9 @@ import io.tailblame.internal.peer.DropLog.Drop;
 import io.tailblame.internal.peer.DropLog.Section;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Carries a backend's drops from one process to the next, with how far each server has heard. A
@@ -26,6 +28,9 @@ final class KeptDrops {
   private final Members members;
   private final DropLog own;
   private final DropLog held;
+
+  /** By backend id. One that is removed and added again keeps its id, since no peer asks anew. */
+  private final Map<Long, Long> cacheIds = new HashMap<>();
 
   KeptDrops(Members members, DropLog own, DropLog held) {
     this.members = members;
@@ -80,7 +85,10 @@ final class KeptDrops {
     ByteBuffer in = ByteBuffer.wrap(backend.keptDrops());
     backend.keepDrops(new byte[0]);
     backend.cacheWasKept = in.hasRemaining();
-    backend.cacheId = in.hasRemaining() ? in.getLong() : members.self.run | 1;
+    if (in.hasRemaining()) {
+      cacheIds.put(backend.id, in.getLong());
+    }
+    backend.cacheId = cacheIds.computeIfAbsent(backend.id, id -> members.self.run | 1);
     if (in.hasRemaining()) {
       load(own, backend.id, in, nowNanos);
       load(held, backend.id, in, nowNanos);
