@@ -6,8 +6,12 @@
 
 **Cause.** A connection kept its [choice of a join](ranked-view-worked-out-for-each-key.md) for 10 s, and a join suits a tiny table. With the tiny table's statistics, each key seemed to match a fifth of the large one, so the join was chosen again.
 
-**Fix.** A join is decided afresh for each batch. It is never chosen if the plan for each key looks that key up in an index below every grouping. Both cases gave 0 of 80.
+**Fix.** A join is decided afresh for each batch. No page failed in either case.
+
+**Open.** Until the table is analyzed, a query that works on the view's value still joins, and so reads the whole table. Pages took 314 ms, against 7. A larger table would fail them.
+
+**Tried and failed.** Never joining if an index on the key is used below every grouping. That [failed pages of other views](half-indexed-view-per-key.md).
 
 **Cost.** One more round trip for each batch that is joined. That includes a tiny table's view.
 
-**Test.** `PlanTest.aGroupedViewIsNotScannedOnceItsTableHasGrown`, with and without `ANALYZE`.
+**Test.** `PlanTest.aGroupedViewIsNotScannedOnceItsTableHasGrown`. The open part is `norBeforeItIsAnalyzedIfTheQueryWorksOnItsValue`, expected to fail.

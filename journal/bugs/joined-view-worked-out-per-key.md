@@ -6,10 +6,10 @@
 
 **Cause.** A [join was considered](ranked-view-worked-out-for-each-key.md) only if the plan showed a subquery. PostgreSQL leaves out one that has no filter of its own, as is the case when no key reaches it.
 
-**Fix.** It is considered for any plan with a grouping, a window, a set operation or a limit. No lookup failed, and a page took about 55 ms.
+**Fix.** It is considered for any plan with a grouping, a window, a set operation or a limit, unless indexes narrow each of those to the key. No lookup failed, and a page took about 55 ms.
 
-**Open.** Such a view is still worked out for each key if the query around it groups or limits its own rows, since PostgreSQL cannot make a join of that. Running the query once for all keys would let [a value depend on its batch](../postgres-proof.md). By the code, the same holds for a batch that is [planned key by key](partitions-fill-lock-table.md), which was not run.
+**Open.** Such a view is still worked out for each key if the query around it groups, sorts or limits its own rows, has a `WITH` clause, or takes its keys by a subquery, since PostgreSQL cannot make a join of that. Running the query once for all keys would let [a value depend on its batch](../postgres-proof.md). By the code, the same holds for a batch that is [planned key by key](partitions-fill-lock-table.md), which was not run.
 
 **Cost.** For such queries, one more round trip on each connection every 10 s.
 
-**Test.** `PlanTest.soIsItForALargeBatch`. The open part is `andInAQueryThatItselfGroups`, expected to fail.
+**Test.** `PlanTest.soIsItForALargeBatch`. The open part is `andInAQueryThatItselfGroups`, `orSorts` and `orHasAWithClause`, expected to fail.

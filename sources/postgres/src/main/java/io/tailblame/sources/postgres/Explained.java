@@ -17,6 +17,9 @@ record Explained(List<String> lines) {
           "( *->  )?(Partial |Finalize )?"
               + "(Subquery Scan|CTE Scan|\\w*Aggregate|Group|WindowAgg|Unique|\\w*SetOp|Limit) ");
 
+  private static final Pattern READS =
+      Pattern.compile(" *->  (Parallel |Async )?(Seq|Foreign|Index|Index Only|Bitmap Index) Scan ");
+
   static Explained read(ResultSet rows) throws SQLException {
     List<String> lines = new ArrayList<>();
     while (rows.next()) {
@@ -35,7 +38,7 @@ record Explained(List<String> lines) {
     return gatheringSteps().findAny().isPresent();
   }
 
-  /** Returns whether each such part looks this column's value up in an index. */
+  /** Returns whether each such part looks this column's value up, and reads no table in full. */
   boolean isNarrowedBy(String column) {
     return gatheringSteps().allMatch(step -> looksUp(step, column));
   }
@@ -45,11 +48,19 @@ record Explained(List<String> lines) {
         .filter(at -> GATHERS.matcher(lines.get(at)).lookingAt());
   }
 
+  boolean showsASubquery() {
+    return lines.stream().anyMatch(line -> line.contains("->  Subquery Scan "));
+  }
+
   private boolean looksUp(int step, String column) {
-    return lines.stream()
-        .skip(step + 1L)
-        .takeWhile(line -> indent(line) > indent(lines.get(step)))
-        .anyMatch(line -> line.contains("Index Cond: ") && line.contains(column));
+    List<String> below =
+        lines.stream()
+            .skip(step + 1L)
+            .takeWhile(line -> indent(line) > indent(lines.get(step)))
+            .toList();
+    List<String> lookUps = below.stream().filter(line -> line.contains("Index Cond: ")).toList();
+    long reads = below.stream().filter(line -> READS.matcher(line).lookingAt()).count();
+    return lookUps.size() == reads && lookUps.stream().anyMatch(line -> line.contains(column));
   }
 
   private static int indent(String line) {

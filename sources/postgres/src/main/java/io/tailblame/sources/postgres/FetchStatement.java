@@ -174,7 +174,9 @@ final class FetchStatement {
       try (Transaction plans = transactions.run(both, List.of(keys, keys), limit)) {
         Explained forEach = Explained.read(plans.results().next());
         double joinsCost = Explained.read(plans.results().next()).cost();
-        keyNarrows = forEach.isNarrowedBy(KEY) || 2 * forEach.cost() / keys.length < joinsCost;
+        // A lookup by an index's later column reads all of it, and only the costs show that.
+        boolean plainlyIndexed = !forEach.showsASubquery() && forEach.isNarrowedBy(KEY);
+        keyNarrows = plainlyIndexed || 2 * forEach.cost() / keys.length < joinsCost;
       } catch (SQLException e) {
         throw unanswered(e);
       }

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -116,7 +117,8 @@ class PlanTest extends EachVersion {
         "SELECT id, place FROM ranked WHERE id = ANY(?)",
         "SELECT id, place FROM ranked WHERE id = ANY(CAST(? AS int[]))",
         "SELECT id, place FROM wide JOIN brands USING (brand) WHERE id = ANY(?)",
-        "SELECT id, place FROM wide LEFT JOIN brands USING (brand) WHERE id = ANY(?)"
+        "SELECT id, place FROM wide LEFT JOIN brands USING (brand) WHERE id = ANY(?)",
+        "SELECT id, place || '' FROM half_indexed WHERE id = ANY(?)"
       })
   void soIsItForALargeBatch(String query) {
     assertTheViewIsWorkedOutOnce(query);
@@ -126,6 +128,19 @@ class PlanTest extends EachVersion {
   @ExpectedToFail("PostgreSQL cannot make a join of such a query, so each key runs all of it")
   void andInAQueryThatItselfGroups() {
     assertTheViewIsWorkedOutOnce("SELECT id, min(place) FROM ranked WHERE id = ANY(?) GROUP BY id");
+  }
+
+  @Test
+  @ExpectedToFail("nor of this")
+  void orSorts() {
+    assertTheViewIsWorkedOutOnce("SELECT id, place FROM ranked WHERE id = ANY(?) ORDER BY id");
+  }
+
+  @Test
+  @ExpectedToFail("nor of this")
+  void orHasAWithClause() {
+    assertTheViewIsWorkedOutOnce(
+        "WITH x AS (TABLE ranked) SELECT id, place FROM x WHERE id = ANY(?)");
   }
 
   private void assertTheViewIsWorkedOutOnce(String query) {
@@ -141,7 +156,10 @@ class PlanTest extends EachVersion {
           rank() OVER (ORDER BY CASE WHEN id = 1 THEN counted(id) ELSE 0 END) AS place FROM wide;
         CREATE VIEW brands AS SELECT brand,
           count(DISTINCT CASE WHEN id = 1 THEN counted(id) ELSE 0 END) AS place
-          FROM wide GROUP BY brand
+          FROM wide GROUP BY brand;
+        CREATE VIEW half_indexed AS SELECT a.id, 1 + min(0) AS place FROM wide a, wide b
+          WHERE b.brand = a.id AND b.brand + CASE WHEN b.id = 1 THEN counted(1) ELSE 0 END >= 0
+          GROUP BY a.id
         """);
     String[] keys = IntStream.rangeClosed(1, 40).mapToObj(String::valueOf).toArray(String[]::new);
     try (OpenSource source = open(query)) {
@@ -151,13 +169,44 @@ class PlanTest extends EachVersion {
     }
   }
 
-  /** A join suits the tiny table. Row 0, which leaves an advisory lock, comes with the rest. */
-  @ParameterizedTest
-  @ValueSource(strings = {"ANALYZE wide", ""})
-  void aGroupedViewIsNotScannedOnceItsTableHasGrown(String then) {
+  /** Each key's lookup would read the whole index. The join also works out row 0. */
+  @Test
+  void aViewWhoseKeyComesSecondInItsIndexIsJoined() {
     db.sql(
         """
-        CREATE TABLE wide AS SELECT 1 + n % 5 id FROM generate_series(1, 100) n;
+        CREATE TABLE wide (day int, id int, pad text DEFAULT repeat('x', 90), PRIMARY KEY (day, id));
+        INSERT INTO wide SELECT n / 1000, n % 1000 FROM generate_series(0, 99999) n; ANALYZE wide;
+        CREATE FUNCTION seen(id int) RETURNS int STABLE LANGUAGE plpgsql COST 1 AS $$BEGIN
+          IF id = 0 THEN PERFORM pg_advisory_lock(0); END IF;
+          RETURN 0;
+        END$$;
+        CREATE VIEW whole(id, v) AS SELECT id, 1 + seen(min(id)) FROM wide GROUP BY id
+        """);
+    try (OpenSource source = open("SELECT id, v + 0 FROM whole WHERE id = ANY(?)")) {
+      assertThat(Outcomes.of("1", "2").from(source)).containsOnly("1");
+      assertThat(db.sql("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory'"))
+          .isEqualTo("1");
+    }
+  }
+
+  /** A join suits the tiny table. Row 0, which leaves an advisory lock, comes with the rest. */
+  @ParameterizedTest
+  @CsvSource({"v, ANALYZE wide", "v, ''", "v + 0, ANALYZE wide"})
+  void aGroupedViewIsNotScannedOnceItsTableHasGrown(String value, String then) {
+    assertAGrownViewIsNotScanned(value, then);
+  }
+
+  @Test
+  @ExpectedToFail("by the old statistics, each key matches a fifth of the table")
+  void norBeforeItIsAnalyzedIfTheQueryWorksOnItsValue() {
+    assertAGrownViewIsNotScanned("v + 0", "");
+  }
+
+  private void assertAGrownViewIsNotScanned(String value, String then) {
+    db.sql(
+        """
+        CREATE TABLE wide WITH (autovacuum_enabled = off)
+          AS SELECT 1 + n % 5 id FROM generate_series(1, 100) n;
         CREATE INDEX ON wide (id); ANALYZE wide;
         CREATE FUNCTION seen(id int) RETURNS int STABLE LANGUAGE plpgsql COST 1 AS $$BEGIN
           IF id = 0 THEN PERFORM pg_advisory_lock(0); END IF;
@@ -165,7 +214,7 @@ class PlanTest extends EachVersion {
         END$$;
         CREATE VIEW whole(id, v) AS SELECT id, min(1 + seen(id)) FROM wide GROUP BY id
         """);
-    try (OpenSource source = open("SELECT id, v || '' FROM whole WHERE id = ANY(?)")) {
+    try (OpenSource source = open("SELECT id, " + value + " FROM whole WHERE id = ANY(?)")) {
       assertThat(Outcomes.of("1", "2").from(source)).containsOnly("1");
       db.sql("INSERT INTO wide SELECT n / 20 FROM generate_series(1, 50000) n;" + then);
 
