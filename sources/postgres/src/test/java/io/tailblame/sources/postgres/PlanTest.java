@@ -174,8 +174,8 @@ class PlanTest extends EachVersion {
   void aViewWhoseKeyComesSecondInItsIndexIsJoined() {
     db.sql(
         """
-        CREATE TABLE wide (day int, id int, pad text DEFAULT repeat('x', 90), PRIMARY KEY (day, id));
-        INSERT INTO wide SELECT n / 1000, n % 1000 FROM generate_series(0, 99999) n; ANALYZE wide;
+        CREATE TABLE wide (day int, id int, pad text DEFAULT repeat('x', 80), PRIMARY KEY (day, id));
+        INSERT INTO wide SELECT n, n % 1000 FROM generate_series(0, 99999) n; ANALYZE wide;
         CREATE FUNCTION seen(id int) RETURNS int STABLE LANGUAGE plpgsql COST 1 AS $$BEGIN
           IF id = 0 THEN PERFORM pg_advisory_lock(0); END IF;
           RETURN 0;
