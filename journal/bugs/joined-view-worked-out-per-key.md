@@ -10,6 +10,6 @@
 
 **Open.** Such a view is still worked out for each key if the query around it groups, sorts or limits its own rows, has a `WITH` clause, or takes its keys by a subquery, since PostgreSQL cannot make a join of that. Running the query once for all keys would let [a value depend on its batch](../postgres-proof.md). By the code, the same holds for a batch that is [planned key by key](partitions-fill-lock-table.md), which was not run.
 
-**Cost.** For such queries, one more round trip on each connection every 10 s.
+**Cost.** For such queries, one more round trip for each batch that is joined, and otherwise on each connection every 10 s.
 
 **Test.** `PlanTest.soIsItForALargeBatch`. The open part is `andInAQueryThatItselfGroups`, `orSorts` and `orHasAWithClause`, expected to fail.

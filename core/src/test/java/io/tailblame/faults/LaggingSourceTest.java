@@ -5,8 +5,12 @@ import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Batch;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Source;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -81,10 +85,20 @@ class LaggingSourceTest {
   @Test
   @ExpectedToFail("the miss that fetches it dates it by its fetch")
   void aMissIsNotGivenOneThatCouldPassTheBoundWhileItsPageWaits() {
-    Server server = start(1250, 1000);
+    long lagMillis = 1250;
+    Server server = start(lagMillis, 1000);
+    List<Batch> held = new ArrayList<>();
+    Origin slow = cell.addOrigin("slow");
+    server.add(slow, each -> each.withSource(held::add).withDeadlineNanos(SECOND));
     server.feedReplies.hold();
     time.pass(2 * SECOND);
+    Read read = new Read(origin, KEY);
+    server.send(List.of(read, new Read(slow, KEY)));
+    time.pass(850 * MS);
+    held.forEach(batch -> batch.failAll("it has held the page for long enough"));
+    time.pass(SECOND);
 
-    assertThat(server.read(origin, KEY).content).isEqualTo(Server.Read.FAILED);
+    boolean servedFirstFetch = read.content.equals("v0") && server.fetches == 1;
+    assertThat(servedFirstFetch ? lagMillis * MS + read.tookNanos : 0).isLessThan(2 * SECOND);
   }
 }

@@ -162,9 +162,9 @@ class NestedTransactionsTest {
             new TransactionTemplate(catalog)
                 .executeWithoutResult(status -> Transactions.afterAny(runs::release));
     inEmptyTemplate(chunk);
-    runs.drainPermits();
+    assertThat(runs.drainPermits()).isPositive();
 
-    assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
+    assertThat(runs.tryAcquire(3, SECONDS)).isFalse();
   }
 
   @Test
@@ -187,7 +187,7 @@ class NestedTransactionsTest {
             new TransactionTemplate(catalog)
                 .executeWithoutResult(status -> Transactions.afterAny(runs::release));
     inEmptyTemplate(() -> inEmptyTemplate(chunk));
-    runs.drainPermits();
+    assertThat(runs.drainPermits()).isPositive();
 
     assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
   }
