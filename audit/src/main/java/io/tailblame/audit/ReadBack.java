@@ -6,17 +6,22 @@ import io.tailblame.audit.History.Reread;
 import io.tailblame.audit.History.Use;
 import io.tailblame.audit.Threads.Task;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Callable;
 
 /** Reads the hottest keys from every server, while there is no load and no fault. */
 final class ReadBack {
   private static final int PAGE_KEYS = 50;
   private static final int WARMING_READS = 5;
+  private static final int MOST_LOOKS = 5;
   private static final int PAST_LEASE_MS = 2500;
+
+  private record Still<T>(long fetchedBefore, T result, long fetchedAfter) {}
 
   private record Place(Server server, Client client, Backend backend) {}
 
@@ -63,11 +68,20 @@ final class ReadBack {
     wait.run();
     List<Reread> rereads = new ArrayList<>();
     for (Place place : places(backends)) {
-      var seen = changed.isEmpty() ? null : new FetchedKeys(fleet, history, place.backend());
-      long fetchedBefore = fetched(place.backend());
+      Backend backend = place.backend();
+      Still<FetchedKeys> start =
+          changed.isEmpty() ? null : still(backend, () -> new FetchedKeys(fleet, history, backend));
+      long fetchedBefore = start == null ? fetched(backend) : start.fetchedBefore();
       long expiredBefore = expired(place);
       long hits = hits(place);
-      long fetched = fetched(place.backend()) - fetchedBefore;
+      long fetched;
+      if (start == null) {
+        fetched = fetched(backend) - fetchedBefore;
+      } else {
+        Still<List<Key>> end = still(backend, start.result()::keys);
+        long counted = end.fetchedAfter() - fetchedBefore;
+        fetched = ofUnchangedKeys(counted, end.result(), changed, clients.size());
+      }
       rereads.add(
           new Reread(
               place.server().child().name,
@@ -76,21 +90,35 @@ final class ReadBack {
               PAGE_KEYS,
               Objects.requireNonNull(held.get(place)),
               hits,
-              seen == null ? fetched : ofUnchangedKeys(fetched, seen.keys(), changed),
+              fetched,
               expired(place) - expiredBefore));
     }
     return rereads;
   }
 
   /**
-   * Takes the fetches that servers counted, and those that the backend saw over a slightly longer
-   * time. One is left out only if the backend saw that it was of a changed key, and never so as to
-   * hide one of a hot key.
+   * Takes the fetches that servers counted, and those that the backend saw within that time. Each
+   * server is excused one of each changed key, if the backend saw it.
    */
-  static long ofUnchangedKeys(long counted, List<Key> seen, List<Key> changed) {
-    long ofChanged = seen.stream().filter(changed::contains).count();
-    long ofHottest = seen.stream().filter(key -> key.rank() <= PAGE_KEYS).count();
-    return Math.max(counted - ofChanged, ofHottest);
+  static long ofUnchangedKeys(long counted, List<Key> seen, List<Key> changed, int servers) {
+    long excused =
+        changed.stream()
+            .mapToLong(key -> Math.min(servers, Collections.frequency(seen, key)))
+            .sum();
+    return Math.max(counted, seen.size()) - excused;
+  }
+
+  /**
+   * Looks at a backend's record between two counts of its fetches. It looks again if they differ,
+   * since a fetch that falls between the count and the record cannot be excused.
+   */
+  private <T> Still<T> still(Backend backend, Callable<T> look) throws Exception {
+    for (int looks = 1; ; looks++) {
+      Still<T> still = new Still<>(fetched(backend), look.call(), fetched(backend));
+      if (still.fetchedBefore() == still.fetchedAfter() || looks == MOST_LOOKS) {
+        return still;
+      }
+    }
   }
 
   private List<Place> places(List<Backend> backends) {

@@ -3,35 +3,53 @@ package io.tailblame.audit;
 import static io.tailblame.audit.Backend.STOCK;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Which fetches are held against a deploy. */
 class ReadBackTest {
+  private static final int SERVERS = 4;
   private static final List<Key> CHANGED = Key.range(STOCK, 101, 30);
 
   @Test
   void fetchesOfKeysThatChangedDoNotCount() {
-    assertThat(ReadBack.ofUnchangedKeys(6, Key.range(STOCK, 115, 6), CHANGED)).isZero();
+    assertThat(ReadBack.ofUnchangedKeys(6, Key.range(STOCK, 115, 6), CHANGED, SERVERS)).isZero();
   }
 
   @Test
   void norDoTheyHideThoseOfHotKeys() {
     List<Key> seen = Stream.concat(Key.range(STOCK, 45, 6).stream(), CHANGED.stream()).toList();
 
-    assertThat(ReadBack.ofUnchangedKeys(36, seen, CHANGED)).isEqualTo(6);
-    assertThat(ReadBack.ofUnchangedKeys(6, seen, CHANGED)).isEqualTo(6);
+    assertThat(ReadBack.ofUnchangedKeys(36, seen, CHANGED, SERVERS)).isEqualTo(6);
+    assertThat(ReadBack.ofUnchangedKeys(6, seen, CHANGED, SERVERS)).isEqualTo(6);
   }
 
   @Test
   void fetchesOfAnyOtherKeyCount() {
-    assertThat(ReadBack.ofUnchangedKeys(6, Key.range(STOCK, 131, 6), CHANGED)).isEqualTo(6);
+    assertThat(ReadBack.ofUnchangedKeys(6, Key.range(STOCK, 131, 6), CHANGED, SERVERS))
+        .isEqualTo(6);
+  }
+
+  @Test
+  void howeverManyOfChangedKeysTheBackendSaw() {
+    List<Key> seen = Stream.concat(Key.range(STOCK, 131, 6).stream(), CHANGED.stream()).toList();
+
+    assertThat(ReadBack.ofUnchangedKeys(6, seen, CHANGED, SERVERS)).isEqualTo(6);
+  }
+
+  @Test
+  void soDoRepeatsOfAChangedKey() {
+    List<Key> seen = Collections.nCopies(1000, CHANGED.get(0));
+
+    assertThat(ReadBack.ofUnchangedKeys(1000, seen, CHANGED, SERVERS)).isEqualTo(1000 - SERVERS);
   }
 
   @Test
   void soDoThoseThatTheBackendDidNotRecord() {
-    assertThat(ReadBack.ofUnchangedKeys(7, Key.range(STOCK, 101, 1), CHANGED)).isEqualTo(6);
+    assertThat(ReadBack.ofUnchangedKeys(7, Key.range(STOCK, 101, 1), CHANGED, SERVERS))
+        .isEqualTo(6);
   }
 
   @Test
