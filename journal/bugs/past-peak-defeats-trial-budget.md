@@ -4,7 +4,7 @@
 
 **Showed as** every page failing for 25 s, in one run of three, after a hung backend came back with a twentieth of its former capacity. The excess was 73%.
 With an eighth of its workers left, 100% failed, and 99% on the build before that fix. In virtual time it needs no hang: a backend that had served five times its
-present load, and could now serve a third of it, failed every miss for good. With no such peak, about four in five failed.
+present load, and could now serve a third of it, failed every miss for good. With no such peak, 70% failed.
 
 **Cause.** There are two, and both trust what the backend once did. The [fix for hung keys](hung-keys-throttle-quiet-backend.md) sizes a trial by the most that it has served, so its queue
 can outlast every fetch. And no cut goes below the workers that it has been seen to have, since fewer fetches than that should meet no queue. That suits a backend that has

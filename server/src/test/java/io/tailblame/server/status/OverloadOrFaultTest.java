@@ -175,13 +175,13 @@ class OverloadOrFaultTest {
   @Test
   @ExpectedToFail("no cut goes below the workers that a backend has been seen to have")
   void soDoesOneAtABackendThatHasLostMostOfItsWorkers() {
-    assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ false)).isLessThan(0.85);
+    assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ false)).isLessThan(0.8);
   }
 
   @Test
   @ExpectedToFail("a trial has room for the most that the backend has served")
   void orThatComesBackSoFromAHang() {
-    assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ true)).isLessThan(0.85);
+    assertThat(failedOnceLeftWithOneWorker(/* afterAHang= */ true)).isLessThan(0.8);
   }
 
   /** The backend has served five times the present load, and can now serve a third of it. */
@@ -197,7 +197,10 @@ class OverloadOrFaultTest {
     backend.millis = 70;
     backend.cutsOff = !afterAHang;
     fleet.run(40);
-    return fleet.thinning * failedOver(20);
+    long failed = fleet.failedLookups;
+    long missed = fleet.missedLookups;
+    fleet.run(20);
+    return (double) (fleet.failedLookups - failed) / (fleet.missedLookups - missed);
   }
 
   @ParameterizedTest

@@ -31,6 +31,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -180,6 +181,9 @@ public final class VirtualFleet implements Scheduler {
   /** A server whose pages all name a backend that it lacks. */
   public String lacking = "";
 
+  /** The lookups that have missed and ended so far. */
+  public long missedLookups;
+
   /** The lookups that have failed so far. */
   public long failedLookups;
 
@@ -316,6 +320,7 @@ public final class VirtualFleet implements Scheduler {
         });
     round.send(
         () -> {
+          missedLookups += misses.stream().filter(Objects::nonNull).count();
           failedLookups += misses.stream().filter(it -> it != null && it.value() == null).count();
           page.close();
         });
