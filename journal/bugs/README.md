@@ -106,6 +106,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
+| [half-indexed-view-per-key](half-indexed-view-per-key.md) | A view that an index narrowed only in part was worked out for each key |
 | [half-quick-keys-defeat-budget](half-quick-keys-defeat-budget.md) | If half of an overloaded backend's keys are answered at once, nearly all its other lookups fail |
 | [half-written-source](half-written-source.md) | A half-written fleet file left a backend on the wrong source |
 | [handlers-use-up-spare-threads](handlers-use-up-spare-threads.md) | Handlers that waited for each other still deadlocked |
@@ -234,6 +235,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [passing-fault-discards-slot](passing-fault-discards-slot.md) | A passing fault discarded a lasting slot |
 | [password-logged-in-value](password-logged-in-value.md) | A password reached the log as part of the value before it |
 | [past-peak-defeats-trial-budget](past-peak-defeats-trial-budget.md) | A past peak keeps a fetch budget too large |
+| [paused-dropper-voids-newcomer](paused-dropper-voids-newcomer.md) | A dropper that was paused while a new server joined voided its fill |
 | [paused-peer-repeats-all-drops](paused-peer-repeats-all-drops.md) | When a paused server woke, the cell fetched every dropped key again |
 | [paused-standby-haunts-alert](paused-standby-haunts-alert.md) | A standby that was away missed a server's clean stop |
 | [pg-converted-key-not-found](pg-converted-key-not-found.md) | A row read as "not found" in an EUC_JP database |
@@ -252,7 +254,9 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
 | [ranked-view-large-page-fails](ranked-view-large-page-fails.md) | A ranking was still worked out for each key of a large batch |
 | [ranked-view-worked-out-for-each-key](ranked-view-worked-out-for-each-key.md) | A view that ranks its whole table was worked out again for each key |
+| [ranking-under-with-per-key](ranking-under-with-per-key.md) | A ranking under WITH or ORDER BY is worked out for each key |
 | [readd-repeats-fetch](readd-repeats-fetch.md) | Removing a backend and adding it again repeated an outstanding fetch |
+| [readded-backend-voids-next-restart](readded-backend-voids-next-restart.md) | A backend that had been removed and added again lost its entries at the next restart |
 | [ready-fails-skips-response](ready-fails-skips-response.md) | While callbacks were blocked, a page's own future failed |
 | [ready-future-shared](ready-future-shared.md) | A time limit on one page.ready() ended every later one |
 | [recipe-probe-fails-with-tls](recipe-probe-fails-with-tls.md) | The Kubernetes recipe's probe never passed with TLS |
@@ -290,6 +294,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
 | [restarted-dropper-excuses-absent-server](restarted-dropper-excuses-absent-server.md) | A dropper that started while a server was away did not tell it of lost drops |
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
+| [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gave up its entries |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
@@ -298,6 +303,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [robinhood-loses-removed-share](robinhood-loses-removed-share.md) | Under `robinhood`, a removed backend's share was lost |
 | [role-timeout-stops-slot-moving](role-timeout-stops-slot-moving.md) | The login's defaults kept a slot from moving |
 | [rolling-relay-restart-drops-entries](rolling-relay-restart-drops-entries.md) | Restarting relays one at a time dropped every Redis entry |
+| [saved-drops-overflow-tmpfs](saved-drops-overflow-tmpfs.md) | Saved drops outgrew their room in the tmpfs, and a clean stop lost the whole cache |
 | [saved-policy-outlives-controllers](saved-policy-outlives-controllers.md) | A saved policy ruled with no controllers listed |
 | [second-relay-not-dialled-in-upgrade](second-relay-not-dialled-in-upgrade.md) | With one relay, the upgrade's steps could silence every HTTP and PostgreSQL feed |
 | [second-set-local-bars-pooled-fetches](second-set-local-bars-pooled-fetches.md) | Another client's second SET LOCAL failed pooled lookups |
