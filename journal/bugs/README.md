@@ -95,6 +95,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [full-database-fails-lookups](full-database-fails-lookups.md) | A refused extra connection failed lookups that an open one could serve |
 | [full-disk-doubles-memory](full-disk-doubles-memory.md) | A restart on a full disk held the capacity twice |
 | [full-executor-fails-plain-joins](full-executor-fails-plain-joins.md) | A full executor failed lookups that had no callback |
+| [full-pool-stalls-for-minutes](full-pool-stalls-for-minutes.md) | Stages that waited for a full pool stalled it for minutes |
 | [full-redis-loses-open-connections](full-redis-loses-open-connections.md) | A user without INFO lost its connections when Redis was full |
 | [full-restart-resets-split](full-restart-resets-split.md) | After a restart of the whole fleet, one new server reset the split |
 | [function-hides-partitions](function-hides-partitions.md) | Behind an SQL function, a fetch locked every partition |
@@ -294,7 +295,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [restart-throttles-idle-backend](restart-throttles-idle-backend.md) | A restarted server throttled a backend that had no queue |
 | [restarted-dropper-excuses-absent-server](restarted-dropper-excuses-absent-server.md) | A dropper that started while a server was away did not tell it of lost drops |
 | [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md) | A server that returned with its memory undid drops, if the dropping server had restarted meanwhile |
-| [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gave up its entries |
+| [restarted-dropper-voids-newcomer](restarted-dropper-voids-newcomer.md) | A server that joined while a dropper was restarting gives up its entries |
 | [restore-with-paused-relay-stale](restore-with-paused-relay-stale.md) | A paused relay kept its epoch through a restore |
 | [restored-fleet-ready-on-old-policy](restored-fleet-ready-on-old-policy.md) | Servers that were restored together were ready on the old policy |
 | [resumed-server-accuses-backends](resumed-server-accuses-backends.md) | A resumed server makes healthy backends look faulty |
@@ -363,6 +364,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |
 | [touch-freezes-readouts](touch-freezes-readouts.md) | A touch on a chart froze every readout |
+| [trimmed-drops-miss-unmet-server](trimmed-drops-miss-unmet-server.md) | A server that ran alone was not told of drops that a stop had left out |
 | [twice-removed-default-kept](twice-removed-default-kept.md) | A default that came and went between two fetches stays in a pooler |
 | [two-renames-reopen-backend](two-renames-reopen-backend.md) | Two edits by rename were taken for a write in place |
 | [typo-logs-password](typo-logs-password.md) | A missing space put a password in the log |

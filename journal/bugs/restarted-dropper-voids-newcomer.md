@@ -1,4 +1,4 @@
-# A server that joined while a dropper was restarting gave up its entries
+# A server that joined while a dropper was restarting gives up its entries
 
 **Found by** an independent, model-run test of the fix of [restarted-dropper-forgets-drops](restarted-dropper-forgets-drops.md), which caused it. It was never released.
 
@@ -6,10 +6,8 @@
 
 **Cause.** The downtime is not measured, so the drops that were lost looked younger than the new server.
 
-**Fix.** Drops that an earlier process lost, before it met a server, end only entries that this server kept from a process of its own.
+**Open.** It also happens if the new server has itself restarted with its cache before the two meet. It then looks like one that was away for those drops, which would otherwise serve old values.
 
-**Open.** If the new server has itself restarted with its cache before the two meet, it still gives up its entries. It looks like one that was away for those drops, which would otherwise serve old values.
+**Tried and failed.** Having an earlier process's lost drops end only entries that a server had kept through a restart. That [left old values](trimmed-drops-miss-unmet-server.md) on a server that had run alone, and was undone.
 
-**Cost.** A running server that the earlier process never met is not told of the loss. It has heard from deputies, if anyone had named it.
-
-**Test.** `DropNewsTest.aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries` and `butNotOneThatWasAwayWithItsCacheThroughTwoOfTheDroppersStarts`. `soDoesOneThatAlsoRestartedMeanwhile` is expected to fail.
+**Test.** `DropNewsTest.aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries` and `soDoesOneThatAlsoRestartedMeanwhile` are expected to fail.

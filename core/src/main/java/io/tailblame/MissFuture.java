@@ -202,7 +202,7 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   }
 
   private boolean opensWithin(long nanos) throws InterruptedException {
-    return !mustWait() || gate().opensWithin(nanos, () -> true);
+    return !mustWait() || gate().opensWithin(nanos);
   }
 
   private void poll() {

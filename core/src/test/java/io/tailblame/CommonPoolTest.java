@@ -195,18 +195,34 @@ class CommonPoolTest {
     assertThat(lookups.exceptionally(refused -> null)).succeedsWithin(50, SECONDS);
   }
 
-  /** Joins a stage of a lookup in more tasks than the pool has threads, all waiting at once. */
+  @Test
+  void norDoesEachOfManySuchWaitItsTurnToBeRefused() {
+    CompletableFuture<?> lookups =
+        fanOut(100, lookup -> lookup.handle((value, failure) -> runAsync(() -> {}, small).join()));
+
+    assertThat(lookups.exceptionally(refused -> null)).succeedsWithin(50, SECONDS);
+  }
+
   private CompletableFuture<?> fanOut(Function<CompletableFuture<?>, CompletableFuture<?>> stage) {
+    return fanOut(10, stage);
+  }
+
+  /** Joins a stage of a lookup in more tasks than the pool has threads, all waiting at once. */
+  private CompletableFuture<?> fanOut(
+      int count, Function<CompletableFuture<?>, CompletableFuture<?>> stage) {
     CompletableFuture<Map<String, String>> answer = new CompletableFuture<>();
     BackendCache<String> held =
         cache
             .backend("held", Codec.utf8())
             .deadline(Duration.ofMillis(1500))
             .buildAsync(keys -> answer.copy());
-    Runnable task = () -> evenIfLate(() -> stage.apply(held.getAsync("k")).join());
     CompletableFuture<?>[] tasks =
-        IntStream.range(0, 10)
-            .mapToObj(unused -> runAsync(task, small))
+        IntStream.range(0, count)
+            .mapToObj(
+                key ->
+                    runAsync(
+                        () -> evenIfLate(() -> stage.apply(held.getAsync("k" + key)).join()),
+                        small))
             .toArray(CompletableFuture[]::new);
     while (small.getPoolSize() < 8 && !CompletableFuture.allOf(tasks).isDone()) {
       LockSupport.parkNanos(MILLISECONDS.toNanos(1));

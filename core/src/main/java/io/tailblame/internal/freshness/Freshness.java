@@ -407,11 +407,6 @@ public final class Freshness {
     return tookPeersValue || mayHoldOwnValuesFrom(nanos);
   }
 
-  /** Returns whether the feed has gone on unbroken from its last process. */
-  public boolean renewsKeptEntries() {
-    return feed.firstNanos() == Lease.NO_EVIDENCE;
-  }
-
   /** Is {@link #mayHoldValuesFrom}, for the values that it fetched itself or kept. */
   public boolean mayHoldOwnValuesFrom(long nanos) {
     long firstNanos = feed.firstNanos();

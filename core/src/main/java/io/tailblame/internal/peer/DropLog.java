@@ -84,9 +84,6 @@ final class DropLog {
 
     long lostNanos;
 
-    /** Those up to here came from an earlier process, so their times are only bounds. */
-    long inherited;
-
     private Section(long backendId, long start) {
       this.backendId = backendId;
       this.start = start;

@@ -38,7 +38,6 @@ final class DropNews {
 
   private static final byte LOST = 1;
   private static final byte LOST_BEFORE_MET = 2;
-  private static final byte LOST_BEFORE_START = 3;
 
   private final Members members;
   private final PeerNetwork network;
@@ -188,10 +187,7 @@ final class DropNews {
     if (cursor.sent >= section.lost || !isOwn(section)) {
       return NONE_LOST;
     }
-    if (section.lost > cursor.madeBeforeMet) {
-      return LOST;
-    }
-    return section.lost > section.inherited ? LOST_BEFORE_MET : LOST_BEFORE_START;
+    return section.lost > cursor.madeBeforeMet ? LOST : LOST_BEFORE_MET;
   }
 
   private boolean isOwn(Section section) {
@@ -229,9 +225,7 @@ final class DropNews {
     // A server that began empty after these drops must not lose the fill that it has yet to take.
     boolean longAgo = !freshness.mayHoldOwnValuesFrom(newestNanos);
     byte loss = in.get();
-    if (loss == LOST
-        || (loss == LOST_BEFORE_MET && freshness.mayHoldOwnValuesFrom(droppedNanos))
-        || (loss == LOST_BEFORE_START && freshness.renewsKeptEntries())) {
+    if (loss == LOST || (loss == LOST_BEFORE_MET && freshness.mayHoldOwnValuesFrom(droppedNanos))) {
       freshness.missedDrops();
     }
     List<Key> keys = new ArrayList<>();

@@ -101,7 +101,6 @@ final class KeptDrops {
     for (int count = in.getInt(); count > 0; count--) {
       log.read(backendId, in, nowNanos);
     }
-    section.inherited = section.newest;
     while (in.get() != 0) {
       Peer peer = members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
       Cursor cursor = new Cursor(section.newest - in.getLong());

@@ -1,0 +1,13 @@
+# A server that ran alone was not told of drops that a stop had left out
+
+**Found by** an independent, model-run test of the fixes to drops. It was never released.
+
+**Showed as** 60 of 60 old values on a server that had started while no controller ran, after a change that the feed omitted. A peer had made 20,000 drops and restarted before the two met.
+
+**Cause.** To [spare new servers](restarted-dropper-voids-newcomer.md), only one with a kept cache heeded drops that an earlier process had lost.
+
+**Fix.** That rule is deleted. Any server that may have been fetching by the time of those drops gives up its entries.
+
+**Cost.** The new server's bug is open again. It loses entries, and never gives a wrong value.
+
+**Test.** `DropNewsTest.aServerThatRanAloneIsToldOfDropsThatTheDroppersStopLeftOut`.
