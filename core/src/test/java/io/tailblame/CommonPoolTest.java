@@ -231,7 +231,7 @@ class CommonPoolTest {
     return CompletableFuture.allOf(tasks);
   }
 
-  private static ForkJoinPool poolOfEight() {
+  static ForkJoinPool poolOfEight() {
     return new ForkJoinPool(
         2, ForkJoinPool.defaultForkJoinWorkerThreadFactory, null, false, 2, 8, 1, null, 1, SECONDS);
   }

@@ -1,0 +1,104 @@
+package io.tailblame;
+
+import static java.util.concurrent.CompletableFuture.allOf;
+import static java.util.concurrent.CompletableFuture.anyOf;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Every thread of a pool waits for a stage of a lookup, whose own code does not return. */
+@Timeout(60)
+class StuckPoolTest {
+  private final Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
+  private final ForkJoinPool pool = CommonPoolTest.poolOfEight();
+  private final CompletableFuture<Boolean> over = new CompletableFuture<>();
+
+  @AfterEach
+  void close() {
+    over.complete(true);
+    pool.shutdownNow();
+    cache.close();
+  }
+
+  private CompletableFuture<?>[] waitForStuckStages(int tasks, long limitSeconds) {
+    BackendCache<String> silent =
+        cache
+            .backend("silent", Codec.utf8())
+            .deadline(Duration.ofMillis(1500))
+            .buildAsync(keys -> new CompletableFuture<Map<String, String>>());
+    return IntStream.range(0, tasks)
+        .mapToObj(key -> supplyAsync(() -> endsWithin(limitSeconds, silent, "k" + key), pool))
+        .toArray(CompletableFuture[]::new);
+  }
+
+  private boolean endsWithin(long seconds, BackendCache<String> backend, String key) {
+    try {
+      return backend.getAsync(key).handle((value, failure) -> over.join()).get(seconds, SECONDS);
+    } catch (InterruptedException | ExecutionException | TimeoutException e) {
+      return false;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("only a wait of over 5 s shows that the pool is stuck")
+  void waitsWithShortLimitsDoNotEachTakeTheirTurn() {
+    CompletableFuture<?>[] tasks = waitForStuckStages(100, 4);
+
+    assertThat(allOf(tasks).exceptionally(refused -> null)).succeedsWithin(12, SECONDS);
+  }
+
+  @Test
+  void aLookupIsStillServed() {
+    assertThat(lookUpOnceStuck(/* withCallback= */ false)).contains("v");
+  }
+
+  @Test
+  @ExpectedToFail("its waiter is refused while a callback thread decodes the value")
+  void soIsOneWithACallback() {
+    assertThat(lookUpOnceStuck(/* withCallback= */ true)).contains("v");
+  }
+
+  private Optional<String> lookUpOnceStuck(boolean withCallback) {
+    Codec<String> slow =
+        Codec.of(
+            Codec.utf8()::encode,
+            bytes -> {
+              LockSupport.parkNanos(MILLISECONDS.toNanos(500));
+              return Codec.utf8().decode(bytes);
+            });
+    BackendCache<String> rows =
+        cache
+            .backend("rows", slow)
+            .deadline(Duration.ofMillis(1500))
+            .buildAsync(
+                keys ->
+                    new CompletableFuture<Map<String, String>>()
+                        .completeOnTimeout(Map.of("k", "v"), 200, MILLISECONDS));
+    anyOf(waitForStuckStages(8, 50)).exceptionally(refused -> null).join();
+    return supplyAsync(
+            () -> {
+              CompletableFuture<Optional<String>> lookup = rows.getAsync("k");
+              if (withCallback) {
+                var unused = lookup.whenComplete((value, failure) -> {});
+              }
+              return lookup.join();
+            },
+            pool)
+        .join();
+  }
+}
