@@ -79,6 +79,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [dropper-forgets-absent-peer](dropper-forgets-absent-peer.md) | The server that dropped a key served its old value once its link to the key's home had closed |
 | [dropper-takes-old-value-back](dropper-takes-old-value-back.md) | The server that dropped a key took its old value back from a peer |
 | [edit-in-outage-empties-backend](edit-in-outage-empties-backend.md) | An edit during a backend's outage evicted its whole cache |
+| [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
@@ -193,6 +194,7 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
 | [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
+| [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
 | [lost-fetches-pass-the-cap](lost-fetches-pass-the-cap.md) | Lost fetches can take a backend past max_fetches |
 | [lowered-lifetime-bars-keys](lowered-lifetime-bars-keys.md) | One old hung fetch kept later ones from ending |
 | [manager-with-no-hooks-misses-repeat](manager-with-no-hooks-misses-repeat.md) | A change was not repeated at the commit of a manager that takes no hooks |
@@ -354,12 +356,14 @@ The [README](../../README.md#known-issues) lists those that are open.
 | [stopped-server-haunts-status](stopped-server-haunts-status.md) | A server that stopped while no controller ran is shown as unheard |
 | [stray-file-deletes-kept-cache](stray-file-deletes-kept-cache.md) | A stray entry made a server delete its own cache |
 | [stuck-look-keeps-old-primary](stuck-look-keeps-old-primary.md) | One hung login kept a relay on the old primary |
+| [stuck-pool-refuses-plain-lookups](stuck-pool-refuses-plain-lookups.md) | A stuck pool refuses the join of a lookup that has a callback |
 | [subscribed-partition-not-refused](subscribed-partition-not-refused.md) | A partition of a subscribed table was served |
 | [suspend-serves-old-fetch](suspend-serves-old-fetch.md) | A server that woke from a suspend served a fetch from before it |
 | [tag-empties-password](tag-empties-password.md) | An unquoted password that starts with `!` was read as empty |
 | [tenants-drop-each-others-slots](tenants-drop-each-others-slots.md) | Backends that differed only in their user dropped each other's slots |
 | [term-during-start](term-during-start.md) | SIGTERM during a start destroyed the kept cache |
 | [third-relay-never-asked](third-relay-never-asked.md) | A server did not ask a third relay while two were silent |
+| [timed-get-stalls-full-pool](timed-get-stalls-full-pool.md) | Waits with short limits stall a full pool whose stages are stuck |
 | [tls-close-hangs](tls-close-hangs.md) | Over TLS, closing a redis-py asyncio client hung |
 | [tls-eviction-keeps-memory](tls-eviction-keeps-memory.md) | With TLS, clients held 3.4 GB against a limit of 256 MB |
 | [tmpfs-no-room-for-trailer](tmpfs-no-room-for-trailer.md) | A tmpfs of just the capacity lost the cache at every stop |

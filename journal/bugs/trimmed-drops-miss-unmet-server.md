@@ -8,6 +8,8 @@
 
 **Fix.** That rule is deleted. Any server that may have been fetching by the time of those drops gives up its entries.
 
+**Open.** The script then passed once and failed twice, with 8 and 12 old values: [what that server had handed out](lost-drops-undone-by-handover.md) stays.
+
 **Cost.** The new server's bug is open again. It loses entries, and never gives a wrong value.
 
 **Test.** `DropNewsTest.aServerThatRanAloneIsToldOfDropsThatTheDroppersStopLeftOut`.

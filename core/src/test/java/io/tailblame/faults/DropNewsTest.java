@@ -772,6 +772,43 @@ class DropNewsTest {
   }
 
   @Test
+  void orOfThoseOfADropperThatStoppedWithNoEntry() {
+    Server alone = cell.start("h", settings -> settings);
+    time.pass(10 * SECOND);
+    assertThat(read(alone)).containsOnly("v0");
+    writeAndDrop();
+    time.pass(SECOND);
+    cell.start("a", 1, dropper.stop(), settings -> settings);
+
+    cell.join();
+    time.pass(5 * SECOND);
+
+    assertThat(alone.peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  @Test
+  @ExpectedToFail("Lost drops have no keys, so none is repeated")
+  void whatAServerHandedOutBeforeItHeardOfLostDropsIsTakenBack() {
+    Server alone = cell.start("h", settings -> settings);
+    time.pass(10 * SECOND);
+    assertThat(read(alone)).containsOnly("v0");
+    dropper.send(origin, OTHERS);
+    writeAndDrop();
+    IntStream.range(0, 20_000).forEach(key -> dropper.drop(origin, "other" + key));
+    time.pass(300 * MS);
+    ArenaStore kept = cell.servers.remove("a").stop();
+    cell.join();
+    read(cell.servers.get("c"));
+
+    cell.start("a", 1, kept, settings -> settings);
+    cell.join();
+    time.pass(10 * SECOND);
+
+    assertThat(alone.peek(origin, KEYS)).doesNotContain("v0");
+    assertThat(cell.servers.get("c").peek(origin, KEYS)).doesNotContain("v0");
+  }
+
+  @Test
   @ExpectedToFail("The downtime is not measured, so lost drops look younger than the new server")
   void aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries() {
     dropper.send(origin, OTHERS);

@@ -129,20 +129,20 @@ public final class ArenaStore implements Store {
 
   /**
    * Ends the store, and returns the layout that {@link #restore} needs to find the partitions that
-   * were {@linkplain Partition#keep kept}, or null if they have no entry. Others are discarded.
+   * were {@linkplain Partition#keep kept}, or null if there is none. Others are discarded. One with
+   * no entry still has its note.
    */
   public synchronized byte @Nullable [] save() {
     partitions().stream()
         .filter(each -> each.state() != State.KEPT)
         .forEach(ArenaPartition::discard);
-    boolean empty = partitions().stream().allMatch(kept -> kept.slabs.entries() == 0);
+    if (partitions().isEmpty()) {
+      return null;
+    }
     Layout tables = new Layout();
     for (ArenaPartition kept : partitions()) {
       tables.putBytes(kept.backend.getBytes(UTF_8));
       kept.save(tables);
-    }
-    if (empty) {
-      return null;
     }
     // The checksum comes after the readers have been turned away, since they count their uses.
     Layout out = new Layout();
