@@ -491,6 +491,14 @@ All were on one busy machine of 32 virtual cores. No audit or chaos run had a wr
 | 695e3bb | `scripts/chaos 1 2` | 4, where it needs 5 | 340 | 18,851,666 | 42 late pages in one run of four |
 | 695e3bb | `demo` | 4 | | 476,610 | none |
 | dc8775a2 | seed 9203, faults and deploys | 9, partly shared | 142 | 999,392 | `DEADLINE` 46, `CONTAINED` 620, `FETCH_CAP` 1, `ENTRIES_KEPT` 1 of 16 |
+| ac87f149 | seed 1, all parts, TLS | 11 | 231 | 18,634,983 | `FETCH_CAP` 368, `CONTAINED` 11, `DEADLINE` 4, `NO_DATA_LOST` 1 (a timeout), `ONE_QUERY` 1 of 8, `HUB` 1 of 5 (not traced) |
+| ac87f149 | `demo` | 2 | | 476,610 | none |
+| 3e602dbf | seed 14, upgrade from 0.5.0 | 11 | 14 | 14,008,353 | none |
+| 3e602dbf | the same, unnamed | 11 | 14 | 14,966,825 | none |
+| 3e602dbf | seed 9203, faults and deploys | 11 | 151 | 1,883,051 | `FETCH_CAP` 55 |
+| 3e602dbf | `scripts/chaos 1 4` | 5, all busy | 632 | 32,785,014 | 432 late pages, in seven runs of eight |
+
+From ac87f149 on, `ENTRIES_KEPT` [leaves out fetches of keys that the audit has changed](bugs/audit-counts-changed-keys.md). After 3e602dbf the only change of behaviour is that [an empty cache is kept](bugs/empty-dropper-forgets-drops.md).
 
 An independent, model-run checker judged 8.3 million reads under 340 faults at d7e0932. Six were [stale after a suspend](bugs/suspend-serves-old-fetch.md), 14 pages were late,
 and 19 lookups failed away from a fault. Twice a restarted server showed an old policy before it was ready.
@@ -498,6 +506,12 @@ At 3cc1789 it judged 4.3 million reads under 247 faults. None was wrong or stale
 at slow backends with no fault of their own server or backend.
 At aba4e52f it judged 3.8 million reads under 169 faults. None was wrong or stale. One page was late, one fetch overlapped another, a server showed an old policy before it was ready,
 and 216 lookups failed away from a fault. At 4fb8cf2f, one run of 770,000 reads under 38 faults broke none of the five promises.
+
+A second such checker also judges drops. At 7193b269 it judged 11.8 million reads under 440 faults, and found three ways to lose a drop or a verdict. Some of its runs had late pages and failed lookups, up to 133 and 15,043.
+At a9803741 it judged 6.8 million reads under 221 faults, and one run of seven had 19 late pages, at an embedded server just after a pause. At 3e602dbf it judged 5.2 million under 149 faults, with no violation.
+None of these had a wrong value, or a stale one with an honest feed. It only notes old values that follow a drop near a cut, pause or restart. With a feed that omitted changes there were hundreds, up to 11.6 s after the drop.
+
+`peak.yaml` took 19.9, 23.9 and 22.6 µs a lookup at 6dd11d9, alternately with 0.5.0's 17.0, 17.2 and 16.7. At ac87f149 it took 17.2, 17.5 and 17.3, against 19.2, 18.8 and 16.4. Why they differ was not traced.
 
 In the run at dc8775a2, the late pages and failures that were printed came 21 to 29 s after the start, while the machine's load was about 70. The server that broke `ENTRIES_KEPT` hit
 all 50 keys, and the cell made six fetches of them. Several runs of that seed on four shared cores all broke `DEADLINE` and `CONTAINED`. One also broke `FETCH_CAP` and `FEEDS_RETURN`, and two

@@ -26,7 +26,7 @@ All runs were on a machine whose other cores were busy, where a lookup's time in
 | No hub and no ticks | 4, 2,597; 286 with no speculative compiling | |
 | The fix, and refusing at once (below) | 718, 1,923, 800, 1,222 | 35, 29 |
 | That, with no hub and no ticks | 176, 1,605 | |
-| The fix as it stands | 409, 2,358 | 150, 12 |
+| The fix as it stands | 409, 2,358; 5,609 with nine cores in all, not twelve | 150, 12 |
 
 Three earlier runs with no hub had 2, 0 and 21. That did not repeat, and late pages were spread over the servers, so the hub and ticks stay.
 

@@ -29,6 +29,9 @@ tells from its own record of fetches. The audit's default upgrade does not name 
 After Java 17, `UndeployTest` runs with soft references cleared at once, so one that held a closed app would pass. It failed on Java 25 without that. A heap dump showed no strong path to the
 class loader, and a soft one from the JDK's `ObjectMethods.OBJECTS_HASHCODE`, through `asTypeSoftCache`. On Java 17 the test is unchanged.
 
+The audit's `ENTRIES_KEPT` was [replaced](audit-counts-changed-keys.md). `PlanTest`'s grown view no longer covers a computed value before `ANALYZE`, which is an expected failure.
+`DropNewsTest.aServerThatJoinedWhileTheDropperWasDownKeepsItsEntries` became one when [its fix was undone](restarted-dropper-voids-newcomer.md).
+
 **Cost.** None.
 
 **Test.** Those above.

@@ -8,6 +8,6 @@
 
 **Fix.** A relay answers every frame of polls at once, with an empty frame if it has nothing ready. One that has said nothing since it was asked counts for neither the limit nor the backoff, while there is another to ask.
 
-**Cost.** A server that is itself too slow to read its links may ask every relay once. Each silent relay still costs about 400 ms.
+**Cost.** A server that is itself too slow to read its links may ask every relay once. Each silent relay still costs about 400 ms. On two cores of a busy machine the script once saw 150 keys fetched again, where it allows 100, with the feed 1.52 s old. The run before saw one. That was not traced.
 
 **Test.** `FeedTest.aThirdRelayIsAskedWhileTwoAreSilent`.

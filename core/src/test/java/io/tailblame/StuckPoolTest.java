@@ -3,7 +3,6 @@ package io.tailblame;
 import static java.util.concurrent.CompletableFuture.allOf;
 import static java.util.concurrent.CompletableFuture.anyOf;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -74,21 +73,20 @@ class StuckPoolTest {
   }
 
   private Optional<String> lookUpOnceStuck(boolean withCallback) {
+    CompletableFuture<Boolean> decoded = new CompletableFuture<>();
+    CompletableFuture<Map<String, String>> answer = new CompletableFuture<>();
     Codec<String> slow =
         Codec.of(
             Codec.utf8()::encode,
             bytes -> {
-              LockSupport.parkNanos(MILLISECONDS.toNanos(500));
+              decoded.completeOnTimeout(true, withCallback ? 1 : 0, SECONDS);
+              while (!decoded.isDone()) { // The full pool would refuse a join.
+                LockSupport.parkNanos(1_000_000);
+              }
               return Codec.utf8().decode(bytes);
             });
     BackendCache<String> rows =
-        cache
-            .backend("rows", slow)
-            .deadline(Duration.ofMillis(1500))
-            .buildAsync(
-                keys ->
-                    new CompletableFuture<Map<String, String>>()
-                        .completeOnTimeout(Map.of("k", "v"), 200, MILLISECONDS));
+        cache.backend("rows", slow).deadline(Duration.ofMillis(1500)).buildAsync(keys -> answer);
     anyOf(waitForStuckStages(8, 50)).exceptionally(refused -> null).join();
     return supplyAsync(
             () -> {
@@ -96,6 +94,7 @@ class StuckPoolTest {
               if (withCallback) {
                 var unused = lookup.whenComplete((value, failure) -> {});
               }
+              answer.complete(Map.of("k", "v"));
               return lookup.join();
             },
             pool)

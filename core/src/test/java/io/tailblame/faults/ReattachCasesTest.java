@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server that stops cleanly, and starts again with its memory and a clock that is back at 0. */
 class ReattachCasesTest {
@@ -47,6 +48,16 @@ class ReattachCasesTest {
     assertThat(server.engine.isReplaying()).isFalse();
     assertThat(server.read(origin, "same").hit).isTrue();
     assertThat(server.read(origin, "changed").content).isEqualTo("v1");
+  }
+
+  @Test
+  @ExpectedToFail("its drops are kept with the feed's position, which is then replayed")
+  void aServerThatKeptNoEntryWaitsForNoReplay() {
+    server.drop(origin, "same");
+    server.drop(origin, "changed");
+    restart(() -> {}, settings -> settings);
+
+    assertThat(server.engine.isReplaying()).isFalse();
   }
 
   @Test

@@ -195,7 +195,7 @@ public final class CacheMemory implements AutoCloseable {
     return store;
   }
 
-  /** Leaves the file for the next process if the store has kept any entry, or else deletes it. */
+  /** Leaves the file for the next process if the store has kept a backend, or else deletes it. */
   @Override
   public synchronized void close() {
     Attachment attached = attachment;

@@ -1,0 +1,11 @@
+# A server that kept no entry replays its feed's backlog
+
+**Found by** an independent, model-run test of the fix of [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md), which caused it.
+
+**Showed as** a server being ready 8 s later, and fetching all 1,025 of its keys again at each read, while a feed took 30 s to replay. No value was wrong.
+
+**Cause.** An empty cache is now kept for the sake of its drops, and with it the feed's position. A server with entries has always replayed so.
+
+**Open.** No fix was tried. It could take the drops and skip the replay. Undoing that fix would bring back stale values, which is worse.
+
+**Test.** `ReattachCasesTest.aServerThatKeptNoEntryWaitsForNoReplay` is expected to fail.
