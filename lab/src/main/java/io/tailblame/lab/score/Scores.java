@@ -19,6 +19,7 @@ import org.HdrHistogram.Histogram;
 public final class Scores {
   private enum Count {
     PAGES,
+    GOOD_PAGES,
     SLOW_PAGES,
     FAILED_PAGES,
     LOOKUPS,
@@ -73,6 +74,7 @@ public final class Scores {
     int window = windowAt(arrivalNanos);
     long nanos = Math.max(latencyNanos, failedLookups > 0 ? scenario.deadlineNanos() : 0);
     count(Count.PAGES, window, 1);
+    count(Count.GOOD_PAGES, window, failedLookups == 0 && nanos <= scenario.goalNanos() ? 1 : 0);
     count(Count.SLOW_PAGES, window, nanos > scenario.goalNanos() ? 1 : 0);
     count(Count.FAILED_PAGES, window, failedLookups > 0 ? 1 : 0);
     count(Count.LOOKUPS, window, lookups);
@@ -147,6 +149,7 @@ public final class Scores {
         Arrays.stream(byServer).mapToDouble(server -> millis(server, 99)).max().orElse(0),
         ratio(scored(Count.FAILED_PAGES), scored(Count.PAGES)),
         Math.min(seconds, longestBreach * (scenario.windowNanos() / 1e9)),
+        scored(Count.GOOD_PAGES) / seconds,
         (scored(Count.LOOKUPS) - scored(Count.FAILED_LOOKUPS)) / seconds,
         ratio(scored(Count.PEER_BYTES), scored(Count.LOOKUPS)),
         all,

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * The scores and guards of a whole run. Shares are from 0 to 1.
  *
  * @param turnoverSeconds null if nothing was fetched
+ * @param goodPagesPerSecond pages that were answered whole, and within the goal
  * @param windows those of the warm-up too, with the pages that ended after their line of progress
  */
 public record Summary(
@@ -32,6 +33,7 @@ public record Summary(
     double worstServerP99Ms,
     double failedPages,
     double longestBreachSeconds,
+    double goodPagesPerSecond,
     double lookupsPerSecond,
     double peerBytesPerLookup,
     List<Window> windows,
@@ -63,6 +65,7 @@ public record Summary(
     figures.put("worst_server_p99_ms", worstServerP99Ms);
     figures.put("failed_pages", failedPages);
     figures.put("longest_breach_s", longestBreachSeconds);
+    figures.put("good_pages_per_second", goodPagesPerSecond);
     figures.put("lookups_per_second", lookupsPerSecond);
     figures.put("peer_bytes_per_lookup", peerBytesPerLookup);
     figures.put("checked_reads", verdict.checkedReads());

@@ -58,6 +58,16 @@ class ScoresTest {
   }
 
   @Test
+  void goodPagesAreTheScoredOnesThatWereWholeAndWithinTheGoal() {
+    addPages(0, 100, MS);
+    addPages(5, 32, 150 * MS);
+    addPages(5, 7, 150 * MS + 1);
+    scores.page(0, 5 * SECOND, MS, 10, 1);
+    assertThat(summary().goodPagesPerSecond()).isEqualTo(2);
+    assertThat(summary().table()).containsIgnoringWhitespaces("good_pages_per_second 2");
+  }
+
+  @Test
   void fetchesCountOnlyWhileScored() {
     addPages(5, 10, MS);
     assertThat(summary().turnoverSeconds()).isNull();
