@@ -18,6 +18,7 @@
   </licenses>
 
   <modules>
+    <module>api</module>
     <module>core</module>
     <module>fuzz</module>
     <module>allocator</module>

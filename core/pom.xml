@@ -15,6 +15,11 @@
 
   <dependencies>
     <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>com.dynatrace.hash4j</groupId>
       <artifactId>hash4j</artifactId>
     </dependency>

@@ -4,6 +4,7 @@
  */
 @SuppressWarnings({"module", "requires-automatic"})
 module tailblame.core {
+  requires transitive tailblame.api;
   requires com.dynatrace.hash4j;
   requires jdk.management;
   requires org.slf4j;
@@ -11,21 +12,11 @@ module tailblame.core {
   requires static org.jspecify;
 
   exports io.tailblame;
-  exports io.tailblame.data;
   exports io.tailblame.engine;
   exports io.tailblame.metrics;
   exports io.tailblame.policy;
-  exports io.tailblame.source;
-  exports io.tailblame.time;
   exports io.tailblame.internal.jvm to
       tailblame.server;
-  exports io.tailblame.internal.memory to
-      tailblame.cluster,
-      tailblame.server,
-      tailblame.source.http,
-      tailblame.source.postgres,
-      tailblame.source.redis,
-      tailblame.source.support;
   exports io.tailblame.internal.peer to
       tailblame.allocator,
       tailblame.cluster;
@@ -41,6 +32,4 @@ module tailblame.core {
       tailblame.cluster,
       tailblame.server,
       tailblame.spring.boot.starter;
-
-  uses io.tailblame.source.Transactions;
 }
