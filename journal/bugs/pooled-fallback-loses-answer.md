@@ -9,3 +9,5 @@
 **Fix.** The home is asked again; see [late-join-ages-in-page](late-join-ages-in-page.md).
 
 **Test.** `SlowBackendTest.aValueThatAgedWhileItsPageWaitedIsFetchedAgain`.
+
+**Since then** this mechanism has been [deleted](late-join-arrives-stale.md), because it could give a stale value. That entry names the tests as they are now.

@@ -61,11 +61,6 @@ final class MissFuture<T> extends AwaitedFuture<T> {
   void follow(Miss miss) {
     isLookup = true;
     miss.whenEnded(this::missEnded);
-    miss.awaitedIf(this::isAwaited);
-  }
-
-  private boolean isAwaited() {
-    return getNumberOfDependents() > 0 || waiters.hasCaller();
   }
 
   /** Runs on the engine's thread. */
@@ -205,28 +200,21 @@ final class MissFuture<T> extends AwaitedFuture<T> {
     return !mustWait() || gate().opensWithin(nanos);
   }
 
-  private void poll() {
-    if (mustWait()) {
-      waiters.polled();
-    }
-    finishIfFree();
-  }
-
   @Override
   public T getNow(T valueIfAbsent) {
-    poll();
+    finishIfFree();
     return super.getNow(valueIfAbsent);
   }
 
   @Override
   public boolean isDone() {
-    poll();
+    finishIfFree();
     return super.isDone();
   }
 
   @Override
   public boolean isCompletedExceptionally() {
-    poll();
+    finishIfFree();
     return super.isCompletedExceptionally();
   }
 

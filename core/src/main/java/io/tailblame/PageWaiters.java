@@ -19,9 +19,6 @@ final class PageWaiters {
   /** How often futures that were left for a caller are checked. */
   static final long SWEEP_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
 
-  /** A caller that has asked whether a future is done is taken to be waiting for this long. */
-  private static final long POLLING_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   private final Page page;
   private final Tailblame cache;
 
@@ -29,7 +26,6 @@ final class PageWaiters {
   private final List<MissFuture<?>> left = new ArrayList<>();
   private final List<Round> rounds = new ArrayList<>(1);
   private int blockedCallers;
-  private long polledUntilNanos = Long.MIN_VALUE;
   private int unendedLookups;
   private long handOverNanos;
   private @Nullable Callbacks callbacks;
@@ -120,17 +116,6 @@ final class PageWaiters {
 
   synchronized void endWait() {
     blockedCallers--;
-  }
-
-  synchronized void polled() {
-    polledUntilNanos = cache.engine().scheduler().nanos() + POLLING_NANOS;
-  }
-
-  /** Returns whether some thread is waiting for the page, or for one of its futures. */
-  synchronized boolean hasCaller() {
-    return blockedCallers > 0
-        || !wholes.isEmpty()
-        || cache.engine().scheduler().nanos() < polledUntilNanos;
   }
 
   /** Keeps a ready future for a caller and returns true, unless there is no caller or no time. */

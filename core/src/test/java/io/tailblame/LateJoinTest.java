@@ -50,14 +50,15 @@ class LateJoinTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"join", "callback", "poll"})
-  void oneThatComesAtOnceIsServed(String way) throws InterruptedException {
+  void anAppThatIsAlreadyWaitingGetsTheNextFetchsValue(String way) throws InterruptedException {
     CompletableFuture<Optional<String>> joined = joinLate();
+    var unused = loads.take().completeOnTimeout(Map.of("k", "new"), 100, MILLISECONDS);
     while (way.equals("poll") && !joined.isDone()) {
       MILLISECONDS.sleep(1);
     }
 
     var awaited = way.equals("callback") ? joined.thenApply(value -> value) : joined;
-    assertThat(awaited.join()).contains("old");
+    assertThat(awaited.join()).contains("new");
   }
 
   /** Returns a lookup that joined after 520 ms a fetch that has now ended, after 720. */

@@ -1,7 +1,6 @@
 package io.tailblame.engine;
 
 import io.tailblame.data.Value;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A lookup that the cache could not answer at once. It ends with a value or with a failure. */
@@ -23,10 +22,4 @@ public sealed interface Miss permits OpenMiss {
 
   /** Sets what to run, on any thread, when this lookup ends. Call it before the round is sent. */
   void whenEnded(Runnable listener);
-
-  /**
-   * Sets how to tell whether the caller would take a value at once. If not, it is given none that
-   * would grow stale before its deadline. Call it before the round is sent.
-   */
-  void awaitedIf(BooleanSupplier awaited);
 }

@@ -11,7 +11,6 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Tasks;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link Miss} on its way. Peers, the backend and its deadline race to end it, with no lock. */
@@ -50,12 +49,8 @@ final class OpenMiss extends Search implements Miss {
   private @Nullable Value value;
   private @Nullable LookupException failure;
 
-  /** See {@link Fallbacks}. */
-  private volatile @Nullable Evidenced fallback;
-
   private final Round round;
   private @Nullable Runnable listener;
-  private BooleanSupplier awaited = () -> true;
 
   @SuppressWarnings("FieldCanBeFinal") // Written through STATE.
   private volatile int state = OPEN;
@@ -102,15 +97,6 @@ final class OpenMiss extends Search implements Miss {
     this.listener = listener;
   }
 
-  @Override
-  public void awaitedIf(BooleanSupplier awaited) {
-    this.awaited = awaited;
-  }
-
-  boolean isAwaited() {
-    return awaited.getAsBoolean();
-  }
-
   boolean ended() {
     return state == ENDED;
   }
@@ -146,28 +132,6 @@ final class OpenMiss extends Search implements Miss {
   }
 
   @Override
-  public void makeDoWith(Evidenced answer, long backendNanos) {
-    fallback = answer;
-    round.fallbacks.offer(this);
-  }
-
-  /** Returns its fallback, if it is still waiting and that could be served now. */
-  @Nullable Evidenced fallback() {
-    Evidenced held = fallback;
-    long nowNanos = backend.scheduler.nanos();
-    return held != null && state == OPEN && mayMakeDoWith(held, backend.freshness, nowNanos)
-        ? held
-        : null;
-  }
-
-  void fallBack() {
-    Evidenced held = fallback();
-    if (held != null) {
-      answer(held, backend.scheduler.nanos() - round.beganNanos());
-    }
-  }
-
-  @Override
   public void fail(Failure why) {
     Kind kind =
         switch (why.kind()) {
@@ -198,7 +162,6 @@ final class OpenMiss extends Search implements Miss {
 
   private void end(long nowNanos) {
     waitNanos = nowNanos - round.beganNanos();
-    fallback = null;
     STATE.setVolatile(this, ENDED);
     if (listener != null) {
       Tasks.runLogged(listener);

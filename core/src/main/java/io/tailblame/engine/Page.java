@@ -12,7 +12,6 @@ public final class Page implements AutoCloseable {
   private final Engine engine;
   private final PageTrace trace;
   private final long startedNanos;
-  private final Fallbacks fallbacks;
   private final List<Round> unattributed = new ArrayList<>(1);
   private boolean hasRound;
   private boolean failed;
@@ -22,7 +21,6 @@ public final class Page implements AutoCloseable {
     this.engine = engine;
     this.trace = trace;
     this.startedNanos = startedNanos;
-    this.fallbacks = new Fallbacks(engine.scheduler());
   }
 
   /** Begins a round. Earlier rounds take no more lookups, but may still be waiting. */
@@ -31,8 +29,7 @@ public final class Page implements AutoCloseable {
     settle();
     hasRound = true;
     Round round =
-        new Round(
-            engine.scheduler(), trace, fallbacks, engine.scheduler().nanos(), engine.maxAgeNanos());
+        new Round(engine.scheduler(), trace, engine.scheduler().nanos(), engine.maxAgeNanos());
     unattributed.add(round);
     return round;
   }

@@ -25,8 +25,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #send}, so that they leave as one batch for each backend or peer.
  *
  * <p>Deadlines count from when the round began. A value is used only if it stays fresh until the
- * longest deadline of any backend, so a slow sibling cannot carry it past the bound. A miss that
- * would otherwise fail may end with one of the page's {@link Fallbacks}.
+ * longest deadline of any backend, so a slow sibling cannot carry it past the bound.
  *
  * <p>Whoever holds the page makes the lookups and sends the round, once.
  */
@@ -35,8 +34,6 @@ public final class Round {
   private static final int DEADLINE_MARGIN_DIVISOR = 10;
 
   private record Refresh(Backend backend, Key key) {}
-
-  final Fallbacks fallbacks;
 
   private final Scheduler scheduler;
   private final PageTrace trace;
@@ -54,15 +51,10 @@ public final class Round {
   private @Nullable Runnable allAnswered;
   private volatile Scheduler.@Nullable Timer timer;
 
-  Round(
-      Scheduler scheduler,
-      PageTrace trace,
-      Fallbacks fallbacks,
-      long beganNanos,
-      long maxAgeNanos) {
+  Round(Scheduler scheduler, PageTrace trace, long beganNanos, long maxAgeNanos) {
+
     this.scheduler = scheduler;
     this.trace = trace;
-    this.fallbacks = fallbacks;
     this.beganNanos = beganNanos;
     this.oldestNanos = Math.max(beganNanos - maxAgeNanos, scheduler.wokeNanos());
     this.oldestHitNanos = beganNanos;
@@ -172,7 +164,6 @@ public final class Round {
       router.dispatch().later(allAnswered);
     } else {
       this.allAnswered = allAnswered;
-      fallbacks.missesSent(misses.size());
       unanswered.set(misses.size());
     }
     try {
@@ -228,7 +219,6 @@ public final class Round {
       cancelDeadline();
       Tasks.runLogged(finished);
     }
-    fallbacks.missEnded();
   }
 
   /** Returns when the first of its open misses may have to fail, or the largest long if none is. */

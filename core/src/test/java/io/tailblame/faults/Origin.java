@@ -21,13 +21,10 @@ final class Origin {
 
   private record Write(long acknowledgedNanos, String content) {}
 
-  private record Answer(long beganNanos, long endedNanos, String content) {}
-
   final String name;
   private final Time time;
   private final Map<String, List<Write>> writes = new HashMap<>();
   private final Map<String, ChangeLog> ownLogs = new HashMap<>();
-  private final Map<String, List<Answer>> answers = new HashMap<>();
   private long epoch;
   private ChangeLog log;
 
@@ -100,27 +97,6 @@ final class Origin {
       }
     }
     return false;
-  }
-
-  /** Notes that some server has just got the answer to a fetch. */
-  void answered(String key, long beganNanos, String content) {
-    answers
-        .computeIfAbsent(key, unused -> new ArrayList<>())
-        .add(new Answer(beganNanos, time.now(), content));
-  }
-
-  /**
-   * Returns whether a lookup came during a fetch of this content that had begun too early to stay
-   * fresh until its deadline, and was so slow that a second would end after that.
-   */
-  boolean joinedTooLate(String key, String content, long sentNanos, long deadlineNanos) {
-    return answers.getOrDefault(key, List.of()).stream()
-        .anyMatch(
-            fetch ->
-                fetch.content().equals(content)
-                    && fetch.endedNanos() >= sentNanos
-                    && fetch.beganNanos() + 2 * Time.SECOND < sentNanos + deadlineNanos
-                    && 2 * fetch.endedNanos() - fetch.beganNanos() > sentNanos + deadlineNanos);
   }
 
   private void put(String key, String content) {

@@ -251,11 +251,6 @@ final class Server {
     if (value != null) {
       // A timely reply may yet spend the rest of its deadline on the way to the client.
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
-      if (!read.hit
-          && read.origin.joinedTooLate(read.key, read.content, sentNanos, deadlineNanos)) {
-        // No value could last that long. It must be fresh now, and for 500 ms on the way.
-        servedNanos = Math.min(servedNanos, cell.time.now() + 500 * Time.MS);
-      }
       cell.require(read.content != null, "the right key's value", read);
       cell.require(
           read.origin.heldAfter(read.key, read.content, servedNanos - 2 * Time.SECOND),
@@ -321,7 +316,6 @@ final class Server {
     if (cell.random.nextDouble() < refused || badKeys.test(key)) {
       batch.fail(index, "refused");
     } else {
-      origin.answered(key, fetch.beganNanos(), origin.contentOf(key, value));
       batch.answer(index, value);
     }
   }

@@ -16,8 +16,10 @@ import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,15 +31,18 @@ class SlowBackendTest {
   private final Time time = cell.time;
   private final Origin origin = cell.addOrigin("stock");
 
-  @ParameterizedTest(name = "pooled: {0}")
-  @ValueSource(booleans = {false, true})
-  void aLookupThatJoinsAFetchLateIsServed(boolean pooled) {
-    Server server = cell.start("a", SlowBackendTest::patient);
+  @ParameterizedTest(name = "pooled: {0}, feed: {1}, {2} ms")
+  @CsvSource({"false, true, 1100", "true, true, 1100", "false, false, 900", "true, false, 900"})
+  void aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits(
+      boolean pooled, boolean feed, int fetchMillis) {
+    UnaryOperator<BackendSettings> patient =
+        settings -> patient(settings).withFeed(feed ? settings.feed() : null);
+    Server server = cell.start("a", patient);
     if (pooled) {
-      cell.start("b", SlowBackendTest::patient);
+      cell.start("b", patient);
     }
     cell.join();
-    cell.servers.values().forEach(each -> each.fetchReplies.delay(1100 * MS, 0));
+    cell.servers.values().forEach(each -> each.fetchReplies.delay(fetchMillis * MS, 0));
     List<Read> reads = new ArrayList<>();
 
     for (int step = 0; step < 300; step++) {
@@ -49,12 +54,17 @@ class SlowBackendTest {
     assertThat(reads).allMatch(read -> read.content.equals("v0"));
   }
 
-  @Test
-  @ExpectedToFail("A value from a fetch that was joined late may not last until a long deadline")
-  void withAValueThatLastsUntilItsDeadline() {
+  @ParameterizedTest(name = "pooled: {0}")
+  @ValueSource(booleans = {false, true})
+  void aLateJoinerFailsRatherThanTakeAValueThatEndsBeforeItsDeadline(boolean pooled) {
     Server server = cell.start("a", SlowBackendTest::patient);
-    server.fetchReplies.delay(1100 * MS, 0);
-    server.send(origin, KEY);
+    Server fetcher = pooled ? cell.start("b", SlowBackendTest::patient) : server;
+    cell.join();
+    cell.servers.values().forEach(each -> each.fetchReplies.delay(1100 * MS, 0));
+    fetcher.read(origin, KEY); // It now knows the backend to be slow, and not lost.
+    server.read(origin, PeerCasesTest.keyWithHome("a", "a", "b"));
+    time.pass(2 * SECOND);
+    fetcher.send(origin, KEY);
     time.pass(10 * MS);
     origin.write(KEY);
     time.pass(590 * MS);
@@ -63,11 +73,11 @@ class SlowBackendTest {
     time.pass(1500 * MS);
 
     // Its reply may reach the client as late as now, which is over 2 s after the write.
-    assertThat(joined.content).isEqualTo("v1");
+    assertThat(joined.content).isEqualTo(Read.FAILED);
   }
 
   @Test
-  void butNotWithAValueThatWouldGrowStaleWhileItsPageWaitsForAnother() {
+  void aLateJoinerTakesNoValueThatWouldGrowStaleWhileItsPageWaitsForAnother() {
     Server server = cell.start("a", SlowBackendTest::patient);
     server.fetchReplies.delay(1100 * MS, 0);
     server.send(origin, KEY);
@@ -83,7 +93,7 @@ class SlowBackendTest {
   }
 
   @Test
-  void norWhileALaterRoundOfItsPageDoes() {
+  void aLateJoinerTakesNoValueThatWouldGrowStaleWhileALaterRoundWaits() {
     Server server = cell.start("a", SlowBackendTest::patient);
     server.fetchReplies.delay(1100 * MS, 0);
     server.send(origin, KEY);

@@ -349,9 +349,6 @@ public final class Fetcher {
       Waiter waiter = waiters.get(i);
       if (waiter.takes(answer)) {
         dispatch.answer(waiters.remove(i), answer, tookNanos);
-      } else if (isTooLate(waiter, clock.nanos() + tookNanos)
-          && waiter.mayMakeDoWith(answer, freshness, clock.nanos())) {
-        dispatch.later(() -> waiter.makeDoWith(answer, tookNanos));
       }
     }
     endFetch(flight, dispatch);

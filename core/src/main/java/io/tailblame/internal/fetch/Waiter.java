@@ -1,17 +1,11 @@
 package io.tailblame.internal.fetch;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Evidenced;
-import io.tailblame.internal.freshness.Freshness;
-import io.tailblame.internal.freshness.Lease;
 import java.util.List;
 
 /** Someone who needs a key's value: a lookup on this server, or a peer. */
 public abstract class Waiter {
-  /** A value must stay fresh for at least this long after it is given, to reach the client. */
-  private static final long DELIVERY_NANOS = MILLISECONDS.toNanos(500);
 
   public final Key key;
 
@@ -36,19 +30,6 @@ public abstract class Waiter {
   public final boolean takes(Evidenced answer) {
     return (skipsCaches() ? answer.fetchedNanos() : answer.evidenceNanos()) >= oldestNanos;
   }
-
-  /** Returns whether a value that it does not {@linkplain #takes take} could yet be served now. */
-  public final boolean mayMakeDoWith(Evidenced answer, Freshness freshness, long nowNanos) {
-    return !skipsCaches()
-        && answer.evidenceNanos() + Lease.NANOS - nowNanos >= DELIVERY_NANOS
-        && !freshness.isFromBeforeWaking(answer.evidenceNanos());
-  }
-
-  /**
-   * Is offered a value that would not stay fresh until its deadline, when no newer one is likely to
-   * come in time. Called with no lock held.
-   */
-  public void makeDoWith(Evidenced answer, long backendNanos) {}
 
   /** Returns whether an answer would still be of use. */
   public boolean waiting(long nowNanos) {

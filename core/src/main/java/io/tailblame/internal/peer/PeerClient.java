@@ -218,15 +218,7 @@ final class PeerClient {
         search.pooled.freshness.isFromBeforeWaking(ask.sentNanos) ? ask.sentNanos : nowNanos;
     Evidenced answer = search.keep(ask.arrival(value, outcome, latestNanos));
     if (!search.takes(answer)) {
-      boolean mayDo =
-          backendNanos > 0 && search.mayMakeDoWith(answer, search.pooled.freshness, nowNanos);
-      if (mayDo) {
-        dispatch.later(() -> search.makeDoWith(answer, backendNanos));
-        if (ask.awaited && search.waiting(nowNanos)) {
-          askHome(search, nowNanos, dispatch); // In case it ages before its page can take it.
-        }
-      }
-      return mayDo;
+      return false;
     }
     search.peerNanos += nowNanos - ask.sentNanos - backendNanos;
     dispatch.answer(search, answer, backendNanos);

@@ -189,11 +189,6 @@ final class PeerServer {
     }
 
     @Override
-    public void makeDoWith(Evidenced answer, long backendNanos) {
-      answer(answer, backendNanos);
-    }
-
-    @Override
     public void fail(Failure failure) {
       synchronized (lock) {
         begin();

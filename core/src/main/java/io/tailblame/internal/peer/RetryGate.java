@@ -82,11 +82,6 @@ final class RetryGate {
     }
 
     @Override
-    public void makeDoWith(Evidenced answer, long backendNanos) {
-      search.makeDoWith(answer, backendNanos);
-    }
-
-    @Override
     public void fail(Failure failure) {
       failed(key.hash(), triedNanos);
       search.fail(failure);
