@@ -8,13 +8,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keys to announce again, in case their writes had yet to commit. For one thread at a time.
  *
  * <p>Each is repeated every second for 10 s after its latest change, which keeps the 2 s bound for
  * a commit in that time. It is repeated once more after a minute and after ten, so that a later
- * commit is not missed for good.
+ * commit is not missed for good. If there is no room for a key's repeat, every key is announced in
+ * its place.
  *
  * <p>Repeats take room in the log, where they could push out what a reader has yet to read. So they
  * are paced: a quarter of the log at once, and all of it in a second.
@@ -32,15 +34,14 @@ final class Repeats {
   private record Due(long nanos, long lastNanos) {}
 
   private final long capacityBytes;
-  private final Schedule prompt = new Schedule(SECOND_NANOS, PROMPT_REPEATS);
-  private final List<Schedule> late =
-      List.of(new Schedule(MINUTES.toNanos(1), 1), new Schedule(MINUTES.toNanos(10), 1));
+  private final List<Schedule> schedules =
+      List.of(
+          new Schedule(SECOND_NANOS, PROMPT_REPEATS),
+          new Schedule(MINUTES.toNanos(1), 1),
+          new Schedule(MINUTES.toNanos(10), 1));
 
   private double rationBytes;
   private long rationedNanos = NEVER / 2;
-
-  /** When the last prompt repeat would be due, of a key that there was no room for. */
-  private long forgottenUntilNanos = NEVER;
 
   /** Takes the log's size, which is also what each schedule may hold. */
   Repeats(long capacityBytes) {
@@ -48,10 +49,7 @@ final class Repeats {
   }
 
   void add(Key key, long nowNanos) {
-    if (!prompt.tryAdd(key, nowNanos)) {
-      forgottenUntilNanos = nowNanos + PROMPT_REPEATS * SECOND_NANOS;
-    }
-    late.forEach(schedule -> schedule.tryAdd(key, nowNanos));
+    schedules.forEach(schedule -> schedule.add(key, nowNanos));
   }
 
   /** Announces keys that are due. */
@@ -59,20 +57,16 @@ final class Repeats {
     double seconds = (double) (nowNanos - rationedNanos) / SECOND_NANOS;
     rationBytes = Math.min(capacityBytes / 4.0, rationBytes + seconds * capacityBytes);
     rationedNanos = nowNanos;
-    prompt.release(nowNanos, announce);
-    late.forEach(schedule -> schedule.release(nowNanos, announce));
+    schedules.forEach(schedule -> schedule.release(nowNanos, announce));
   }
 
-  /**
-   * Returns whether every key must be announced, in place of some that there was no room for. That
-   * is so at each call until their last repeat is due, and at the first call after.
-   */
+  /** Returns whether every key must be announced now, in place of some that had no room. */
   boolean takeForgotten(long nowNanos) {
-    boolean forgotten = forgottenUntilNanos != NEVER;
-    if (nowNanos >= forgottenUntilNanos) {
-      forgottenUntilNanos = NEVER;
+    boolean any = false;
+    for (Schedule schedule : schedules) {
+      any |= schedule.takeForgotten(nowNanos);
     }
-    return forgotten;
+    return any;
   }
 
   /** Keys that are repeated at one interval. */
@@ -85,18 +79,40 @@ final class Repeats {
 
     private long heldBytes;
 
+    /** The repeats of all the keys that there was no room for, as one. */
+    private @Nullable Due forgotten;
+
     Schedule(long intervalNanos, int times) {
       this.intervalNanos = intervalNanos;
       this.times = times;
     }
 
-    boolean tryAdd(Key key, long nowNanos) {
+    void add(Key key, long nowNanos) {
       remove(key);
-      boolean fits = heldBytes + ChangeLog.weight(key) <= capacityBytes;
-      if (fits) {
-        put(key, new Due(nowNanos + intervalNanos, nowNanos + times * intervalNanos));
+      long lastNanos = nowNanos + times * intervalNanos;
+      if (heldBytes + ChangeLog.weight(key) <= capacityBytes) {
+        put(key, new Due(nowNanos + intervalNanos, lastNanos));
+      } else {
+        forgotten =
+            new Due(forgotten == null ? nextStandIn(nowNanos) : forgotten.nanos(), lastNanos);
       }
-      return fits;
+    }
+
+    boolean takeForgotten(long nowNanos) {
+      if (forgotten == null || nowNanos < forgotten.nanos()) {
+        return false;
+      }
+      long lastNanos = forgotten.lastNanos();
+      forgotten =
+          nowNanos < lastNanos
+              ? new Due(Math.min(nextStandIn(nowNanos), lastNanos), lastNanos)
+              : null;
+      return true;
+    }
+
+    /** A run of repeats keeps a key from being renewed at all, so its stand-in allows no gap. */
+    private long nextStandIn(long nowNanos) {
+      return times > 1 ? nowNanos : nowNanos + intervalNanos;
     }
 
     void release(long nowNanos, Consumer<Key> announce) {

@@ -77,4 +77,35 @@ class RepeatsTest {
         .map(millis -> repeats.takeForgotten(MILLISECONDS.toNanos(millis)))
         .containsExactly(true, true, true, false);
   }
+
+  @Test
+  void everyKeyStandsInForLateRepeatsThatHadNoRoomWhenTheyFallDue() {
+    KEYS.forEach(key -> repeats.add(key, 0));
+    runUntil(20_000);
+    repeats.add(Key.of("first too many"), MILLISECONDS.toNanos(nowMillis));
+    runUntil(30_000);
+    repeats.add(Key.of("last too many"), MILLISECONDS.toNanos(nowMillis));
+
+    assertThat(resetsUntil(3_600_000, () -> {}))
+        .containsExactly(80_000L, 90_000L, 620_000L, 630_000L);
+  }
+
+  @Test
+  void aSteadyExcessResetsOnceForEachIntervalOfTheScheduleThatIsFull() {
+    Runnable addOne = () -> repeats.add(Key.of("k" + nowMillis), MILLISECONDS.toNanos(nowMillis));
+
+    assertThat(resetsUntil(3_600_000, addOne)).hasSize(5);
+  }
+
+  private List<Long> resetsUntil(long millis, Runnable eachSecond) {
+    List<Long> resetMillis = new ArrayList<>();
+    while (nowMillis < millis) {
+      runUntil(nowMillis + 1000);
+      eachSecond.run();
+      if (repeats.takeForgotten(MILLISECONDS.toNanos(nowMillis))) {
+        resetMillis.add(nowMillis);
+      }
+    }
+    return resetMillis;
+  }
 }
