@@ -723,6 +723,34 @@ class DropNewsTest {
   }
 
   @Test
+  void deputiesTellAServerThatOnlyTheDroppersKeptCacheNames() {
+    dropper.drop(origin, "earlier");
+    time.pass(SECOND);
+
+    assertThat(readAfterOverlappingRestarts()).containsOnly("v1");
+  }
+
+  @Test
+  void aKeptCacheNamesItsPeersThoughItHasMadeNoDrop() {
+    assertThat(readAfterOverlappingRestarts()).containsOnly("v1");
+  }
+
+  /** Servers a and b stop together. Then a runs, drops the keys and stops, all before b is back. */
+  private List<String> readAfterOverlappingRestarts() {
+    ArenaStore droppers = dropper.stop();
+    ArenaStore kept = cell.servers.remove("b").stop();
+    Server restarted = cell.start("a", 1, droppers, settings -> settings);
+    cell.join();
+    for (String key : KEYS) {
+      origin.writeUnannounced(key);
+      restarted.drop(origin, key);
+    }
+    time.pass(SECOND);
+    cell.servers.remove("a").stop();
+    return readOnReturn(kept);
+  }
+
+  @Test
   @ExpectedToFail("A dropper that never heard of a server leaves no drop with others for it")
   void orOneThatWasAwayForTheDroppersWholeLife() {
     ArenaStore kept = cell.servers.remove("b").stop();

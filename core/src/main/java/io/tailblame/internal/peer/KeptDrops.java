@@ -43,8 +43,10 @@ final class KeptDrops {
     held.trimToWritten(MAX_BYTES);
     Frame out = new Frame();
     out.room(Long.BYTES).putLong(backend.cacheId);
+    List<Peer> peers = members.latestKnown();
+    out.room(Integer.BYTES).putInt(peers.size());
+    peers.forEach(peer -> out.putKey(Key.of(peer.name)));
     if (own.section(backend.id) != null || held.section(backend.id) != null) {
-      List<Peer> peers = members.latestKnown();
       save(own.open(backend.id), peers, /* whole= */ true, out, nowNanos + DOWNTIME_NANOS);
       save(held.open(backend.id), peers, /* whole= */ false, out, nowNanos + DOWNTIME_NANOS);
     }
@@ -87,12 +89,20 @@ final class KeptDrops {
     backend.cacheWasKept = in.hasRemaining();
     if (in.hasRemaining()) {
       cacheIds.put(backend.id, in.getLong());
+      for (int count = in.getInt(); count > 0; count--) {
+        // It may be away with its entries, and so be owed the drops that are still to come.
+        readPeer(in).expected = true;
+      }
     }
     backend.cacheId = cacheIds.computeIfAbsent(backend.id, id -> members.self.run | 1);
     if (in.hasRemaining()) {
       load(own, backend.id, in, nowNanos);
       load(held, backend.id, in, nowNanos);
     }
+  }
+
+  private Peer readPeer(ByteBuffer in) {
+    return members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
   }
 
   private void load(DropLog log, long backendId, ByteBuffer in, long nowNanos) {
@@ -102,7 +112,7 @@ final class KeptDrops {
       log.read(backendId, in, nowNanos);
     }
     while (in.get() != 0) {
-      Peer peer = members.remember(new String(Frame.readKey(in).toBytes(), UTF_8));
+      Peer peer = readPeer(in);
       Cursor cursor = new Cursor(section.newest - in.getLong());
       cursor.cacheId = in.getLong();
       cursor.due = section.newest;
