@@ -1,7 +1,5 @@
 package io.tailblame.spring;
 
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.springframework.beans.DirectFieldAccessor;
 import org.springframework.transaction.TransactionExecution;
@@ -17,12 +15,12 @@ final class EmptyScopes extends TransactionAspectSupport {
   private EmptyScopes() {}
 
   /**
-   * Returns those of the calling thread that came from an annotation.
+   * Counts those of the calling thread that came from an annotation.
    *
    * @param innermostToo whether to count those that have no real one inside them
    */
-  static List<TransactionStatus> annotated(boolean innermostToo) {
-    List<TransactionStatus> empty = new ArrayList<>();
+  static int annotated(boolean innermostToo) {
+    int empty = 0;
     boolean counts = innermostToo;
     for (TransactionInfo scope = currentTransactionInfo();
         scope != null;
@@ -31,17 +29,19 @@ final class EmptyScopes extends TransactionAspectSupport {
       if (status != null && status.hasTransaction()) {
         counts = true;
       } else if (status != null && counts) {
-        empty.add(status);
+        empty++;
       }
     }
     return empty;
   }
 
-  /** Returns whether it began inside a real transaction, and not just an empty scope. */
-  static boolean hasSuspendedARealOne(TransactionExecution scope) {
+  /** Returns whether it began directly inside an empty scope. */
+  static boolean hasSuspendedOne(TransactionExecution scope) {
     Object suspended =
         scope instanceof DefaultTransactionStatus status ? status.getSuspendedResources() : null;
-    return suspended != null && Boolean.TRUE.equals(field(suspended, "wasActive"));
+    return suspended != null
+        && field(suspended, "suspendedSynchronizations") != null
+        && Boolean.FALSE.equals(field(suspended, "wasActive"));
   }
 
   private static @Nullable Object field(Object owner, String name) {

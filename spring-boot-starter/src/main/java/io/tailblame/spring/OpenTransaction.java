@@ -11,7 +11,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 import org.springframework.transaction.TransactionExecution;
 import org.springframework.transaction.TransactionExecutionListener;
-import org.springframework.transaction.TransactionStatus;
 import org.springframework.transaction.support.TransactionSynchronization;
 
 /**
@@ -30,11 +29,11 @@ final class OpenTransaction implements TransactionSynchronization {
           if (failure != null) {
             return;
           }
-          boolean nested = EmptyScopes.hasSuspendedARealOne(transaction);
+          boolean inEmptyScope = EmptyScopes.hasSuspendedOne(transaction);
           if (isSynchronizationActive()) {
-            hookCurrent(/* atItsStart= */ true, nested);
+            hookCurrent(/* atItsStart= */ true, inEmptyScope);
           } else {
-            INNERMOST.set(new OpenTransaction(innermost(), true, nested, transaction));
+            INNERMOST.set(new OpenTransaction(innermost(), true, inEmptyScope, transaction));
           }
         }
 
@@ -53,7 +52,7 @@ final class OpenTransaction implements TransactionSynchronization {
 
   private final @Nullable OpenTransaction outer;
   private final boolean hookedAtItsStart;
-  private final boolean maybeNested;
+  private final boolean inEmptyScope;
 
   /** Is set if its manager takes no hooks, so that only the listener hears of its end. */
   private final @Nullable TransactionExecution hookless;
@@ -69,27 +68,32 @@ final class OpenTransaction implements TransactionSynchronization {
   private OpenTransaction(
       @Nullable OpenTransaction outer,
       boolean hookedAtItsStart,
-      boolean maybeNested,
+      boolean inEmptyScope,
       @Nullable TransactionExecution hookless) {
     this.hookless = hookless;
     this.real = hookless != null || isActualTransactionActive();
-    this.maybeNested = maybeNested;
+    this.inEmptyScope = inEmptyScope;
     this.outer = outer;
     this.hookedAtItsStart = hookedAtItsStart;
   }
 
   /** Runs the task at the end of every transaction that the calling thread is in. */
   static void afterEach(Runnable task) {
-    hookCurrent(/* atItsStart= */ false, /* maybeNested= */ true);
+    hookCurrent(/* atItsStart= */ false, /* inEmptyScope= */ false);
+    if (innermost() == null) {
+      // A manager that takes no hooks, and is no bean, shows only on the stack.
+      UnseenTransactions.repeatIfInMoreThan(
+          EmptyScopes.annotated(/* innermostToo= */ true), List.of(task));
+    }
     for (OpenTransaction each = innermost(); each != null; each = each.realOuter()) {
       each.tasks.add(task);
     }
   }
 
-  private static void hookCurrent(boolean atItsStart, boolean maybeNested) {
+  private static void hookCurrent(boolean atItsStart, boolean inEmptyScope) {
     OpenTransaction known = innermost();
     if (isSynchronizationActive() && (known == null || !getSynchronizations().contains(known))) {
-      OpenTransaction hooked = new OpenTransaction(known, atItsStart, maybeNested, null);
+      OpenTransaction hooked = new OpenTransaction(known, atItsStart, inEmptyScope, null);
       registerSynchronization(hooked);
       INNERMOST.set(hooked);
     }
@@ -144,10 +148,8 @@ final class OpenTransaction implements TransactionSynchronization {
   private void passOn() {
     if (!tasks.isEmpty() && (realOuter() == null || !hookedAtItsStart)) {
       // An empty scope that ends with an exception would find itself among them.
-      List<TransactionStatus> empty = EmptyScopes.annotated(/* innermostToo= */ real);
-      if (maybeNested || empty.stream().anyMatch(EmptyScopes::hasSuspendedARealOne)) {
-        UnseenTransactions.repeatIfInMoreThan(outerCount() + empty.size(), List.copyOf(tasks));
-      }
+      int empty = Math.max(EmptyScopes.annotated(/* innermostToo= */ real), inEmptyScope ? 1 : 0);
+      UnseenTransactions.repeatIfInMoreThan(outerCount() + empty, List.copyOf(tasks));
     }
     tasks.clear();
   }

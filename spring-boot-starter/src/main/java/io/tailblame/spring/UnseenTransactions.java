@@ -44,7 +44,8 @@ final class UnseenTransactions {
   private static final Set<String> ENDS =
       Set.of(
           AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCommit",
-          AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCompletion");
+          AbstractPlatformTransactionManager.class.getName() + ".triggerAfterCompletion",
+          OpenTransaction.class.getName() + ".endHookless");
 
   private record Repeat(List<Runnable> tasks, long sinceNanos) {}
 

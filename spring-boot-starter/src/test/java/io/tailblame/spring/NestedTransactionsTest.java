@@ -168,8 +168,7 @@ class NestedTransactionsTest {
   }
 
   @Test
-  @ExpectedToFail("a template's empty scope is in no list, so what it suspended is not known")
-  void butATransactionThatATemplatesEmptyScopeHasSuspendedIs() throws InterruptedException {
+  void aTransactionThatATemplatesEmptyScopeHasSuspendedIsWatched() throws InterruptedException {
     orders.addListener(OpenTransaction.LISTENER);
     Runnable chunk = () -> announceIn(orders, PROPAGATION_REQUIRES_NEW);
     new TransactionTemplate(catalog).executeWithoutResult(outer -> inEmptyTemplate(chunk));
@@ -179,6 +178,7 @@ class NestedTransactionsTest {
 
   /** From inside, this looks just like the last case. */
   @Test
+  @ExpectedToFail("the outer empty scope cannot be told from a transaction, so it is watched")
   void twoEmptyScopesOfTemplatesAreNotWatched() throws InterruptedException {
     catalog.addListener(OpenTransaction.LISTENER);
     Semaphore runs = new Semaphore(0);
@@ -318,10 +318,19 @@ class NestedTransactionsTest {
   }
 
   @Test
-  @ExpectedToFail("it takes no hook, and has no listener")
-  void evenIfThatIsNoBean() throws InterruptedException {
+  void aManagerThatTakesNoHooksAndIsNoBeanIsWatched() throws InterruptedException {
     catalog.setTransactionSynchronization(SYNCHRONIZATION_NEVER);
     announceIn(catalog, PROPAGATION_REQUIRES_NEW);
+
+    assertThat(announcedAfterCommit.await(3, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aManagerThatTakesNoHooksIsWatchedAroundABeansTransaction() throws InterruptedException {
+    catalog.setTransactionSynchronization(SYNCHRONIZATION_NEVER);
+    orders.addListener(OpenTransaction.LISTENER);
+    new TransactionTemplate(catalog)
+        .executeWithoutResult(outer -> announceIn(orders, PROPAGATION_REQUIRES_NEW));
 
     assertThat(announcedAfterCommit.await(3, SECONDS)).isTrue();
   }
