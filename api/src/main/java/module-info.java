@@ -11,6 +11,8 @@ module tailblame.api {
   exports io.tailblame.data;
   exports io.tailblame.source;
   exports io.tailblame.time;
+  exports io.tailblame.internal.fleet to
+      tailblame.cluster;
   exports io.tailblame.internal.memory to
       tailblame.cluster,
       tailblame.core,

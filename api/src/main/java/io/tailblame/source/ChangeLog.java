@@ -1,6 +1,7 @@
 package io.tailblame.source;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.fleet.FleetPresence;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.memory.PackedKeys;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * acknowledges each write, or a {@linkplain #mirror mirror} of a history kept elsewhere, which
  * vouches only for as much as it has been told to {@linkplain #confirm confirm}.
  *
+ * <p>An origin sees only the writes of its own process. So once that process joins a fleet, the log
+ * vouches for nothing, unless it is {@linkplain #asSoleWriter the sole writer's}.
+ *
  * <p>An answer leaves out most repeats of a key. Writes are skewed, so in a storm that spares every
  * reader most of its work.
  *
@@ -32,8 +36,12 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
   private static final int RECENT_SLOTS = 1 << 14;
   private static final String TOO_MANY_TO_REPEAT =
-      "more keys were announced in 10 s than its log can repeat. Say so of those that have"
+      "more keys were announced in the last ten minutes than its log can repeat. Say so of those that have"
           + " committed, with appendCommitted or committed, or give the log more room";
+  private static final String OTHERS_MAY_WRITE =
+      "a ChangeLog sees only its own process's writes, and this process is in a fleet, where other"
+          + " servers may write too. Use a feed that sees every write, such as the database's. If no"
+          + " other process ever writes this backend, call asSoleWriter() on the log";
 
   private sealed interface Entry {
     long offset();
@@ -84,6 +92,11 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** Whether any change may have been added before its commit. */
   private boolean provisional;
 
+  private boolean soleWriter;
+
+  /** Stays set, since the other servers go on writing after this one has left. */
+  private boolean seenInFleet;
+
   ChangeLog(@Nullable Clock mirrorClock, long capacityBytes, LogWindow window) {
     this.window = window;
     this.mirrorClock = mirrorClock;
@@ -106,6 +119,17 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** Returns a log that follows another history. It fails its readers until {@link #restartAt}. */
   public static ChangeLog mirror(Clock clock, long capacityBytes) {
     return new ChangeLog(clock, capacityBytes, MemoryBudget.PROCESS.logs());
+  }
+
+  /**
+   * Says that no other process ever writes this backend, as when its data lives in this one, and
+   * returns this log. An origin then vouches for entries even though its process is in a fleet.
+   */
+  public ChangeLog asSoleWriter() {
+    synchronized (lock) {
+      soleWriter = true;
+    }
+    return this;
   }
 
   /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
@@ -162,8 +186,8 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
    * again when one of the {@link Transactions} that the cache knows of ends, such as Spring's. For
    * the sake of any other, it is also added again every second for 10 s. A value for a key that was
    * named in the last 2 s is not renewed, so until then no old value stays. It is added once more
-   * after a minute and after ten. While more keys are announced in 10 s than the log can hold, it
-   * renews nothing.
+   * after a minute and after ten. If the log has no room for a repeat, it is reset when that repeat
+   * falls due.
    */
   public Position append(Key key) {
     return announce(0, List.of(key));
@@ -281,6 +305,9 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
         return CompletableFuture.failedFuture(
             new IllegalStateException("the feed has not started"));
       }
+      if (othersMayWrite()) {
+        return CompletableFuture.failedFuture(new IllegalStateException(OTHERS_MAY_WRITE));
+      }
       if (mirrorClock == null || since == null || !isAhead(since)) {
         return CompletableFuture.completedFuture(read(since));
       }
@@ -336,9 +363,14 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     return new Changes(since, latest, keys, ageNanos(), false);
   }
 
+  private boolean othersMayWrite() {
+    seenInFleet |= FleetPresence.isInFleet();
+    return mirrorClock == null && seenInFleet && !soleWriter;
+  }
+
   private long ageNanos() {
     if (mirrorClock == null) {
-      return 0;
+      return othersMayWrite() ? Changes.NO_EVIDENCE : 0;
     }
     return confirmedNanos == NEVER || confirmedNanos < mirrorClock.wokeNanos()
         ? Changes.NO_EVIDENCE

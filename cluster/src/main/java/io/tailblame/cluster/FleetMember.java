@@ -6,6 +6,7 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.peer.Cell;
 import io.tailblame.cluster.peer.CellSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.fleet.FleetPresence;
 import io.tailblame.policy.Policy;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -26,6 +27,7 @@ public final class FleetMember implements AutoCloseable {
 
   private final @Nullable Cell cell;
   private final ControlLink control;
+  private final FleetPresence presence;
 
   private FleetMember(Engine engine, Network network, FleetSettings settings) {
     Path state = settings.stateDirectory();
@@ -49,6 +51,7 @@ public final class FleetMember implements AutoCloseable {
             pooling == null ? "" : pooling.name(),
             cell == null ? null : cell.advertised());
     control = new ControlLink(network, settings.controllers(), self, engine, keeper, cell);
+    presence = FleetPresence.open();
   }
 
   /** Joins, with the saved policy applied on return. It waits for no controller and no peer. */
@@ -104,5 +107,6 @@ public final class FleetMember implements AutoCloseable {
     if (cell != null) {
       cell.close();
     }
+    presence.close();
   }
 }

@@ -66,7 +66,7 @@ final class Rehearsal {
 
   private final Network links;
   private final Scheduler scheduler;
-  private final ChangeLog changes = ChangeLog.origin(0, SMALL_BYTES);
+  private final ChangeLog changes = ChangeLog.origin(0, SMALL_BYTES).asSoleWriter();
   private final SplittableRandom random = new SplittableRandom(1);
 
   private Rehearsal(Network links, Scheduler scheduler) {

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** A backend in memory, which a test can write to, hold up or break. */
 public final class Shelf implements Source {
-  public final ChangeLog log = ChangeLog.origin(7, 1 << 20);
+  public final ChangeLog log = ChangeLog.origin(7, 1 << 20).asSoleWriter();
   public final AtomicInteger fetches = new AtomicInteger();
 
   private final Map<Key, Value> values = new ConcurrentHashMap<>();

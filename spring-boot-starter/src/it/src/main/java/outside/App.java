@@ -27,7 +27,7 @@ import org.springframework.web.bind.annotation.RestController;
 public class App {
   private final JdbcTemplate database;
   private final List<BackendCache<String>> backends;
-  private final ChangeLog noteChanges = ChangeLog.origin();
+  private final ChangeLog noteChanges = ChangeLog.origin().asSoleWriter();
   private final ChangeEndpoint reviewChanges = new ChangeEndpoint();
   private volatile String review = "old";
 

@@ -18,7 +18,7 @@ import org.springframework.util.FileSystemUtils;
 
 @EnabledOnOs(OS.LINUX)
 class ServerMemoryTest {
-  private final ChangeLog changes = ChangeLog.origin(1, 1 << 20);
+  private final ChangeLog changes = ChangeLog.origin(1, 1 << 20).asSoleWriter();
 
   @Test
   void aLoadersEntriesOutliveTheAppUntilItsVersionChanges() throws IOException {

@@ -53,7 +53,7 @@ class StopOrderTest {
 
   @Test
   void theRelaysAreReadUntilTheHandoverEnds() {
-    ChangeLog log = ChangeLog.origin();
+    ChangeLog log = ChangeLog.origin().asSoleWriter();
     Semaphore polls = new Semaphore(0);
     try (Network relays = new Network(FLEET, 1);
         Network peers = new Network(FLEET, 1);

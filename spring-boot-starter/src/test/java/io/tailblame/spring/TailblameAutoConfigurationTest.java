@@ -77,7 +77,7 @@ class TailblameAutoConfigurationTest {
 
   @Test
   void readsAFeedFromTheRelays() {
-    ChangeLog log = ChangeLog.origin(7, 1 << 10);
+    ChangeLog log = ChangeLog.origin(7, 1 << 10).asSoleWriter();
     try (Network network = new Network(Security.NONE, 1);
         FeedServer relay = new FeedServer(network, Address.loopback(0))) {
       relay.offer("reviews", log);

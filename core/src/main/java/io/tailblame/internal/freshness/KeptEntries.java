@@ -37,7 +37,7 @@ public final class KeptEntries {
    */
   private static final int NOTE_BYTES = 6 * Long.BYTES + Integer.BYTES;
 
-  private static final int NOTE_FORMAT = 4;
+  private static final int NOTE_FORMAT = 5;
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);

@@ -30,7 +30,7 @@ public final class GeneratedType implements SourceType {
     Source made = batch -> answer(data, batch);
     return new DirectConnector(
         wiring -> made.withDatasetPart(data.valueBytes + " bytes"),
-        wiring -> ChangeLog.origin(1, 0));
+        wiring -> ChangeLog.origin(1, 0).asSoleWriter());
   }
 
   private static void answer(Data data, Batch batch) {

@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeEndpoint {
   private static final long LOG_BYTES = 32 << 20;
 
-  private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong() >>> 5, LOG_BYTES);
+  private final ChangeLog log =
+      ChangeLog.origin(new SecureRandom().nextLong() >>> 5, LOG_BYTES).asSoleWriter();
 
   /** Whether any write may have been announced before its commit. */
   private volatile boolean provisional;
