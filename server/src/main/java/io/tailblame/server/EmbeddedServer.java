@@ -96,6 +96,7 @@ public final class EmbeddedServer implements AutoCloseable {
     private @Nullable String sharedMemory;
     private @Nullable Long capacityBytes;
     private @Nullable String cell;
+    private @Nullable String zone;
     private @Nullable Address peerListen;
     private @Nullable Address advertise;
 
@@ -132,6 +133,15 @@ public final class EmbeddedServer implements AutoCloseable {
     }
 
     /**
+     * Sets its zone, which its cell stays within. The default is {@code TAILBLAME_ZONE} in the
+     * environment, or else the file's.
+     */
+    public Builder zone(String name) {
+      this.zone = name;
+      return this;
+    }
+
+    /**
      * Sets where the other servers of its cell reach it, such as {@code 0.0.0.0:7300}. A fleet on
      * several machines needs this to pool.
      */
@@ -164,7 +174,8 @@ public final class EmbeddedServer implements AutoCloseable {
      */
     public EmbeddedServer open() {
       ServerOptions options =
-          new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "");
+          new ServerOptions(
+              state, sharedMemory, capacityBytes, cell, zone, peerListen, advertise, "");
       return Tasks.callOnOwnThread(
           () -> Resources.opening(resources -> new EmbeddedServer(file, id, options, resources)));
     }

@@ -48,6 +48,15 @@ final class ServerCommand extends Daemon {
   private @Nullable String cell;
 
   @Option(
+      names = "--zone",
+      paramLabel = "NAME",
+      description =
+          "Its zone, which its cell stays within. Default: "
+              + ServerOptions.ZONE_VARIABLE
+              + ", or the file's.")
+  private @Nullable String zone;
+
+  @Option(
       names = "--peer-listen",
       paramLabel = "ADDRESS",
       description =
@@ -89,6 +98,7 @@ final class ServerCommand extends Daemon {
   }
 
   private ServerOptions options() {
-    return new ServerOptions(state, sharedMemory, capacityBytes, cell, peerListen, advertise, "--");
+    return new ServerOptions(
+        state, sharedMemory, capacityBytes, cell, zone, peerListen, advertise, "--");
   }
 }

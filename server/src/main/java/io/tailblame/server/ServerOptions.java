@@ -9,6 +9,8 @@ import io.tailblame.server.config.Fleet;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +25,12 @@ record ServerOptions(
     @Nullable String sharedMemory,
     @Nullable Long capacityOverride,
     @Nullable String cell,
+    @Nullable String zone,
     @Nullable Address peerListen,
     @Nullable Address advertise,
     String prefix) {
   static final String DEFAULT_CELL = "default";
+  static final String ZONE_VARIABLE = "TAILBLAME_ZONE";
 
   /** Returns the capacity, having checked that it fits in this machine. */
   long capacityBytes(Fleet fleet) {
@@ -64,12 +68,29 @@ record ServerOptions(
       return null;
     }
     String name = cell == null ? DEFAULT_CELL : cell;
+    String ownZone = zone(fleet);
     Map<String, List<Address>> cells = fleet.cells();
-    if (!cells.isEmpty() && !cells.containsKey(name)) {
+    String seeded = cell == null && ownZone != null && cells.containsKey(ownZone) ? ownZone : name;
+    if (!cells.isEmpty() && !cells.containsKey(seeded)) {
       throw new ConfigException(
           "give " + prefix + "cell one of the file's cells: " + cells.keySet());
     }
-    return new CellSettings(name, peers, advertise, cells.getOrDefault(name, List.of()));
+    var settings = new CellSettings(name, peers, advertise, cells.getOrDefault(seeded, List.of()));
+    try {
+      return ownZone == null ? settings : settings.inZone(ownZone);
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("cannot use the zone '" + ownZone + "': " + e.getMessage());
+    }
+  }
+
+  /** A template that has no zone to give often leaves an empty one. */
+  private @Nullable String zone(Fleet fleet) {
+    return Stream.of(zone, System.getenv(ZONE_VARIABLE), fleet.zone())
+        .filter(Objects::nonNull)
+        .map(String::strip)
+        .filter(given -> !given.isEmpty())
+        .findFirst()
+        .orElse(null);
   }
 
   private @Nullable Address defaultPeerListen(Fleet fleet) {

@@ -63,6 +63,24 @@ class EmbeddedServerTest {
   }
 
   @Test
+  void poolsOnlyWithTheServersOfItsZone() throws Exception {
+    ShelfType.shelf(directory + "a");
+    write(backend("a"));
+    Running controller = start(new ControllerCommand(), "controller", "--http=0");
+    write(backend("a") + "zone: east\ncontrollers: [%s]\n".formatted(controller.address()));
+    start(new ServerCommand(), "by-flag", "--zone=west");
+    EmbeddedServer byFile = running.own(EmbeddedServer.builder(file(), "by-file").open());
+    EmbeddedServer byCall =
+        running.own(EmbeddedServer.builder(file(), "by-call").zone("west").open());
+
+    eventually(() -> byCall.peerBytesSent() > 0);
+    assertThat(byFile.peerBytesSent()).isZero();
+    assertThatThrownBy(() -> EmbeddedServer.builder(file(), "app").zone("a b").open())
+        .isInstanceOf(ConfigException.class)
+        .hasMessageStartingWith("cannot use the zone 'a b'");
+  }
+
+  @Test
   void followsEditsAndLeavesTheAppsOwnBackendsAlone() throws Exception {
     ShelfType.shelf(directory + "a").put("1", "one");
     write(backend("a"));

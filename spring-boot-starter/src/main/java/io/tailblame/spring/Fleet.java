@@ -35,7 +35,7 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
             name,
             addresses(properties.controllers()),
             properties.stateDirectory(),
-            cell(properties.cell()));
+            cell(properties.cell(), requireNonNullElse(properties.zone(), "").strip()));
     List<Address> relayAddresses = addresses(properties.relays());
     network = new Network(security(properties), EVENT_LOOPS);
     try {
@@ -83,16 +83,18 @@ public final class Fleet implements AutoCloseable, SmartInitializingSingleton {
     }
   }
 
-  private static @Nullable CellSettings cell(TailblameProperties.@Nullable Cell cell) {
+  private static @Nullable CellSettings cell(TailblameProperties.@Nullable Cell cell, String zone) {
     if (cell == null) {
       return null;
     }
     Address advertise = cell.advertise() == null ? null : Address.parse(cell.advertise());
-    return new CellSettings(
-        requireNonNullElse(cell.name(), ""),
-        Address.parse(requireNonNullElse(cell.listen(), "127.0.0.1:7300")),
-        advertise,
-        addresses(cell.seeds()));
+    var settings =
+        new CellSettings(
+            requireNonNullElse(cell.name(), ""),
+            Address.parse(requireNonNullElse(cell.listen(), "127.0.0.1:7300")),
+            advertise,
+            addresses(cell.seeds()));
+    return zone.isEmpty() ? settings : settings.inZone(zone);
   }
 
   private static List<Address> addresses(List<String> texts) {

@@ -107,6 +107,7 @@ public class TailblameAutoConfiguration {
       ofNullable(properties.stateDirectory()).ifPresent(server::stateDirectory);
       ofNullable(properties.sharedMemory()).ifPresent(server::sharedMemory);
       Optional<TailblameProperties.Cell> cell = ofNullable(properties.cell());
+      ofNullable(properties.zone()).ifPresent(server::zone);
       cell.map(TailblameProperties.Cell::name).ifPresent(server::cell);
       cell.map(TailblameProperties.Cell::listen).ifPresent(server::peerListen);
       cell.map(TailblameProperties.Cell::advertise).ifPresent(server::advertise);

@@ -25,6 +25,7 @@ import org.springframework.util.unit.DataSize;
  * @param secondSecret one more that is accepted, while the fleet changes its secret
  * @param tls turns on TLS for every link
  * @param cell turns on pooling
+ * @param zone this server's zone, which its cell stays within
  */
 @ConfigurationProperties(prefix = "tailblame", ignoreUnknownFields = false)
 public record TailblameProperties(
@@ -39,7 +40,8 @@ public record TailblameProperties(
     @Nullable String secret,
     @Nullable String secondSecret,
     @Nullable TlsFiles tls,
-    @Nullable Cell cell) {
+    @Nullable Cell cell,
+    @Nullable String zone) {
 
   public TailblameProperties {
     if (name == null

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public record CellSettings(
     String name, Address listen, @Nullable Address advertise, List<Address> seeds) {
   private static final int MAX_NAME_CHARS = 255;
+  private static final char ZONE_MARK = '@';
 
   public CellSettings {
     if (name.length() > MAX_NAME_CHARS) {
@@ -28,6 +29,18 @@ public record CellSettings(
 
   public static CellSettings of(String name, Address listen) {
     return new CellSettings(name, listen, null, List.of());
+  }
+
+  /**
+   * Returns the settings of a server in a zone, such as {@code eu-west-1a}. The zone becomes part
+   * of the cell's name, so the server pools only within its zone.
+   */
+  public CellSettings inZone(String zone) {
+    if (!zone.matches("[A-Za-z0-9_.:-]{1,63}")) {
+      throw new IllegalArgumentException(
+          "a zone's name needs 1 to 63 letters, digits, '-', '_', '.' or ':'");
+    }
+    return new CellSettings(name + ZONE_MARK + zone, listen, advertise, seeds);
   }
 
   public CellSettings withAdvertise(Address address) {

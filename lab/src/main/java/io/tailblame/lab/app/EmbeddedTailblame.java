@@ -103,7 +103,8 @@ final class EmbeddedTailblame implements AppCache {
             now.capacityBytes(),
             targets,
             now.backends().values().stream().mapToLong(each -> each.usage().heldBytes()).sum(),
-            server.peerBytesSent()));
+            server.peerBytesSent(),
+            /* zoneBytesSent= */ 0));
   }
 
   @Override

@@ -34,7 +34,9 @@ public final class BackendHost {
       throws IOException {
     ObjectMapper json = new ObjectMapper();
     ObjectNode plan = json.valueToTree(new Plan(FORMAT, scenario, backends));
-    ArrayNode events = ((ObjectNode) plan.get("scenario")).putArray("events");
+    ObjectNode world = (ObjectNode) plan.get("scenario");
+    world.remove("zones");
+    ArrayNode events = world.putArray("events");
     for (Event event : scenario.events()) {
       if (event.effect().hitsBackends()) {
         events.add(json.<ObjectNode>valueToTree(event).<ObjectNode>without("atATime"));

@@ -26,6 +26,7 @@ final class Progress {
   private final ProcessFleet fleet;
   private final PolicyWatch watch;
   private long peerBytes;
+  private long zoneBytes;
 
   Progress(Run run, ProcessFleet fleet, PolicyWatch watch) {
     this.run = run;
@@ -54,8 +55,10 @@ final class Progress {
   private void step() {
     fleet.requireAlive();
     long total = watch.peerBytesSent();
-    run.scores().peerBytes(run.elapsedNanos(), total - peerBytes);
+    long crossed = watch.zoneBytesSent();
+    run.scores().peerBytes(run.elapsedNanos(), total - peerBytes, crossed - zoneBytes);
     peerBytes = total;
+    zoneBytes = crossed;
   }
 
   private String shares() {

@@ -46,6 +46,7 @@ public final class PolicyWatch implements AutoCloseable {
   private static final Pattern VERSION = Pattern.compile("policy_version:(\\d+)/(.*)/(-?\\d+)");
   private static final Pattern CAPACITY = Pattern.compile("capacity_bytes:(\\d+)");
   private static final Pattern PEER_BYTES = Pattern.compile("peer_bytes_sent:(\\d+)");
+  private static final Pattern ZONE_BYTES = Pattern.compile("zone_bytes_sent:(\\d+)");
   private static final Pattern BACKEND =
       Pattern.compile("backend_([^:\\s]+):target_bytes=(\\d+),held_bytes=(\\d+)");
 
@@ -56,13 +57,15 @@ public final class PolicyWatch implements AutoCloseable {
       long capacityBytes,
       Map<String, Long> targetBytes,
       long heldBytes,
-      long peerBytesSent) {}
+      long peerBytesSent,
+      long zoneBytesSent) {}
 
   private final Checker checker;
   private final long intervalMillis;
   private final Listener listener;
   private final @Nullable String secret;
   private final LongAdder peerBytesSent = new LongAdder();
+  private final LongAdder zoneBytesSent = new LongAdder();
   private final Map<Integer, Status> latest = new ConcurrentHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final List<Future<?>> polls = new ArrayList<>();
@@ -107,6 +110,11 @@ public final class PolicyWatch implements AutoCloseable {
   /** Returns how many bytes the servers have sent each other while they were watched. */
   public long peerBytesSent() {
     return peerBytesSent.sum();
+  }
+
+  /** Returns how many of those bytes crossed zones. */
+  public long zoneBytesSent() {
+    return zoneBytesSent.sum();
   }
 
   private Void poll(int server, InetSocketAddress address) throws InterruptedException {
@@ -163,7 +171,9 @@ public final class PolicyWatch implements AutoCloseable {
         number(find(CAPACITY, info).get(0), 1),
         targets,
         backends.stream().mapToLong(backend -> number(backend, 3)).sum(),
-        number(find(PEER_BYTES, info).get(0), 1));
+        number(find(PEER_BYTES, info).get(0), 1),
+        // Earlier releases send nothing between cells, and have no such line.
+        ZONE_BYTES.matcher(info).results().mapToLong(line -> number(line, 1)).sum());
   }
 
   /** Judges what a server said. Call it in order for each server. */
@@ -176,8 +186,10 @@ public final class PolicyWatch implements AutoCloseable {
         status.capacityBytes(),
         status.askedNanos());
     Status before = latest.put(server, status);
-    peerBytesSent.add(
-        before == null ? 0 : Math.max(0, status.peerBytesSent() - before.peerBytesSent()));
+    if (before != null) {
+      peerBytesSent.add(Math.max(0, status.peerBytesSent() - before.peerBytesSent()));
+      zoneBytesSent.add(Math.max(0, status.zoneBytesSent() - before.zoneBytesSent()));
+    }
   }
 
   private static List<MatchResult> find(Pattern pattern, String info) {

@@ -51,6 +51,9 @@ public final class RunFlags {
   @Option(names = "--duration", paramLabel = "T", description = "Replaces its scored duration.")
   private @Nullable String duration;
 
+  @Option(names = "--zones", paramLabel = "N", description = "Replaces its number of zones.")
+  private @Nullable Integer zones;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Writes the scores to this file.")
   private @Nullable Path json;
 
@@ -93,7 +96,11 @@ public final class RunFlags {
     if (changed.durationNanos() == 0) {
       throw new ConfigException("--duration: nothing would be scored; make it longer than 0");
     }
-    return Limits.check("--warmup and --duration", changed);
+    Limits.check("--warmup and --duration", changed);
+    if (zones != null && (zones < 1 || zones > scenario.servers())) {
+      throw new ConfigException("--zones: write a number from 1 to " + scenario.servers());
+    }
+    return zones == null ? changed : Limits.check("--zones", changed.withZones(zones));
   }
 
   /** For a command that has no scores or charts to write. */

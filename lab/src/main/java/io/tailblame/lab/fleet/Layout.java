@@ -7,6 +7,7 @@ import io.tailblame.lab.scenario.Scenario;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -70,9 +71,16 @@ public record Layout(
     return new Address(host(node), link(node).port() + 1);
   }
 
-  /** Returns a server's cell. Cells are as few and as equal as they can be. */
+  /** Returns a server's zone, unless the fleet has only one. */
+  public Optional<String> zone(Node server) {
+    return scenario.zones() == 1
+        ? Optional.empty()
+        : Optional.of("zone-" + scenario.zoneOf(server.index()));
+  }
+
+  /** Returns a server's cell, which never spans zones. */
   public String cell(Node server) {
-    return "cell-" + server.index() % ((count(Role.SERVER) - 1) / cellSize + 1);
+    return "cell-" + scenario.cellOf(server.index(), cellSize);
   }
 
   /** Returns the process that holds a backend. */

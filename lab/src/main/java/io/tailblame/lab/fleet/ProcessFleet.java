@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -168,7 +169,10 @@ public final class ProcessFleet implements Fleet, AutoCloseable {
 
   @Override
   public void start(Node node) {
-    process(node).start(environment.apply(node));
+    Map<String, String> variables = new HashMap<>(environment.apply(node));
+    // Not a flag, which an earlier release would refuse.
+    variables.put("TAILBLAME_ZONE", layout.zone(node).orElse(""));
+    process(node).start(variables);
   }
 
   @Override

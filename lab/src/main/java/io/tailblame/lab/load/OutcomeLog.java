@@ -75,7 +75,9 @@ final class OutcomeLog implements Outcomes {
               Wire.writeText(out, backend);
               out.writeLong(bytes);
             });
-    out.writeLong(status.heldBytes()).writeLong(status.peerBytesSent());
+    out.writeLong(status.heldBytes())
+        .writeLong(status.peerBytesSent())
+        .writeLong(status.zoneBytesSent());
   }
 
   private static PolicyWatch.Status readStatus(ByteBuf in, long offsetNanos) {
@@ -87,7 +89,7 @@ final class OutcomeLog implements Outcomes {
       targets.put(Wire.readText(in), in.readLong());
     }
     return new PolicyWatch.Status(
-        askedNanos, version, capacityBytes, targets, in.readLong(), in.readLong());
+        askedNanos, version, capacityBytes, targets, in.readLong(), in.readLong(), in.readLong());
   }
 
   private ByteBuf begin(byte type) {

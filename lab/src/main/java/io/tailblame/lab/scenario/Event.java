@@ -49,6 +49,8 @@ public record Event(
     REPLACE_SERVERS,
     /** Silences the links between this many servers, from the first on, and the rest. */
     SPLIT_SERVERS,
+    /** Does what {@link #RESTART_SERVERS} does, to all the servers of the zone of this number. */
+    LOSE_ZONE,
     /** Kills every controller. */
     CONTROLLER_DOWN,
     /** Loses this share of reports. */
@@ -72,5 +74,13 @@ public record Event(
 
   public Event {
     backends = List.copyOf(backends);
+  }
+
+  /** Returns the event as it is played: the loss of a zone is a restart of its servers. */
+  Event asPlayed() {
+    return effect == Effect.LOSE_ZONE
+        ? new Event(
+            atNanos, forNanos, everyNanos, backends, Effect.RESTART_SERVERS, 1, 0, servers, atATime)
+        : this;
   }
 }

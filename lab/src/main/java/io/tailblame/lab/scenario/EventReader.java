@@ -25,7 +25,7 @@ final class EventReader {
     for (Field item : field.list()) {
       for (Effect effect : effects(item)) {
         Event event = event(item, effect);
-        if (event.amount() > 0) {
+        if (event.amount() > 0 || effect == Effect.LOSE_ZONE) {
           events.add(event);
         }
       }
@@ -59,7 +59,10 @@ final class EventReader {
     refuseUnless(onReports, item.get("servers"), effect);
     refuseUnless(effect.deploys(), item.get("at_a_time"), effect);
 
-    Field length = effect.hitsServers() ? item.get("for").or("0s") : item.get("for");
+    Field length =
+        effect.hitsServers() || effect == Effect.LOSE_ZONE
+            ? item.get("for").or("0s")
+            : item.get("for");
     Field every = item.get("every");
     long forNanos = length.present() ? length.durationNanos("0s", LONGEST) : Event.FOREVER;
     long rampNanos = item.get("ramp").or("0s").durationNanos("0s", LONGEST);
@@ -104,6 +107,7 @@ final class EventReader {
       case DOWN, CONTROLLER_DOWN -> field.flag() ? 1 : 0;
       case RESTART_SERVERS, PAUSE_SERVERS, DEPLOY_SERVERS, REPLACE_SERVERS, SPLIT_SERVERS ->
           (double) field.integer(1, servers);
+      case LOSE_ZONE -> (double) field.integer(0, servers - 1L);
       case REPORT_DELAY -> (double) field.durationNanos("0s", "1h");
     };
   }

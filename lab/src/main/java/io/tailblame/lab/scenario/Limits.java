@@ -26,6 +26,13 @@ public final class Limits {
       throw new ConfigException(
           where + ": events: they strike over " + MAX_SPELLS + " times; lengthen 'every'");
     }
+    for (Event event : scenario.events()) {
+      if (event.effect() == Effect.LOSE_ZONE && event.amount() >= scenario.zones()) {
+        throw new ConfigException(
+            "%s: events: lose_zone: there is no zone %d; zones count from 0, and 'zones' is %d"
+                .formatted(where, (int) event.amount(), scenario.zones()));
+      }
+    }
     Timeline timeline = new Timeline(scenario);
     for (int backend = 0; backend < scenario.backends().size(); backend++) {
       BackendSpec spec = scenario.backends().get(backend);
@@ -48,6 +55,9 @@ public final class Limits {
 
   private static long spells(Event event, Scenario scenario) {
     long repetitions = 1 + Math.max(0, scenario.endNanos() - event.atNanos()) / event.everyNanos();
+    if (event.effect() == Effect.LOSE_ZONE) {
+      return repetitions * (1 + (scenario.servers() - 1) / scenario.zones());
+    }
     return repetitions * (event.effect().hitsServers() ? (long) event.amount() : 1);
   }
 

@@ -6,12 +6,14 @@ import java.util.List;
  * The world that a run takes place in. Every time counts from the start of the run, warm-up
  * included. Servers and backends are numbered from 0.
  *
+ * @param zones how many zones the servers are dealt out to
  * @param cacheBytes the capacity of each server
  */
 public record Scenario(
     String name,
     long seed,
     int servers,
+    int zones,
     long cacheBytes,
     long goalNanos,
     long deadlineNanos,
@@ -43,6 +45,7 @@ public record Scenario(
         name,
         newSeed,
         servers,
+        zones,
         cacheBytes,
         goalNanos,
         deadlineNanos,
@@ -54,9 +57,24 @@ public record Scenario(
         events);
   }
 
+  /** Returns the number of a server's zone. */
+  public int zoneOf(int server) {
+    return server % zones;
+  }
+
+  /** Returns the number of a server's cell. Each zone has as few and as equal cells as it can. */
+  public int cellOf(int server, int mostServers) {
+    return server % (zones * ((servers - 1) / (zones * mostServers) + 1));
+  }
+
+  /** Returns the same world in another number of zones. */
+  public Scenario withZones(int newZones) {
+    return withFleet(servers, newZones, cacheBytes, pages, backends);
+  }
+
   /** Returns the same world with another capacity on each server. */
   public Scenario withCache(long newCacheBytes) {
-    return withFleet(servers, newCacheBytes, pages, backends);
+    return withFleet(servers, zones, newCacheBytes, pages, backends);
   }
 
   /**
@@ -75,21 +93,26 @@ public record Scenario(
 
   private Scenario scaled(int newServers, double factor) {
     List<BackendSpec> scaled = backends.stream().map(b -> b.scaled(factor, 1)).toList();
-    return withFleet(newServers, cacheBytes, pages.withRateTimes(factor), scaled);
+    return withFleet(newServers, zones, cacheBytes, pages.withRateTimes(factor), scaled);
   }
 
   /** Returns the same world with caches and values both this many times smaller. */
   public Scenario shrunk(double factor) {
     List<BackendSpec> smaller = backends.stream().map(b -> b.scaled(1, 1 / factor)).toList();
-    return withFleet(servers, (long) (cacheBytes / factor), pages, smaller);
+    return withFleet(servers, zones, (long) (cacheBytes / factor), pages, smaller);
   }
 
   private Scenario withFleet(
-      int newServers, long newCacheBytes, Pages newPages, List<BackendSpec> newBackends) {
+      int newServers,
+      int newZones,
+      long newCacheBytes,
+      Pages newPages,
+      List<BackendSpec> newBackends) {
     return new Scenario(
         name,
         seed,
         newServers,
+        newZones,
         newCacheBytes,
         goalNanos,
         deadlineNanos,

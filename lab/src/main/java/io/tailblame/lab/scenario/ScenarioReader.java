@@ -41,6 +41,7 @@ public final class ScenarioReader {
         top.get("name").or("unnamed").text(),
         top.get("seed").or("1").integer(Long.MIN_VALUE, Long.MAX_VALUE),
         servers,
+        (int) top.get("zones").or("1").integer(1, servers),
         top.get("cache").parse(ScenarioReader::cacheBytes),
         top.get("goal").durationNanos("1ms", "1m"),
         top.get("deadline").durationNanos("1ms", "1500ms"),

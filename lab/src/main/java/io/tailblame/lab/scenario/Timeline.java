@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /** Says what a scenario's events do at any time. It never changes, so any thread may call it. */
@@ -18,12 +19,12 @@ public final class Timeline {
     for (Event event : scenario.events()) {
       long repetition = 0;
       for (long at = event.atNanos(); at < scenario.endNanos(); at += event.everyNanos()) {
-        int[] targets = targets(event, repetition++, scenario.servers());
+        int[] targets = targets(event, repetition++, scenario);
         if (event.effect().deploys()) {
           deploys.add(deploy(event, at, targets));
         } else {
           for (int target : targets) {
-            spells.add(new Spell(event, target, at, at + event.forNanos()));
+            spells.add(new Spell(event.asPlayed(), target, at, at + event.forNanos()));
           }
         }
       }
@@ -37,7 +38,13 @@ public final class Timeline {
     }
   }
 
-  private static int[] targets(Event event, long repetition, int servers) {
+  private static int[] targets(Event event, long repetition, Scenario scenario) {
+    int servers = scenario.servers();
+    if (event.effect() == Effect.LOSE_ZONE) {
+      return IntStream.range(0, servers)
+          .filter(server -> scenario.zoneOf(server) == event.amount())
+          .toArray();
+    }
     if (event.effect().hitsBackends()) {
       return new int[] {event.backends().get((int) (repetition % event.backends().size()))};
     }

@@ -26,7 +26,8 @@ public final class Scores {
     FAILED_LOOKUPS,
     FETCHES,
     FETCHED_BYTES,
-    PEER_BYTES
+    PEER_BYTES,
+    ZONE_BYTES
   }
 
   private final Scenario scenario;
@@ -94,10 +95,11 @@ public final class Scores {
     }
   }
 
-  /** Adds bytes that servers sent to each other at a time. */
-  public synchronized void peerBytes(long nanos, long bytes) {
+  /** Adds bytes that servers sent to each other at a time, and those of them that crossed zones. */
+  public synchronized void peerBytes(long nanos, long bytes, long zoneBytes) {
     if (inRun(nanos)) {
       count(Count.PEER_BYTES, windowAt(nanos), bytes);
+      count(Count.ZONE_BYTES, windowAt(nanos), zoneBytes);
     }
   }
 
@@ -152,6 +154,7 @@ public final class Scores {
         scored(Count.GOOD_PAGES) / seconds,
         (scored(Count.LOOKUPS) - scored(Count.FAILED_LOOKUPS)) / seconds,
         ratio(scored(Count.PEER_BYTES), scored(Count.LOOKUPS)),
+        ratio(scored(Count.ZONE_BYTES), scored(Count.LOOKUPS)),
         all,
         verdict);
   }

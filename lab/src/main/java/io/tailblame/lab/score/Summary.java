@@ -36,6 +36,7 @@ public record Summary(
     double goodPagesPerSecond,
     double lookupsPerSecond,
     double peerBytesPerLookup,
+    double zoneBytesPerLookup,
     List<Window> windows,
     Verdict verdict) {
 
@@ -68,6 +69,7 @@ public record Summary(
     figures.put("good_pages_per_second", goodPagesPerSecond);
     figures.put("lookups_per_second", lookupsPerSecond);
     figures.put("peer_bytes_per_lookup", peerBytesPerLookup);
+    figures.put("zone_bytes_per_lookup", zoneBytesPerLookup);
     figures.put("checked_reads", verdict.checkedReads());
     figures.put("max_staleness_ms", verdict.maxStalenessNanos() / 1e6);
     return figures;

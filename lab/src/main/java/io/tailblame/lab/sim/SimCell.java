@@ -14,6 +14,9 @@ final class SimCell {
   /** What a server can send, and what it can receive: 1 GB a second. */
   private static final double NANOS_A_BYTE = 1e9 / (1 << 30);
 
+  /** How long a message between zones takes. */
+  private static final long ZONE_HOP_NANOS = 1_000_000;
+
   final Directory members = new Directory();
 
   /** Adds a member, before the run. */
@@ -47,11 +50,15 @@ final class SimCell {
     from.tally.peerBytes += frame.sizeBytes();
     SimServer to = members.find(peer);
     if (to != null && from.reaches(to)) {
+      boolean crossesZones = from.zone() != to.zone();
+      from.tally.zoneBytes += crossesZones ? frame.sizeBytes() : 0;
       long wireNanos = (long) (frame.sizeBytes() * NANOS_A_BYTE);
       long leavesNanos = Math.max(from.machine.nanos(), from.sendingUntilNanos);
       from.sendingUntilNanos = leavesNanos + wireNanos;
       byte[] bytes = Arrays.copyOf(frame.array(), frame.length());
-      from.machine.send(new Delivery(from.name(), to, bytes, wireNanos), leavesNanos);
+      from.machine.send(
+          new Delivery(from.name(), to, bytes, wireNanos),
+          leavesNanos + (crossesZones ? ZONE_HOP_NANOS - VirtualTime.HOP_NANOS : 0));
     }
   }
 

@@ -113,6 +113,10 @@ final class SimServer {
     return name;
   }
 
+  int zone() {
+    return world.scenario.zoneOf(index);
+  }
+
   /** Returns whether what it sends now can reach another server. */
   boolean reaches(SimServer other) {
     return !world.timeline.split(index, other.index, machine.nanos());

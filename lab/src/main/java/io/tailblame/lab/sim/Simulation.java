@@ -9,7 +9,9 @@ import io.tailblame.lab.traffic.Workload;
 import io.tailblame.server.dashboard.Dashboard;
 import java.io.PrintWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ public final class Simulation {
   private long fetches;
   private long servedBytes;
   private long peerBytes;
+  private long zoneBytes;
 
   public Simulation(
       Scenario scenario, Timeline timeline, Workload workload, Setup setup, int threads) {
@@ -41,12 +44,10 @@ public final class Simulation {
     for (int index = 0; index < scenario.backends().size(); index++) {
       backends.add(new SimBackend(world, time, index, workload));
     }
-    List<SimCell> cells = new ArrayList<>();
-    while (cells.size() * CELL_SERVERS < scenario.servers()) {
-      cells.add(new SimCell());
-    }
+    Map<Integer, SimCell> cells = new HashMap<>();
     for (int index = 0; index < scenario.servers(); index++) {
-      SimCell cell = cells.get(index % cells.size());
+      SimCell cell =
+          cells.computeIfAbsent(scenario.cellOf(index, CELL_SERVERS), number -> new SimCell());
       SimServer server = new SimServer(world, time.newServer(), index, backends, cell, control);
       servers.add(server);
       cell.add(server);
@@ -95,11 +96,13 @@ public final class Simulation {
     long newFetches = backends.stream().mapToLong(SimBackend::fetches).sum() - fetches;
     long newServedBytes = servers.stream().mapToLong(s -> s.tally.fetchedBytes).sum() - servedBytes;
     long newPeerBytes = servers.stream().mapToLong(s -> s.tally.peerBytes).sum() - peerBytes;
+    long newZoneBytes = servers.stream().mapToLong(s -> s.tally.zoneBytes).sum() - zoneBytes;
     world.scores.fetched(nanos, newFetches, newServedBytes);
-    world.scores.peerBytes(nanos, newPeerBytes);
+    world.scores.peerBytes(nanos, newPeerBytes, newZoneBytes);
     fetches += newFetches;
     servedBytes += newServedBytes;
     peerBytes += newPeerBytes;
+    zoneBytes += newZoneBytes;
   }
 
   private Verdict verdict() {

@@ -12,6 +12,7 @@ final class Tally {
   long provenCurrent;
   long fetchedBytes;
   long peerBytes;
+  long zoneBytes;
 
   private final Runnable[] noteEnded;
   private int lastEnded;

@@ -37,7 +37,7 @@ class OutcomeLogTest {
     to.status(
         2,
         new PolicyWatch.Status(
-            offsetNanos + 3, new PolicyVersion(4, "c", 5), 6, Map.of("a", 7L), 8, 9));
+            offsetNanos + 3, new PolicyVersion(4, "c", 5), 6, Map.of("a", 7L), 8, 9, 10));
     to.late(2);
     to.read(3, 4, 5, 6, offsetNanos + 7, offsetNanos + 8);
     to.read(9, 200, 60_000_000_000L, 999_999_999_999_999_999L, offsetNanos - 7, offsetNanos + 8);

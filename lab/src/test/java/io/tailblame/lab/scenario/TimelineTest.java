@@ -2,6 +2,7 @@ package io.tailblame.lab.scenario;
 
 import static io.tailblame.lab.scenario.Scenarios.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -63,5 +64,25 @@ class TimelineTest {
     assertThat(timeline.reportLoss(1, 0)).isEqualTo(0.5);
     assertThat(timeline.reportLoss(2, 0)).isZero();
     assertThat(timeline.reportDelayNanos(3, 0)).isEqualTo(3 * SECOND);
+  }
+
+  @Test
+  void losingAZoneTakesEveryServerOfThatZoneAndNoOther() {
+    Timeline timeline =
+        new Timeline(
+            Scenarios.parse(
+                Scenarios.SMALL
+                    + "zones: 3\nevents: [{at: 5s, for: 2s, every: 6s, lose_zone: 0}]"));
+    for (int server = 0; server < 4; server++) {
+      assertThat(timeline.serverDown(server, 6 * SECOND)).isEqualTo(server % 3 == 0);
+      assertThat(timeline.serverDown(server, 8 * SECOND)).isFalse();
+      assertThat(timeline.serverDown(server, 12 * SECOND)).isEqualTo(server % 3 == 0);
+    }
+  }
+
+  @Test
+  void losingAZoneThatTheFleetLacksIsRefused() {
+    assertThatThrownBy(() -> Scenarios.withEvents("at: 5s, lose_zone: 1"))
+        .hasMessageContaining("there is no zone 1");
   }
 }

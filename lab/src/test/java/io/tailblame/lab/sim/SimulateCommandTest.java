@@ -51,7 +51,8 @@ class SimulateCommandTest {
         .contains(
             ("windows_over_goal slow_pages p99_ms miss_ratio turnover_s p50_ms p999_ms"
                     + " worst_server_p99_ms failed_pages longest_breach_s lookups_per_second"
-                    + " peer_bytes_per_lookup checked_reads max_staleness_ms")
+                    + " good_pages_per_second peer_bytes_per_lookup zone_bytes_per_lookup"
+                    + " checked_reads max_staleness_ms")
                 .split(" ", -1));
     assertThat(json.get("violations")).hasSize(6);
     assertThat(json.get("lookups_per_second").asDouble()).isPositive();

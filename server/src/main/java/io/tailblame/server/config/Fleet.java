@@ -26,6 +26,7 @@ public record Fleet(
     List<Address> controllers,
     List<Address> relays,
     Map<String, List<Address>> cells,
+    @Nullable String zone,
     int maxConnections,
     Map<String, BackendConfig> backends,
     Field top) {
@@ -85,6 +86,7 @@ public record Fleet(
             "controllers",
             "relays",
             "cells",
+            "zone",
             "max_connections")
         .filter(name -> !top.get(name).plain().equals(edited.top.get(name).plain()))
         .toList();
@@ -107,6 +109,7 @@ public record Fleet(
         addresses(top.get("controllers")),
         addresses(top.get("relays")),
         cells,
+        top.get("zone").ifPresent(Field::text),
         (int) top.get("max_connections").or("10000").integer(1, 1_000_000),
         backends(top, pool),
         top);
