@@ -16,10 +16,14 @@ public final class Forwarder implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final AtomicInteger generation = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
-  private volatile Child target;
+  private volatile int targetPort;
 
   public Forwarder(Child target) throws IOException {
-    this.target = target;
+    this(target.port());
+  }
+
+  public Forwarder(int targetPort) throws IOException {
+    this.targetPort = targetPort;
     inBackground(this::accept);
   }
 
@@ -28,7 +32,11 @@ public final class Forwarder implements AutoCloseable {
   }
 
   public void moveTo(Child newTarget) {
-    target = newTarget;
+    moveTo(newTarget.port());
+  }
+
+  public void moveTo(int newPort) {
+    targetPort = newPort;
   }
 
   /** Stops reading from the connections that are open, as when their packets are dropped. */
@@ -49,7 +57,7 @@ public final class Forwarder implements AutoCloseable {
 
   private void join(Socket caller) {
     try (caller;
-        Socket callee = new Socket(listener.getInetAddress(), target.port())) {
+        Socket callee = new Socket(listener.getInetAddress(), targetPort)) {
       inBackground(() -> copy(callee, caller));
       copy(caller, callee);
     } catch (IOException e) {
