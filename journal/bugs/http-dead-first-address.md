@@ -10,4 +10,4 @@
 
 **Cost.** A name whose addresses are all over 200 ms away connects later.
 
-**Test.** `DeadAddressesTest`.
+**Test.** `AddressesTest`.

@@ -39,6 +39,11 @@ final class Client implements AutoCloseable {
         Origin.of(url), origin -> new Pool(dialer, origin, headers, connections, lifetime));
   }
 
+  /** See {@link Pool#retireConnections}. */
+  void retireConnections() {
+    pools.values().forEach(Pool::retireConnections);
+  }
+
   /** Returns the most connections to one origin. */
   int connections() {
     return connections;

@@ -1,5 +1,7 @@
 package io.tailblame.sources.http;
 
+import static io.netty.buffer.Unpooled.copiedBuffer;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -8,6 +10,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpObject;
@@ -19,6 +24,8 @@ import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.ReferenceCountUtil;
+import io.tailblame.sources.http.Addresses.Destination;
+import io.tailblame.sources.http.Dialer.Dialled;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.ProtocolException;
@@ -36,6 +43,10 @@ import org.jspecify.annotations.Nullable;
  * <p>It is reused only after everything that arrived with a response has been read. Anything beyond
  * that response closes it, or it could be taken for the value of the next key.
  *
+ * <p>A server may close an idle connection just as a request is on its way, as nginx does at each
+ * reload. That request is sent again on a new connection, but only if the server cannot have taken
+ * it, since a key must never have two fetches outstanding. See {@link #onEndOfInput}.
+ *
  * <p>It has one timer, for an exchange's lifetime, its own idleness, and a look at its host's name.
  * A deadline that moves later leaves the timer alone, so it is set about four times a second.
  */
@@ -45,6 +56,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private static final long IDLE_NANOS = SECONDS.toNanos(1);
 
   private static final long LOOK_EVERY_NANOS = MILLISECONDS.toNanos(250);
+
+  /** What a close that crosses a request may take to be seen, beyond the round trips. */
+  private static final long CROSSING_NANOS = MILLISECONDS.toNanos(100);
+
+  /** What a server's kernel may take to refuse a request, beyond the round trips. */
+  private static final long RESET_NANOS = MILLISECONDS.toNanos(2);
 
   private static final Pattern ONE_SECOND_AT_MOST = Pattern.compile("(?i)\\btimeout=[01]\\b");
 
@@ -63,22 +80,46 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private final Pool pool;
+  private final Dialled socket;
   private final Channel channel;
+
+  /** How long it took to open, which is at least a round trip. */
+  private final long openingNanos;
+
   private final long retirementNanos;
   private @Nullable Exchange exchange;
   private Stage stage = Stage.READ;
   private boolean reusable;
+  private boolean hasIdled;
+
+  /** Whether any of the current exchange's response has come. */
+  private boolean heard;
+
+  /** Whether its first response showed a proxy, or null before that. */
+  private @Nullable Boolean toProxy;
+
   private long idleNanos = IDLE_NANOS;
   private boolean ended;
   private long deadlineNanos;
   private long timerNanos;
   private @Nullable Future<?> timer;
 
-  Connection(Pool pool, Channel channel) {
+  Connection(Pool pool, Dialled socket) {
     this.pool = pool;
-    this.channel = channel;
+    this.socket = socket;
+    this.channel = socket.channel();
+    this.openingNanos = Clock.SYSTEM.nanos() - socket.beganNanos();
     this.retirementNanos = pool.retirementNanos();
     channel.pipeline().addLast(new HttpRequestEncoder(), new Decoder(), this);
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+  }
+
+  Destination destination() {
+    return socket.to();
+  }
+
+  boolean isOpen() {
+    return channel.isActive();
   }
 
   boolean onCallersLoop() {
@@ -95,18 +136,22 @@ final class Connection extends ChannelInboundHandlerAdapter {
         || isLeftBehind()) {
       end(new ClosedChannelException()); // After a pause, its timer may have yet to ring.
       pool.send(next);
-    } else if (!tryWrite(next)) {
-      serve();
+    } else {
+      serve(next);
     }
   }
 
-  /** Sends the request that has waited longest, or else waits in the pool. */
-  void serve() {
-    expireAt(Clock.SYSTEM.nanos() + idleNanos);
-    Exchange next;
-    do {
+  /** Sends this request, or else the one that has waited longest, or else waits in the pool. */
+  void serve(@Nullable Exchange first) {
+    Exchange next = first;
+    while (next == null || !tryWrite(next)) {
+      expireAt(Clock.SYSTEM.nanos() + idleNanos);
       next = pool.next(this);
-    } while (next != null && !tryWrite(next));
+      if (next == null) {
+        hasIdled = true;
+        return;
+      }
+    }
   }
 
   void close() {
@@ -116,13 +161,14 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean tryWrite(Exchange next) {
     HttpRequest request;
     try {
-      request = next.begin(pool.headers());
+      request = next.begin(this, pool.headers());
     } catch (Refusal e) {
       next.fail(e);
       return false;
     }
     exchange = next;
     stage = Stage.AWAITED;
+    heard = false;
     expireAt(next.deadlineNanos);
     channel.writeAndFlush(request, channel.voidPromise());
     return true;
@@ -155,6 +201,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean interim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       stage = interim ? Stage.INTERIM : Stage.BODY;
       reusable = HttpUtil.isKeepAlive(head);
+      if (toProxy == null) {
+        toProxy = Proxies.mayCache(head.headers());
+      }
       String offer = head.headers().get("Keep-Alive");
       if (offer != null && ONE_SECOND_AT_MOST.matcher(offer).find()) {
         idleNanos = IDLE_NANOS / 2;
@@ -181,7 +230,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (done != null && stage == Stage.READ) {
       exchange = null;
       if (reusable && channel.isActive() && !isRetired()) {
-        serve();
+        hasIdled = true; // The server has seen it idle, even if a request is waiting here.
+        serve(null);
       } else {
         end(new ClosedChannelException());
       }
@@ -194,7 +244,64 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private boolean isLeftBehind() {
-    return pool.hasLeft(channel.remoteAddress());
+    return pool.hasLeft(socket);
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext unused, Object event) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      onEndOfInput();
+    }
+  }
+
+  /**
+   * Finds out whether the server's close crossed the request. Either of two things shows that.
+   *
+   * <ul>
+   *   <li>A proxy closed at once. It answers a request that it has taken, if only with a 502.
+   *   <li>The close is followed by a reset, so the request reached a socket that was already shut.
+   *       Only a write can show the reset.
+   * </ul>
+   */
+  private void onEndOfInput() {
+    Exchange sent = exchange;
+    if (sent == null || heard || !hasIdled) {
+      end(new ClosedChannelException());
+      return;
+    }
+    long lateNanos = Clock.SYSTEM.nanos() - sent.sentNanos() - 2 * openingNanos;
+    if (Boolean.TRUE.equals(toProxy) && lateNanos < CROSSING_NANOS) {
+      sendAgain();
+    } else {
+      channel.eventLoop().schedule(this::lookForReset, RESET_NANOS - lateNanos, NANOSECONDS);
+    }
+  }
+
+  private void lookForReset() {
+    if (ended) {
+      return;
+    }
+    ChannelPromise written = channel.newPromise();
+    written.addListener(
+        done -> {
+          if (done.isSuccess()) {
+            end(new ClosedChannelException());
+          } else {
+            sendAgain();
+          }
+        });
+    // This goes beneath TLS, whose session is over. A server that still reads skips an empty line.
+    channel.pipeline().firstContext().writeAndFlush(copiedBuffer("\r\n", US_ASCII), written);
+  }
+
+  private void sendAgain() {
+    Exchange untaken = exchange;
+    exchange = null;
+    end(new ClosedChannelException());
+    if (untaken != null) {
+      untaken.takeBack();
+      pool.sendOnNew(untaken);
+    }
   }
 
   @Override
@@ -257,6 +364,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) throws Exception {
       int bytes = ((ByteBuf) message).readableBytes();
+      heard = true;
       super.channelRead(context, message);
       if (exchange != null && stage == Stage.AWAITED) {
         exchange.onPartOfHead(bytes);

@@ -9,6 +9,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
@@ -16,16 +17,18 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
+import io.tailblame.sources.http.Addresses.Destination;
 import io.tailblame.sources.support.NameWatch.Resolver;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -47,7 +50,19 @@ final class Dialer implements AutoCloseable {
   /** With several addresses, each first gets this long, so that a silent one fails no lookup. */
   private static final int FIRST_TRY_MILLIS = 200;
 
-  private record Attempt(InetAddress address, int timeoutMillis) {}
+  /** Trying a silent address again delays a connection. Trying one that refused costs nothing. */
+  private static final long AVOID_SILENT_NANOS = SECONDS.toNanos(60);
+
+  private static final long AVOID_REFUSED_NANOS = SECONDS.toNanos(1);
+
+  private record Attempt(Destination to, int timeoutMillis) {}
+
+  /**
+   * A socket that is ready for requests.
+   *
+   * @param beganNanos when it began to connect
+   */
+  record Dialled(Channel channel, Destination to, long beganNanos) {}
 
   /** What a connection reads in one turn of its loop, so that a flood cannot hold up the pages. */
   private static final int BYTES_A_TURN = 128 << 10;
@@ -55,7 +70,6 @@ final class Dialer implements AutoCloseable {
   private final EventLoopGroup loops;
   private final Class<? extends SocketChannel> channelType;
   final Resolver resolver;
-  private final DeadAddresses dead = new DeadAddresses();
 
   /** Its queue holds at most one task for each connection, and never parks a caller. */
   private final ThreadPoolExecutor helper;
@@ -113,46 +127,20 @@ final class Dialer implements AutoCloseable {
     return null;
   }
 
-  /**
-   * Opens a socket on the caller's loop, or on any. It tries each of the host's addresses.
-   *
-   * @param turn which of those in the preferred IP version to try first
-   */
-  Promise<Channel> dial(Origin origin, int turn) {
+  /** Opens a socket on the caller's loop, or on any. It tries each of the host's addresses. */
+  Promise<Dialled> dial(Origin origin, Addresses addresses) {
     EventLoop current = currentLoop();
-    EventLoop loop = current == null ? loops.next() : current;
-    Promise<Channel> opened = loop.newPromise();
-    helper.execute(
-        () -> {
-          try {
-            List<InetAddress> addresses =
-                dead.putLast(resolve(origin.host(), turn), Clock.SYSTEM.nanos());
-            connect(
-                loop,
-                attemptsAt(addresses),
-                origin.port(),
-                origin.secure() ? tls(origin) : null,
-                opened);
-          } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
-            opened.setFailure(e);
-          }
-        });
-    return opened;
+    Dial dial = new Dial(current == null ? loops.next() : current, origin, addresses);
+    helper.execute(dial::begin);
+    return dial.opened;
   }
 
-  private List<InetAddress> resolve(String host, int turn) throws IOException {
-    List<InetAddress> all = new ArrayList<>(List.of(resolver.resolve(host)));
-    long preferred = all.stream().takeWhile(all.get(0).getClass()::isInstance).count();
-    Collections.rotate(all.subList(0, (int) preferred), turn);
-    return all;
-  }
-
-  private static List<Attempt> attemptsAt(List<InetAddress> addresses) {
+  private static List<Attempt> attemptsAt(List<Destination> order) {
     List<Attempt> attempts = new ArrayList<>();
-    if (addresses.size() > 1) {
-      addresses.forEach(address -> attempts.add(new Attempt(address, FIRST_TRY_MILLIS)));
+    if (order.size() > 1) {
+      order.forEach(to -> attempts.add(new Attempt(to, FIRST_TRY_MILLIS)));
     }
-    addresses.forEach(address -> attempts.add(new Attempt(address, CONNECT_MILLIS)));
+    order.forEach(to -> attempts.add(new Attempt(to, CONNECT_MILLIS)));
     return attempts;
   }
 
@@ -165,66 +153,98 @@ final class Dialer implements AutoCloseable {
     return engine;
   }
 
-  @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
-  private void connect(
-      EventLoop loop,
-      List<Attempt> attempts,
-      int port,
-      @Nullable SSLEngine tls,
-      Promise<Channel> opened) {
-    if (helper.isShutdown()) {
-      return;
-    }
-    ChannelFuture connecting =
-        new Bootstrap()
-            .group(loop)
-            .channel(channelType)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, attempts.get(0).timeoutMillis())
-            .option(
-                ChannelOption.RCVBUF_ALLOCATOR,
-                new FixedRecvByteBufAllocator(BYTES_A_TURN).maxMessagesPerRead(1))
-            .handler(new UntilOpened(opened))
-            .connect(attempts.get(0).address(), port);
-    connecting.addListener(
-        done -> {
-          if (done.isSuccess()) {
-            secure(connecting.channel(), tls, opened);
-            return;
-          }
-          dead.add(attempts.get(0).address(), Clock.SYSTEM.nanos());
-          if (attempts.size() > 1) {
-            connect(loop, attempts.subList(1, attempts.size()), port, tls, opened);
-          } else {
-            opened.setFailure(done.cause());
-          }
-        });
-  }
-
-  private void secure(Channel channel, @Nullable SSLEngine tls, Promise<Channel> opened) {
-    if (tls == null) {
-      channel.pipeline().addFirst(new Trimmer());
-      opened.setSuccess(channel);
-      return;
-    }
-    SslHandler handler = new SslHandler(tls, helper);
-    handler.setHandshakeTimeoutMillis(CONNECT_MILLIS);
-    channel.pipeline().addFirst(handler).addFirst(new Trimmer());
-    handler
-        .handshakeFuture()
-        .addListener(
-            done -> {
-              if (done.isSuccess()) {
-                opened.setSuccess(channel);
-              } else {
-                opened.setFailure(done.cause());
-                channel.close();
-              }
-            });
-  }
-
   @Override
   public void close() {
     helper.shutdown();
+  }
+
+  /** The opening of one socket. */
+  private final class Dial {
+    private final EventLoop loop;
+    private final Origin origin;
+    private final Addresses addresses;
+    private final Promise<Dialled> opened;
+
+    Dial(EventLoop loop, Origin origin, Addresses addresses) {
+      this.loop = loop;
+      this.origin = origin;
+      this.addresses = addresses;
+      this.opened = loop.newPromise();
+    }
+
+    void begin() {
+      try {
+        List<Destination> order = addresses.inOrder(List.of(resolver.resolve(origin.host())));
+        connect(attemptsAt(order).iterator(), origin.secure() ? tls(origin) : null);
+      } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
+        opened.setFailure(e);
+      }
+    }
+
+    @SuppressWarnings("deprecation") // Netty 4.1 has only the old name of RECVBUF_ALLOCATOR.
+    private void connect(Iterator<Attempt> attempts, @Nullable SSLEngine tls) {
+      if (helper.isShutdown()) {
+        return;
+      }
+      Attempt attempt = attempts.next();
+      long beganNanos = Clock.SYSTEM.nanos();
+      addresses.addConnections(attempt.to(), 1);
+      ChannelFuture connecting =
+          new Bootstrap()
+              .group(loop)
+              .channel(channelType)
+              .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, attempt.timeoutMillis())
+              .option(
+                  ChannelOption.RCVBUF_ALLOCATOR,
+                  new FixedRecvByteBufAllocator(BYTES_A_TURN).maxMessagesPerRead(1))
+              .handler(new UntilOpened(opened))
+              .connect(attempt.to().address, origin.port());
+      connecting.addListener(
+          done -> {
+            if (done.isSuccess()) {
+              secure(new Dialled(connecting.channel(), attempt.to(), beganNanos), tls);
+              return;
+            }
+            addresses.addConnections(attempt.to(), -1);
+            avoid(attempt.to(), done.cause());
+            if (attempts.hasNext()) {
+              connect(attempts, tls);
+            } else {
+              opened.setFailure(done.cause());
+            }
+          });
+    }
+
+    private void secure(Dialled socket, @Nullable SSLEngine tls) {
+      Channel channel = socket.channel();
+      channel.closeFuture().addListener(done -> addresses.addConnections(socket.to(), -1));
+      if (tls == null) {
+        channel.pipeline().addFirst(new Trimmer());
+        opened.setSuccess(socket);
+        return;
+      }
+      SslHandler handler = new SslHandler(tls, helper);
+      handler.setHandshakeTimeoutMillis(CONNECT_MILLIS);
+      channel.pipeline().addFirst(handler).addFirst(new Trimmer());
+      handler
+          .handshakeFuture()
+          .addListener(
+              done -> {
+                if (done.isSuccess()) {
+                  opened.setSuccess(socket);
+                } else {
+                  avoid(socket.to(), done.cause());
+                  opened.setFailure(done.cause());
+                  channel.close();
+                }
+              });
+    }
+
+    private void avoid(Destination failed, Throwable cause) {
+      boolean silent =
+          cause instanceof ConnectTimeoutException || cause instanceof SslHandshakeTimeoutException;
+      addresses.avoid(failed, silent ? AVOID_SILENT_NANOS : AVOID_REFUSED_NANOS);
+    }
   }
 
   /** A decoder keeps the whole of a buffer that ends in part of a line, or of a TLS record. */
@@ -244,9 +264,9 @@ final class Dialer implements AutoCloseable {
 
   /** Keeps a failed handshake, which its caller reports, out of Netty's log. */
   private static final class UntilOpened extends ChannelInboundHandlerAdapter {
-    private final Promise<Channel> opened;
+    private final Promise<?> opened;
 
-    UntilOpened(Promise<Channel> opened) {
+    UntilOpened(Promise<?> opened) {
       this.opened = opened;
     }
 

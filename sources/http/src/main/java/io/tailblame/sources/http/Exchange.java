@@ -2,6 +2,7 @@ package io.tailblame.sources.http;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -41,7 +42,7 @@ abstract class Exchange {
 
   private final String target;
   private final @Nullable String posted;
-  private boolean sent;
+  private @Nullable Connection carrier;
   private long sentNanos;
   private boolean gatewayGaveUp;
   private boolean ended;
@@ -71,7 +72,7 @@ abstract class Exchange {
   abstract void release();
 
   /** Returns the request, which the caller must then write. */
-  final HttpRequest begin(HttpHeaders common) throws Refusal {
+  final HttpRequest begin(Connection on, HttpHeaders common) throws Refusal {
     HttpHeaders headers = UNCHECKED.newHeaders().add(common);
     onTurn(headers);
     ByteBuf content = Unpooled.EMPTY_BUFFER;
@@ -82,11 +83,21 @@ abstract class Exchange {
         headers.add(HttpHeaderNames.CONTENT_TYPE, "text/plain;charset=UTF-8");
       }
     }
-    sent = true;
+    carrier = on;
     sentNanos = Clock.SYSTEM.nanos();
     HttpMethod method = posted == null ? HttpMethod.GET : HttpMethod.POST;
     return new DefaultFullHttpRequest(
         HTTP_1_1, method, target, content, headers, EmptyHttpHeaders.INSTANCE);
+  }
+
+  /** Says that the request was written, but not taken. */
+  final void takeBack() {
+    carrier = null;
+  }
+
+  /** Returns the connection on which the request was sent. */
+  final Connection carrier() {
+    return requireNonNull(carrier);
   }
 
   /** Returns whether the response's body is wanted. If not, the exchange has ended. */
@@ -127,7 +138,7 @@ abstract class Exchange {
       release();
       Refusal refusal =
           failure instanceof Refusal own ? own : new Refusal(Fault.UNREACHED, reasonFor(failure));
-      onFailure(refusal, sent && (gatewayGaveUp || !(failure instanceof Refusal)));
+      onFailure(refusal, carrier != null && (gatewayGaveUp || !(failure instanceof Refusal)));
     }
   }
 

@@ -7,6 +7,7 @@ import io.netty.channel.socket.SocketChannel;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.time.Clock;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.List;
@@ -116,12 +117,13 @@ public final class HttpBackend {
   OpenSource openSource(Dialer dialer, Allowance allowance) {
     // A batch's values come plain, and a key must have the same bytes however it is fetched.
     Map<String, String> sent = batchUrl == null ? headers : headersWithout(ACCEPT_ENCODING);
-    Client client = new Client(dialer, sent, connections, Pool.Lifetime.FULL, allowance);
+    Client client = new Client(dialer, sent, connections, Pool.Lifetime.LIMITED, allowance);
     return new HttpSource(
         client,
         feedUrl == null
             ? null
-            : new HttpFeed(client.sibling(headersWithout(ACCEPT_ENCODING), 1), feedUrl),
+            : new FeedUrl(client.sibling(headersWithout(ACCEPT_ENCODING), 1), feedUrl)
+                ::pollAndClose,
         new HttpSource.Settings(
             template,
             batchUrl,
@@ -180,8 +182,8 @@ public final class HttpBackend {
             dialer.get(),
             headersWithout(ACCEPT_ENCODING),
             FEED_CONNECTIONS,
-            Pool.Lifetime.EXPLORING,
+            Pool.Lifetime.UNLIMITED,
             allowance);
-    return new HttpFeed(client, feedUrl);
+    return new HttpFeed(client, feedUrl, Clock.SYSTEM);
   }
 }

@@ -1,109 +1,126 @@
 package io.tailblame.sources.http;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.handler.codec.http.HttpResponse;
-import io.netty.handler.codec.http.HttpUtil;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.sources.http.FeedUrl.Polled;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.net.URI;
-import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Asks a service's feed endpoint, once for each call. Any thread may call it. */
+/**
+ * A service's feed, which vouches only while the service has one log. Any thread may call it.
+ *
+ * <p>In a deploy, a balancer sends new connections to the new process while the old process drains
+ * those that it has. Either may take writes, each into its own log. So every poll goes on a new
+ * connection, which finds the new process at once. The connection of the poll before is kept, and
+ * shows whether the old process is still there.
+ *
+ * <p>While there are two logs, the feed stands at {@link Positions#BETWEEN_LOGS} and gives no
+ * evidence. That is an epoch of its own, so readers behind a relay are reset when it ends too, even
+ * if the service goes back to the log that they were reading.
+ */
 final class HttpFeed implements OpenFeed {
-  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  static final String DRAINING =
+      "the service has a new log, but its old process still answers and may take writes; entries"
+          + " are renewed again once that process stops";
+
+  /** An old process may be waiting for our connection to end, so a quiet one is left after this. */
+  private static final long QUIET_NANOS = SECONDS.toNanos(60);
+
+  /** The log being followed: its head, when it was last in use, and the way to its process. */
+  private record Followed(Position head, long usedNanos, Connection connection) {}
 
   private final Client client;
-  private final Pool pool;
-  private final String target;
-  private final String sinceParameter;
+  private final FeedUrl url;
+  private final Clock clock;
+  private final RivalLogs rivals = new RivalLogs();
+  private @Nullable Followed followed;
 
-  HttpFeed(Client client, URI url) {
+  HttpFeed(Client client, URI url, Clock clock) {
     this.client = client;
-    this.pool = client.poolFor(url);
-    this.target = Origin.target(url);
-    this.sinceParameter = url.getRawQuery() == null ? "?since=" : "&since=";
+    this.url = new FeedUrl(client, url);
+    this.clock = clock;
   }
 
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
-    // A cache on the way must never repeat an old "no changes", so no two URLs are alike.
-    String asked = since == null ? target : target + sinceParameter + Protocol.print(since);
-    Poll poll = new Poll(Proxies.withNonce(asked, "nonce"), since);
-    pool.send(poll);
-    return poll.answer;
+    long sentNanos = clock.nanos();
+    boolean between = Positions.BETWEEN_LOGS.equals(since);
+    CompletableFuture<Polled> asked = url.poll(between ? null : since);
+    CompletableFuture<Changes> result =
+        asked.thenCompose(polled -> judge(polled, sentNanos, between));
+    var unused = result.whenComplete((changes, failure) -> asked.cancel(false));
+    return result;
+  }
+
+  private CompletableFuture<Changes> judge(Polled polled, long sentNanos, boolean between) {
+    long epoch = polled.changes().to().epoch();
+    rivals.note(epoch, sentNanos, clock.nanos());
+    if (rivals.found(clock.nanos())) {
+      follow(polled);
+      return betweenLogs(between, RivalLogs.REASON);
+    }
+    return anotherLogDrains(epoch)
+        .thenCompose(
+            drains -> {
+              if (drains) {
+                url.close(polled.connection());
+                return betweenLogs(between, DRAINING);
+              }
+              follow(polled);
+              return completedFuture(polled.changes());
+            });
+  }
+
+  private static CompletableFuture<Changes> betweenLogs(boolean readerIsThere, String reason) {
+    return readerIsThere
+        ? failedFuture(new Refusal(reason))
+        : completedFuture(Changes.startAt(Positions.BETWEEN_LOGS, reason));
+  }
+
+  private void follow(Polled polled) {
+    Followed before;
+    synchronized (this) {
+      before = followed;
+      followed = new Followed(polled.changes().to(), clock.nanos(), polled.connection());
+    }
+    if (before != null) {
+      url.close(before.connection());
+    }
+  }
+
+  private CompletableFuture<Boolean> anotherLogDrains(long epoch) {
+    Followed old;
+    synchronized (this) {
+      old = followed;
+    }
+    if (old == null || old.head().epoch() == epoch) {
+      return completedFuture(false);
+    }
+    return url.askForHead(old.connection()).handle((polled, failure) -> drains(old, polled));
+  }
+
+  private synchronized boolean drains(Followed old, @Nullable Polled answer) {
+    Position head = answer == null ? old.head() : answer.changes().to();
+    if (!old.connection().isOpen() || head.epoch() != old.head().epoch()) {
+      return false;
+    }
+    if (!head.equals(old.head()) && old.equals(followed)) {
+      followed = new Followed(head, clock.nanos(), old.connection());
+      return true;
+    }
+    return clock.nanos() - old.usedNanos() < QUIET_NANOS;
   }
 
   @Override
   public void close() {
     client.close();
-  }
-
-  private final class Poll extends Exchange {
-    private final FeedReply reply;
-    private final CompletableFuture<Changes> answer = new CompletableFuture<>();
-
-    Poll(String target, @Nullable Position since) {
-      super(target, null, Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
-      reply = new FeedReply(since, client.allowance());
-    }
-
-    @Override
-    void onTurn(HttpHeaders headers) throws Refusal {
-      checkWanted();
-    }
-
-    @Override
-    void onHeaders(HttpResponse response) throws Refusal {
-      checkWanted();
-      if (response.status().code() != 200) {
-        throw unexpected(response.status().code());
-      }
-      requireUncached(response);
-      Codings.NONE.require(response);
-      reply.expect(HttpUtil.getContentLength(response, -1L));
-    }
-
-    @Override
-    void onContent(ByteBuffer content) throws Refusal {
-      checkWanted();
-      Changes reset = reply.read(content);
-      if (reset != null) {
-        give(reset);
-        throw new Refusal("the rest of the reply is not wanted");
-      }
-    }
-
-    private void checkWanted() throws Refusal {
-      if (answer.isCancelled()) {
-        throw new Refusal("the request was cancelled");
-      }
-    }
-
-    @Override
-    void onEnd() throws Refusal {
-      give(reply.end());
-    }
-
-    private void give(Changes changes) {
-      release();
-      answer.complete(changes);
-    }
-
-    @Override
-    void release() {
-      reply.release();
-    }
-
-    @Override
-    void onFailure(Refusal refusal, boolean lost) {
-      answer.completeExceptionally(refusal);
-    }
   }
 }

@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
-import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +73,7 @@ final class HttpSource implements OpenSource {
   private final @Nullable Endpoint batches;
   private final boolean hasFeed;
   private final ServiceLog log;
+  private final AtomicReference<@Nullable Long> feedEpoch = new AtomicReference<>();
   private volatile Attempt firstAttempt;
   private volatile Attempt firstBatchAttempt;
 
@@ -145,7 +147,17 @@ final class HttpSource implements OpenSource {
 
   @Override
   public ChangeFeed follow(ChangeFeed configured) {
-    return log.follow(configured.of(settings.feedDataset()));
+    ChangeFeed feed = configured.of(settings.feedDataset());
+    return log.follow(since -> ChangeFeed.askThen(feed, since, this::noteEpoch));
+  }
+
+  /** A new epoch may be a new process, while the connections that are open lead to the old one. */
+  private Changes noteEpoch(Changes changes) {
+    Long before = feedEpoch.getAndSet(changes.to().epoch());
+    if (before != null && before != changes.to().epoch()) {
+      client.retireConnections();
+    }
+    return changes;
   }
 
   /** Two epochs are never one history. But a balancer may show each server only one of them. */
@@ -177,6 +189,7 @@ final class HttpSource implements OpenSource {
     private final long deadlineNanos;
     private final @Nullable Position feed;
     private final Positions.Floor floor;
+    private final BitSet unsettled;
     private final AtomicInteger open = new AtomicInteger(1);
     private volatile @Nullable String loss;
 
@@ -186,6 +199,7 @@ final class HttpSource implements OpenSource {
       this.deadlineNanos = Clock.SYSTEM.nanos() + batch.lifetimeNanos();
       this.feed = batch.notBefore();
       this.floor = log.floorAt(feed);
+      this.unsettled = log.unsettled(batch.keys());
     }
 
     void send(Pool to, Exchange exchange) {
@@ -242,10 +256,6 @@ final class HttpSource implements OpenSource {
       items.forEach(item -> item.fail(refusal));
     }
 
-    private List<Key> keys() {
-      return items.stream().map(Item::key).toList();
-    }
-
     @Override
     void onPartOfHead(int bytes) throws Refusal {
       body.addHead(bytes);
@@ -287,7 +297,8 @@ final class HttpSource implements OpenSource {
       if (fetch.feed != null && !position.covers(fetch.feed)) {
         items.forEach(item -> unrenewable.set(item.index()));
       } else if (response.headers().contains(Protocol.PROVISIONAL_HEADER)) {
-        log.unsettled(keys()).stream().forEach(at -> unrenewable.set(items.get(at).index()));
+        log.noteProvisional();
+        unrenewable.or(fetch.unsettled);
       }
       return true;
     }
@@ -356,7 +367,8 @@ final class HttpSource implements OpenSource {
     @Override
     void onEnd() {
       if (next == null) {
-        item.answer(found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, unrenewable.isEmpty());
+        item.answer(
+            found ? Value.wrap(body.bytes()) : Value.NOT_FOUND, !unrenewable.get(item.index()));
       } else {
         fetch.send(pool, new Get(fetch, item, key, next));
       }

@@ -3,7 +3,6 @@ package io.tailblame.sources.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpHeaderValues;
@@ -11,16 +10,16 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.netty.util.concurrent.Future;
 import io.tailblame.source.Fault;
+import io.tailblame.sources.http.Dialer.Dialled;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
-import java.net.InetSocketAddress;
-import java.net.SocketAddress;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -28,51 +27,59 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend's connections to one origin. It sends each request once and as written: no retry,
- * redirect, cookie or login. Any thread may call it, and it never blocks them.
+ * One backend's connections to one origin. It sends each request as written: no redirect, cookie or
+ * login. Any thread may call it, and it never blocks them.
  *
  * <p>A request that is made on an event loop takes a connection on that loop, so that neither it
- * nor its answer wakes another thread. If the only idle ones are on other loops it takes one of
- * those. A loop that has none is then given one for next time, unless the backend is so quiet that
- * a connection for each loop would keep timing out.
+ * nor its answer wakes another thread. Among those it takes one to the address with the fewest
+ * requests under way. While the backend is busy, the pool adds connections until each loop that
+ * asks and each address has one. A quiet backend gets no such spares, since they would time out.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A listener hears how each dial ends.
 final class Pool implements AutoCloseable {
   private static final int MAX_WAITING_REQUESTS = 4096;
   private static final String CLOSED = "the source is closed";
-  private static final long BUSY_NANOS = MILLISECONDS.toNanos(50);
+
+  /** An address that gets two requests within this time is busy. */
+  private static final long BUSY_NANOS = MILLISECONDS.toNanos(100);
 
   private static final long LIFETIME_NANOS = SECONDS.toNanos(10);
 
-  /** How long a connection is reused. None lasts, so that requests follow a balancer's changes. */
+  private static final Comparator<Connection> PREFERENCE =
+      Comparator.comparing((Connection each) -> !each.onCallersLoop())
+          .thenComparingInt(each -> each.destination().busyConnections())
+          .thenComparingLong(each -> each.destination().usedNanos);
+
+  /** How long a connection is reused. */
   enum Lifetime {
-    FULL,
+    /** For about 10 s, and while its address has the name, so that requests follow any move. */
+    LIMITED,
 
-    /**
-     * Starts short and doubles, and each connection tries another of the name's addresses first. So
-     * a feed soon meets every instance behind the name, and shows whether they share a log.
-     */
-    EXPLORING
+    /** Until its user closes it, so that a feed can keep asking a process that has been left. */
+    UNLIMITED
   }
-
-  private record Idle(Connection connection, long sinceNanos) {}
 
   private final Dialer dialer;
   private final Origin origin;
   private final NameWatch name;
+  private final Addresses addresses = new Addresses(Clock.SYSTEM);
   private final HttpHeaders headers = new DefaultHttpHeaders();
   private final int maxConnections;
   private final Lifetime lifetime;
-  private final long createdNanos = Clock.SYSTEM.nanos();
   private final Set<Connection> open = new HashSet<>();
 
   /** The most recently used comes first, so those that are not needed time out. */
-  private final Deque<Idle> idle = new ArrayDeque<>();
+  private final Deque<Connection> idle = new ArrayDeque<>();
 
   private final Deque<Exchange> waiting = new ArrayDeque<>();
-  private int dialling;
+  private final Deque<Exchange> waitingToDial = new ArrayDeque<>();
+
+  /** The requests whose own connections are being dialled. */
+  private final Set<Exchange> dialOwners = new HashSet<>();
+
   private int dials;
   private boolean closed;
+  private volatile long retiredNanos = Long.MIN_VALUE;
 
   Pool(
       Dialer dialer,
@@ -99,30 +106,34 @@ final class Pool implements AutoCloseable {
 
   /** Returns when a connection that opens now is to be retired. */
   long retirementNanos() {
-    long nowNanos = Clock.SYSTEM.nanos();
-    long mostNanos = lifetime == Lifetime.EXPLORING ? nowNanos - createdNanos : LIFETIME_NANOS;
     // Connections that opened together should not all be replaced together.
-    double part = ThreadLocalRandom.current().nextDouble(0.75, 1);
-    return nowNanos + (long) (part * Math.min(mostNanos, LIFETIME_NANOS));
+    long nanos = ThreadLocalRandom.current().nextLong(LIFETIME_NANOS * 3 / 4, LIFETIME_NANOS);
+    return lifetime == Lifetime.LIMITED ? Clock.SYSTEM.nanos() + nanos : Long.MAX_VALUE;
   }
 
-  /** Returns whether the origin's name has moved away from where a connection leads. */
-  boolean hasLeft(SocketAddress remote) {
-    return remote instanceof InetSocketAddress at && name.hasLost(at.getAddress());
+  /** Sends no more requests on the connections that are open, since the service has moved. */
+  void retireConnections() {
+    retiredNanos = Clock.SYSTEM.nanos();
   }
 
+  /** Returns whether the service has moved away from where a connection leads. */
+  boolean hasLeft(Dialled socket) {
+    return lifetime == Lifetime.LIMITED
+        && (socket.beganNanos() < retiredNanos || name.hasLost(socket.to().address));
+  }
+
+  /** Sends a request on any connection. */
   void send(Exchange exchange) {
-    Idle spare = null;
+    Connection spare;
     Refusal refusal = null;
+    boolean needsAnother = false;
     synchronized (this) {
-      if (closed) {
-        refusal = new Refusal(Fault.UNREACHED, CLOSED);
-      } else if (!idle.isEmpty()) {
-        spare = takeIdle();
-      } else if (waiting.size() < MAX_WAITING_REQUESTS) {
-        waiting.add(exchange);
+      spare = closed ? null : bestIdle();
+      if (spare == null) {
+        refusal = enqueue(exchange, waiting);
       } else {
-        refusal = new Refusal(Fault.OVERLOAD, "too many fetches are waiting for a connection");
+        take(spare);
+        needsAnother = noteUse(spare);
       }
     }
     if (refusal != null) {
@@ -130,65 +141,129 @@ final class Pool implements AutoCloseable {
     } else if (spare == null) {
       dialFor(0);
     } else {
-      spare.connection().start(exchange);
-      if (!spare.connection().onCallersLoop() && callersLoopNeedsOne(spare)) {
+      spare.start(exchange);
+      if (needsAnother) {
         dialFor(1);
       }
     }
   }
 
-  private synchronized boolean callersLoopNeedsOne(Idle borrowed) {
-    return Clock.SYSTEM.nanos() - borrowed.sinceNanos() < BUSY_NANOS
-        && dialer.currentLoop() != null
-        && open.stream().noneMatch(Connection::onCallersLoop);
-  }
-
-  private Idle takeIdle() {
-    for (Iterator<Idle> spares = idle.iterator(); spares.hasNext(); ) {
-      Idle spare = spares.next();
-      if (spare.connection().onCallersLoop()) {
-        spares.remove();
-        return spare;
+  /** Sends a request on a connection that has yet to be dialled. */
+  void sendOnNew(Exchange exchange) {
+    Refusal refusal;
+    Connection displaced;
+    synchronized (this) {
+      refusal = enqueue(exchange, waitingToDial);
+      displaced = isFull() ? idle.peekLast() : null;
+      if (displaced != null) {
+        take(displaced);
       }
     }
-    return idle.removeFirst();
+    if (refusal != null) {
+      exchange.fail(refusal);
+    }
+    if (displaced != null) {
+      displaced.close();
+    }
+    dialFor(0);
+  }
+
+  /** Takes an idle connection for the caller to start or close. Returns false if it is not idle. */
+  synchronized boolean take(Connection connection) {
+    boolean wasIdle = idle.remove(connection);
+    if (wasIdle) {
+      connection.destination().idleConnections--;
+    }
+    return wasIdle;
+  }
+
+  private @Nullable Refusal enqueue(Exchange exchange, Deque<Exchange> queue) {
+    if (closed) {
+      return new Refusal(Fault.UNREACHED, CLOSED);
+    }
+    if (queue.size() == MAX_WAITING_REQUESTS) {
+      return new Refusal(Fault.OVERLOAD, "too many fetches are waiting for a connection");
+    }
+    queue.add(exchange);
+    return null;
+  }
+
+  private @Nullable Connection bestIdle() {
+    Connection best = null;
+    for (Connection each : idle) {
+      if (each.onCallersLoop() && !addresses.areSeveral()) {
+        return each;
+      }
+      if (best == null || PREFERENCE.compare(each, best) < 0) {
+        best = each;
+      }
+    }
+    return best;
+  }
+
+  /** Notes a request on this connection, and returns whether the pool should have one more. */
+  private boolean noteUse(Connection taken) {
+    long nowNanos = Clock.SYSTEM.nanos();
+    boolean busy = nowNanos - taken.destination().usedNanos < BUSY_NANOS;
+    taken.destination().usedNanos = nowNanos;
+    return busy && (addresses.haveOneUnused() || (!taken.onCallersLoop() && callersLoopHasNone()));
+  }
+
+  private boolean callersLoopHasNone() {
+    return dialer.currentLoop() != null && open.stream().noneMatch(Connection::onCallersLoop);
+  }
+
+  private boolean isFull() {
+    return open.size() + dials >= maxConnections;
   }
 
   /** Opens a connection, unless there are enough on the way for those waiting and some spares. */
   private void dialFor(int spares) {
-    int turn;
+    Exchange owner;
     synchronized (this) {
-      if (dialling >= waiting.size() + spares || open.size() + dialling == maxConnections) {
+      if (isFull()
+          || (waitingToDial.isEmpty() && dials >= dialOwners.size() + waiting.size() + spares)) {
         return;
       }
-      dialling++;
-      turn = lifetime == Lifetime.EXPLORING ? dials++ : 0;
+      owner = waitingToDial.poll();
+      if (owner != null) {
+        dialOwners.add(owner);
+      }
+      dials++;
     }
-    Future<Channel> dial = dialer.dial(origin, turn);
+    Future<Dialled> dial = dialer.dial(origin, addresses);
     dial.addListener(
         done -> {
           if (dial.isSuccess()) {
-            dialled(new Connection(this, dial.getNow()));
+            dialled(new Connection(this, dial.getNow()), owner);
           } else {
-            dialFailed(dial.cause());
+            dialFailed(dial.cause(), owner);
           }
         });
   }
 
-  private void dialled(Connection connection) {
+  private void dialled(Connection connection, @Nullable Exchange owner) {
+    boolean owned;
     synchronized (this) {
-      dialling--;
+      dials--;
+      owned = dialOwners.remove(owner);
       open.add(connection);
     }
-    connection.serve();
+    connection.serve(owned ? owner : null);
   }
 
-  /** While some connection is open, the requests wait for that one. */
-  private void dialFailed(Throwable failure) {
-    List<Exchange> unsent;
+  /** While some connection is open, the requests that can take any wait for that one. */
+  private void dialFailed(Throwable failure, @Nullable Exchange owner) {
+    List<Exchange> unsent = new ArrayList<>();
     synchronized (this) {
-      dialling--;
-      unsent = open.isEmpty() ? takeWaiting() : List.of();
+      dials--;
+      if (owner != null && dialOwners.remove(owner)) {
+        unsent.add(owner);
+      }
+      drain(waitingToDial, unsent);
+      if (open.isEmpty()) {
+        drain(waiting, unsent);
+      }
     }
     unsent.forEach(exchange -> exchange.fail(failure));
   }
@@ -196,10 +271,11 @@ final class Pool implements AutoCloseable {
   /** Gives a connection that is free its next request, or else keeps it until there is one. */
   @Nullable Exchange next(Connection connection) {
     synchronized (this) {
-      if (!closed) {
+      if (!closed && (waitingToDial.isEmpty() || !isFull())) {
         Exchange next = waiting.poll();
         if (next == null) {
-          idle.push(new Idle(connection, Clock.SYSTEM.nanos()));
+          idle.push(connection);
+          connection.destination().idleConnections++;
         }
         return next;
       }
@@ -212,24 +288,25 @@ final class Pool implements AutoCloseable {
   void forget(Connection connection) {
     synchronized (this) {
       open.remove(connection);
-      idle.removeIf(spare -> spare.connection().equals(connection));
+      take(connection);
     }
     dialFor(0);
   }
 
-  private List<Exchange> takeWaiting() {
-    List<Exchange> taken = new ArrayList<>(waiting);
-    waiting.clear();
-    return taken;
+  private static void drain(Collection<Exchange> from, List<Exchange> to) {
+    to.addAll(from);
+    from.clear();
   }
 
   @Override
   public void close() {
-    List<Exchange> unsent;
+    List<Exchange> unsent = new ArrayList<>();
     List<Connection> connections;
     synchronized (this) {
       closed = true;
-      unsent = takeWaiting();
+      drain(waiting, unsent);
+      drain(waitingToDial, unsent);
+      drain(dialOwners, unsent);
       connections = List.copyOf(open);
     }
     unsent.forEach(exchange -> exchange.fail(new Refusal(Fault.UNREACHED, CLOSED)));

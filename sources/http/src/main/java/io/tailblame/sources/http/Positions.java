@@ -21,6 +21,9 @@ final class Positions {
   static final String FIX =
       "read from the primary or, if the service's data was restored, give it a new epoch";
 
+  /** Where a feed stands while its service has two logs. No real log is expected in this epoch. */
+  static final Position BETWEEN_LOGS = new Position(999_999_999_999_999_998L, 0);
+
   private static final int MAX_EPOCHS = 8;
   private static final long REMEMBER_LAG_NANOS = HOURS.toNanos(1);
 
@@ -69,7 +72,7 @@ final class Positions {
   synchronized Floor floorAt(@Nullable Position feed) {
     if (feed != null) {
       if (feedEpoch == null || feedEpoch != feed.epoch()) {
-        floor = new Floor(floor.highest(), feedEpoch);
+        floor = new Floor(floor.highest(), feed.equals(BETWEEN_LOGS) ? null : feedEpoch);
         feedEpoch = feed.epoch();
       }
       note(feed);

@@ -58,12 +58,15 @@ final class Proxies {
   /**
    * Refuses an answer that a cache admits to, or that is older than its request. Each cache adds a
    * line, and one that answers by itself repeats the lines of those behind it.
+   *
+   * <p>A proxy works {@code Age} out from clocks that count whole seconds, so it gives a fresh
+   * answer an age of 1 whenever a second ends while it waits (RFC 9111, section 4.2.3).
    */
   static void requireUncached(HttpHeaders headers, long waitedNanos) throws Refusal {
     boolean cached = false;
     for (String age : headers.getAll(HttpHeaderNames.AGE)) {
       cached |=
-          !age.matches("\\d{1,9}") || Long.parseLong(age) > NANOSECONDS.toSeconds(waitedNanos);
+          !age.matches("\\d{1,9}") || Long.parseLong(age) > NANOSECONDS.toSeconds(waitedNanos) + 1;
     }
     for (AsciiString name : VERDICTS) {
       for (String verdict : headers.getAll(name)) {
@@ -74,7 +77,8 @@ final class Proxies {
     if (cached) {
       throw new Refusal(
           "a cache on the way to the service gave an old answer; turn it off for this path, or"
-              + " make the query part of its key");
+              + " make the query part of its key. If nothing caches, the service's clock is behind"
+              + " its proxy's");
     }
   }
 

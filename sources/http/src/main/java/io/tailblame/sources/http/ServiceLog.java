@@ -150,14 +150,21 @@ final class ServiceLog {
     return followed ? heads.knownAt(fetchedNanos) : fetchedNanos - UNKNOWN_HEAD_NANOS;
   }
 
-  /** Returns which of these keys, whose values the service calls provisional, may yet change. */
+  /**
+   * Returns which of these keys may have a write that has yet to commit, should the service call
+   * their values provisional. Call it as their fetch begins, since a reply can take any time.
+   */
   BitSet unsettled(List<Key> keys) {
-    long nowNanos = clock.nanos();
-    provisionalNanos.compareAndSet(NOT_YET, nowNanos);
-    BitSet unsettled = settling.among(keys);
-    if (nowNanos - provisionalNanos.get() < BOUND_NANOS) {
+    long sinceNanos = provisionalNanos.get();
+    BitSet unsettled = sinceNanos == NOT_YET ? new BitSet() : settling.among(keys);
+    if (sinceNanos > clock.nanos() - BOUND_NANOS) {
       unsettled.set(0, keys.size()); // What the feed named before is not known.
     }
     return unsettled;
+  }
+
+  /** Notes that the service has called a value provisional. */
+  void noteProvisional() {
+    provisionalNanos.compareAndSet(NOT_YET, clock.nanos());
   }
 }

@@ -26,8 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -42,7 +40,7 @@ class HttpFeedTest {
   private volatile Replica lagging;
 
   @AutoClose private final Service service = new Service();
-  private final String feedUrl = service.on("/changes", this::serveChanges);
+  private final String feedUrl = service.feedOn("/changes", () -> changes);
   private final HttpBackend backend =
       HttpBackend.at(service.on("/v/", this::serveValue) + "{key}").feedUrl(feedUrl + "?team=a");
   @AutoClose private final OpenSource source = backend.openSource();
@@ -174,6 +172,25 @@ class HttpFeedTest {
   }
 
   @Test
+  void aProvisionalValueIsNotRenewedIfItsKeySettlesWhileTheReplyIsOnItsWay() throws IOException {
+    FeedReader reader = FeedReader.caughtUp(source.follow(feed));
+    changes.changed("7");
+    TestCache.eventually().until(() -> Outcomes.of("8").from(source), List.of(NOT_FOUND)::equals);
+    changes.committed("held");
+    reader.catchUp();
+    CompletableFuture<HttpExchange> held = new CompletableFuture<>();
+    service.on("/v/held", held::complete);
+    Outcomes slow = Outcomes.of("held");
+    source.fetch(slow);
+    changes.headersFor("held").forEach(held.join().getResponseHeaders()::set);
+
+    letTheBoundPass();
+    reply(held.join(), 200, "read before the commit");
+
+    assertThat(slow.await()).containsExactly("expiring: read before the commit");
+  }
+
+  @Test
   void theServiceIsToldTheHighestPositionSeenAndAnswersMayOvertakeEachOther() throws IOException {
     Position start = Protocol.position(changes.batchHeaders().get(Protocol.POSITION_HEADER));
     CompletableFuture<HttpExchange> held = new CompletableFuture<>();
@@ -195,7 +212,7 @@ class HttpFeedTest {
   @Test
   void aServiceThatRestartsUnseenByItsFeedIsServedButNotRenewed() {
     ChangeEndpoint beforeRestart = changes;
-    String stuckUrl = service.on("/stuck", exchange -> serveChanges(exchange, beforeRestart));
+    String stuckUrl = service.feedOn("/stuck", () -> beforeRestart);
     try (OpenFeed stuck = backend.feedUrl(stuckUrl).openFeed();
         TestCache cache = new TestCache(source, stuck)) {
       cache.awaitRenewal("7");
@@ -282,16 +299,6 @@ class HttpFeedTest {
   private void write(String key, String value) {
     values.put(key, value);
     changes.committed(key);
-  }
-
-  private void serveChanges(HttpExchange exchange) throws IOException {
-    serveChanges(exchange, changes);
-  }
-
-  private static void serveChanges(HttpExchange exchange, ChangeEndpoint changes)
-      throws IOException {
-    Matcher since = Pattern.compile("since=([^&]*)").matcher(exchange.getRequestURI().getQuery());
-    reply(exchange, 200, changes.reply(since.find() ? since.group(1) : null));
   }
 
   private void serveValue(HttpExchange exchange) throws IOException {

@@ -54,7 +54,7 @@ class ManyBackendsTest {
   void aBackendsLargeValuesLeaveRoomForItsSmallOnes() throws Refusal {
     Allowance allowance = new Allowance(new MemoryBudget(8 << 20, 0));
     try (Client client =
-        new Client(Dialer.onItsOwnLoop(), Map.of(), 1, Pool.Lifetime.FULL, allowance)) {
+        new Client(Dialer.onItsOwnLoop(), Map.of(), 1, Pool.Lifetime.LIMITED, allowance)) {
       new Body(client.allowance(), client.smallBuffers()).expect(4 << 20);
 
       for (int i = 0; i < 16; i++) {

@@ -42,13 +42,7 @@ class ProxyTest {
     final ChangeEndpoint changes = new ChangeEndpoint();
     final Service service = new Service();
     final String url = service.on("/v/", this::serve);
-    final String feedUrl =
-        service.on(
-            "/changes",
-            exchange -> {
-              String since = exchange.getRequestURI().getQuery().replaceAll("since=|&.*", "");
-              reply(exchange, 200, changes.reply(since));
-            });
+    final String feedUrl = service.feedOn("/changes", () -> changes);
 
     private void serve(HttpExchange exchange) throws IOException {
       changes.headersFor(key(exchange)).forEach(exchange.getResponseHeaders()::set);
@@ -203,6 +197,7 @@ class ProxyTest {
   @ValueSource(
       strings = {
         "Age: 0",
+        "Age: 1",
         "Via: 1.1 edge",
         "Cache-Status: edge; fwd=stale",
         "Content-Encoding: identity"

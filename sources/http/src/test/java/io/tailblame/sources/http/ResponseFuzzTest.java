@@ -13,6 +13,7 @@ import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.sources.testkit.Outcomes;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -94,7 +95,7 @@ class ResponseFuzzTest {
   /** Returns the first fetch's outcome, and checks the second's if the connection is reused. */
   private String twoFetches(byte[] response, int pieceBytes) {
     MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
-    Client client = new Client(closed, Map.of(), 1, Pool.Lifetime.FULL, new Allowance(budget));
+    Client client = new Client(closed, Map.of(), 1, Pool.Lifetime.LIMITED, new Allowance(budget));
     HttpSource source =
         new HttpSource(
             client,
@@ -102,7 +103,9 @@ class ResponseFuzzTest {
             new HttpSource.Settings(template, null, CacheBuster.ALWAYS, Codings.NONE, "", ""));
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setAllocator(new UnpooledByteBufAllocator(false));
-    new Connection(client.poolFor(template.example()), channel).serve();
+    var to = new Addresses.Destination(InetAddress.getLoopbackAddress());
+    new Connection(client.poolFor(template.example()), new Dialer.Dialled(channel, to, 0))
+        .serve(null);
 
     Outcomes first = Outcomes.of("first");
     source.fetch(first);

@@ -17,10 +17,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
 
 /** A real HTTP server on loopback, which notes each request. */
 final class Service implements AutoCloseable {
+  private static final Pattern SINCE = Pattern.compile("since=([^&]*)");
+
   final List<HttpExchange> requests = new CopyOnWriteArrayList<>();
   final Set<Integer> clientPorts = ConcurrentHashMap.newKeySet();
 
@@ -32,7 +37,10 @@ final class Service implements AutoCloseable {
   }
 
   Service(SSLContext tls) {
-    InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+    this(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), tls);
+  }
+
+  Service(InetSocketAddress address, SSLContext tls) {
     try {
       server = tls == null ? HttpServer.create(address, 256) : HttpsServer.create(address, 0);
     } catch (IOException e) {
@@ -58,6 +66,20 @@ final class Service implements AutoCloseable {
         + "://127.0.0.1:"
         + server.getAddress().getPort()
         + path;
+  }
+
+  /** Serves a log's feed on a path, and returns its URL. */
+  String feedOn(String path, Supplier<ChangeEndpoint> log) {
+    return on(
+        path,
+        exchange -> {
+          Matcher since = SINCE.matcher(exchange.getRequestURI().getQuery());
+          reply(exchange, 200, log.get().reply(since.find() ? since.group(1) : null));
+        });
+  }
+
+  int port() {
+    return server.getAddress().getPort();
   }
 
   static String key(HttpExchange exchange) {

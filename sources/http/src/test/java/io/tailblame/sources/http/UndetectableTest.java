@@ -91,13 +91,7 @@ class UndetectableTest {
   void aWriteThroughAnInstanceThatABalancerHidesIsNamed() {
     ChangeEndpoint pinned = new ChangeEndpoint();
     ChangeEndpoint hidden = new ChangeEndpoint();
-    String url =
-        service.on(
-            "/changes",
-            exchange -> {
-              String since = exchange.getRequestURI().getQuery().replaceAll("since=|&.*", "");
-              reply(exchange, 200, pinned.reply(since));
-            });
+    String url = service.feedOn("/changes", () -> pinned);
     HttpBackend backend = HttpBackend.at(url + "/{key}").feedUrl(url);
     try (OpenSource source = backend.openSource();
         OpenFeed feed = backend.openFeed()) {

@@ -1,0 +1,15 @@
+# A proxy's graceful reload failed lookups
+
+**Found by** an independent, model-run test of usual deployments.
+
+**Showed as** 1% of lookups failing over twenty reloads of nginx, each key for up to 2.5 s.
+
+**Cause.** nginx closes its idle connections at a reload. A request that crossed such a close was taken for a lost fetch, and its key was barred for the fetch's lifetime.
+
+**Fix.** The request is sent once more, on a new connection, if the server cannot have taken it. Most clients resend after any close of a kept connection. That would break promise 5 for a service that hangs up and
+works on, which is one of the audit's faults. So one of two signs is needed. Either a reset follows the close, which shows that the request reached a socket that was already shut. Or the connection's answers had shown
+a proxy, and the close came within two round trips and 100 ms: a proxy answers what it has taken, if only with a 502.
+
+**Cost.** A proxy that is killed in those 100 ms can leave two fetches of a key at the service. Behind a TCP balancer, which swallows the reset, a crossed close by a server that shows no sign of being a proxy still fails its lookup.
+
+**Test.** `CrossedCloseTest`.

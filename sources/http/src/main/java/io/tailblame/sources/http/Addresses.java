@@ -1,0 +1,97 @@
+package io.tailblame.sources.http;
+
+import static java.util.Comparator.comparingLong;
+
+import io.tailblame.time.Clock;
+import java.net.InetAddress;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Spreads one pool's connections over the addresses of its host's name. Any thread may call it.
+ *
+ * <p>A new connection goes to the address that has fewest. Addresses in another IP version than the
+ * name's first are usually the same machines again, so they are only a fallback. An address that
+ * has lately taken no connection is tried last.
+ */
+final class Addresses {
+  private static final long NOT_AVOIDED = Long.MIN_VALUE;
+
+  /** One address, and the load that the pool puts on it. */
+  static final class Destination {
+    final InetAddress address;
+
+    /** The pool's lock guards these two. */
+    int idleConnections;
+
+    long usedNanos;
+
+    /** Those being dialled count too. */
+    private volatile int connections;
+
+    private long avoidedUntilNanos = NOT_AVOIDED;
+
+    Destination(InetAddress address) {
+      this.address = address;
+    }
+
+    int busyConnections() {
+      return connections - idleConnections;
+    }
+  }
+
+  private final Clock clock;
+  private final Map<InetAddress, Destination> known = new HashMap<>();
+
+  /** Those that were neither avoided nor a fallback at the last dial. */
+  private volatile List<Destination> preferred = List.of();
+
+  Addresses(Clock clock) {
+    this.clock = clock;
+  }
+
+  /** Takes the name's addresses, and returns the order in which a new connection tries them. */
+  synchronized List<Destination> inOrder(List<InetAddress> resolved) {
+    known.keySet().retainAll(resolved);
+    resolved.forEach(address -> known.computeIfAbsent(address, Destination::new));
+    List<Destination> order = new ArrayList<>(known.values());
+    for (Destination each : order) {
+      if (each.avoidedUntilNanos <= clock.nanos()) {
+        each.avoidedUntilNanos = NOT_AVOIDED;
+      }
+    }
+    Class<?> version = resolved.get(0).getClass();
+    Collections.shuffle(order); // Or every server of a quiet fleet would choose the same one.
+    order.sort(
+        comparingLong((Destination each) -> each.avoidedUntilNanos)
+            .thenComparing(each -> !version.isInstance(each.address))
+            .thenComparingInt(each -> each.connections));
+    preferred =
+        order.stream()
+            .filter(each -> each.avoidedUntilNanos == NOT_AVOIDED)
+            .filter(each -> version.isInstance(each.address))
+            .toList();
+    return order;
+  }
+
+  synchronized void addConnections(Destination to, int count) {
+    to.connections += count;
+  }
+
+  synchronized void avoid(Destination failed, long forNanos) {
+    failed.avoidedUntilNanos = clock.nanos() + forNanos;
+    preferred = preferred.stream().filter(each -> !each.equals(failed)).toList();
+  }
+
+  boolean areSeveral() {
+    return preferred.size() > 1;
+  }
+
+  /** Returns whether one more connection would bring another address into use. */
+  boolean haveOneUnused() {
+    return areSeveral() && preferred.stream().anyMatch(each -> each.connections == 0);
+  }
+}

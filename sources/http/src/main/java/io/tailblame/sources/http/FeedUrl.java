@@ -1,0 +1,140 @@
+package io.tailblame.sources.http;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpUtil;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Asks a service's feed endpoint, once for each call. Any thread may call it. */
+final class FeedUrl {
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+
+  /** A reply, and the connection that brought it, which is left open. */
+  record Polled(Changes changes, Connection connection) {}
+
+  private final Client client;
+  private final Pool pool;
+  private final String target;
+  private final String sinceParameter;
+
+  FeedUrl(Client client, URI url) {
+    this.client = client;
+    this.pool = client.poolFor(url);
+    this.target = Origin.target(url);
+    this.sinceParameter = url.getRawQuery() == null ? "?since=" : "&since=";
+  }
+
+  /** Asks the process that a new connection reaches. Cancelling the result cancels the request. */
+  CompletableFuture<Polled> poll(@Nullable Position since) {
+    Poll poll = new Poll(since);
+    pool.sendOnNew(poll);
+    return poll.answer;
+  }
+
+  /** Asks as {@link #poll} does, and then closes the connection. */
+  CompletableFuture<Changes> pollAndClose(@Nullable Position since) {
+    return poll(since)
+        .thenApply(
+            polled -> {
+              close(polled.connection());
+              return polled.changes();
+            });
+  }
+
+  /** Asks the process that answered an earlier poll for its log's head. */
+  CompletableFuture<Polled> askForHead(Connection earlier) {
+    Poll poll = new Poll(null);
+    if (pool.take(earlier)) {
+      earlier.start(poll);
+    } else {
+      poll.fail(new Refusal("the connection is closed or in use"));
+    }
+    return poll.answer;
+  }
+
+  /** Closes the connection of an earlier poll. One that is in use closes once it has been idle. */
+  void close(Connection earlier) {
+    if (pool.take(earlier)) {
+      earlier.close();
+    }
+  }
+
+  /** A cache on the way must never repeat an old "no changes", so no two URLs are alike. */
+  private String targetFor(@Nullable Position since) {
+    String asked = since == null ? target : target + sinceParameter + Protocol.print(since);
+    return Proxies.withNonce(asked, "nonce");
+  }
+
+  private final class Poll extends Exchange {
+    private final FeedReply reply;
+    private final CompletableFuture<Polled> answer = new CompletableFuture<>();
+
+    Poll(@Nullable Position since) {
+      super(targetFor(since), null, Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
+      reply = new FeedReply(since, client.allowance());
+    }
+
+    @Override
+    void onTurn(HttpHeaders headers) throws Refusal {
+      checkWanted();
+    }
+
+    @Override
+    void onHeaders(HttpResponse response) throws Refusal {
+      checkWanted();
+      if (response.status().code() != 200) {
+        throw unexpected(response.status().code());
+      }
+      requireUncached(response);
+      Codings.NONE.require(response);
+      reply.expect(HttpUtil.getContentLength(response, -1L));
+    }
+
+    @Override
+    void onContent(ByteBuffer content) throws Refusal {
+      checkWanted();
+      Changes reset = reply.read(content);
+      if (reset != null) {
+        give(reset);
+        throw new Refusal("the rest of the reply is not wanted");
+      }
+    }
+
+    private void checkWanted() throws Refusal {
+      if (answer.isCancelled()) {
+        throw new Refusal("the request was cancelled");
+      }
+    }
+
+    @Override
+    void onEnd() throws Refusal {
+      give(reply.end());
+    }
+
+    private void give(Changes changes) {
+      release();
+      if (!answer.complete(new Polled(changes, carrier()))) {
+        close(carrier());
+      }
+    }
+
+    @Override
+    void release() {
+      reply.release();
+    }
+
+    @Override
+    void onFailure(Refusal refusal, boolean lost) {
+      answer.completeExceptionally(refusal);
+    }
+  }
+}

@@ -1,0 +1,99 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.reply;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.sources.http.Addresses.Destination;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.URI;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Isolated("It has a deadline in real time.")
+class AddressesTest {
+  private long nowNanos;
+
+  @Test
+  void anAddressThatFailedIsTriedLastUntilItsTimeIsUp() throws UnknownHostException {
+    List<InetAddress> all = List.of(loopback(1), loopback(2), loopback(3));
+    Addresses addresses = new Addresses(() -> nowNanos);
+    List<Destination> order = addresses.inOrder(all);
+    addresses.addConnections(order.get(1), 1);
+    addresses.addConnections(order.get(2), 2);
+
+    addresses.avoid(order.get(1), SECONDS.toNanos(59));
+    addresses.avoid(order.get(0), SECONDS.toNanos(60));
+
+    assertThat(addresses.inOrder(all)).containsExactly(order.get(2), order.get(1), order.get(0));
+    nowNanos = SECONDS.toNanos(61);
+    assertThat(addresses.inOrder(all)).isEqualTo(order);
+  }
+
+  @Test
+  void anotherIpVersionIsOnlyAFallback() throws UnknownHostException {
+    List<InetAddress> both = List.of(loopback(1), InetAddress.getByAddress(new byte[16]));
+    Addresses addresses = new Addresses(() -> nowNanos);
+    addresses.addConnections(addresses.inOrder(both).get(0), 10);
+
+    assertThat(addresses.inOrder(both)).extracting(to -> to.address).isEqualTo(both);
+    assertThat(addresses.haveOneUnused()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 12})
+  void fetchesSpreadOverANamesAddressesAndPassOneThatRefuses(int keysAtOnce) throws IOException {
+    InetAddress[] all = {loopback(1), loopback(2), loopback(3), loopback(4)};
+    try (Service first = new Service();
+        Service second = new Service(new InetSocketAddress(all[1], first.port()), null);
+        Service third = new Service(new InetSocketAddress(all[2], first.port()), null);
+        OpenSource source =
+            HttpBackend.at("http://shop:" + first.port() + "/k/{key}")
+                .openSource(Dialer.resolvingWith(host -> all), new Allowance())) {
+      List<Service> instances = List.of(first, second, third);
+      instances.forEach(each -> each.on("/k/", exchange -> reply(exchange, 200, "")));
+      String[] keys = IntStream.range(0, keysAtOnce).mapToObj(i -> "k" + i).toArray(String[]::new);
+      for (int sent = 0; sent < 1200; sent += keysAtOnce) {
+        assertThat(Outcomes.of(keys).from(source)).containsOnly("");
+      }
+
+      assertThat(instances).extracting(each -> each.requests.size()).allMatch(got -> got > 150);
+    }
+  }
+
+  @Test
+  void aSilentFirstAddressFailsNoFetch() throws IOException {
+    InetAddress[] both = {loopback(2), loopback(1)};
+    try (Service service = new Service()) {
+      String url = service.on("/k/", exchange -> reply(exchange, 200, "v"));
+      int port = URI.create(url).getPort();
+      // A listener whose backlog is full drops further packets.
+      try (ServerSocket full = new ServerSocket(port, 1, both[0]);
+          Socket first = new Socket(both[0], port);
+          Socket second = new Socket(both[0], port);
+          OpenSource source =
+              HttpBackend.at(url + "{key}")
+                  .openSource(Dialer.resolvingWith(host -> both), new Allowance())) {
+        assertThat(Outcomes.of("a").lasting(Duration.ofMillis(1990)).from(source))
+            .containsExactly("v");
+      }
+    }
+  }
+
+  private static InetAddress loopback(int host) throws UnknownHostException {
+    return InetAddress.getByAddress(new byte[] {127, 0, 0, (byte) host});
+  }
+}

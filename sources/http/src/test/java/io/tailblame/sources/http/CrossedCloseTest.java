@@ -1,0 +1,109 @@
+package io.tailblame.sources.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Isolated;
+
+/** A server closes a connection that it has kept, and a request on it gets no answer. */
+@Isolated("A proxy's close counts only if it comes at once.")
+class CrossedCloseTest {
+  private static final String LOST = "lost: the connection closed before the service had answered";
+
+  @AutoClose
+  private final ServerSocket server = new ServerSocket(0, 2, InetAddress.getLoopbackAddress());
+
+  private final EventLoopGroup loop = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+  private final OpenSource source =
+      HttpBackend.at("http://127.0.0.1:" + server.getLocalPort() + "/{key}")
+          .connections(1)
+          .cacheBuster(CacheBuster.NEVER)
+          .openSource(loop, NioSocketChannel.class);
+  private final Outcomes second = Outcomes.of("second");
+
+  CrossedCloseTest() throws IOException {
+    server.setSoTimeout(10_000);
+  }
+
+  @AfterEach
+  void close() throws InterruptedException {
+    source.close();
+    loop.shutdownGracefully(0, 5, SECONDS).await();
+  }
+
+  @Test
+  void aRequestThatReachedAClosedSocketIsSentAgain() throws Exception {
+    Socket kept = keptConnection("shop");
+    loop.submit(
+            () -> {
+              kept.close(); // The loop is here, so it cannot see that before it writes.
+              source.fetch(second);
+              return null;
+            })
+        .get();
+
+    try (Socket fresh = answer("shop")) {
+      assertThat(second.await()).containsExactly("v");
+    }
+  }
+
+  @Test
+  void aRequestThatTheServiceHasReadIsNotSentAgain() throws IOException {
+    try (Socket kept = keptConnection("shop")) {
+      source.fetch(second);
+      readRequest(kept);
+    }
+
+    assertThat(second.await()).containsExactly(LOST);
+  }
+
+  @Test
+  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce() throws IOException {
+    try (Socket kept = keptConnection("nginx")) {
+      source.fetch(second);
+      readRequest(kept); // As a TCP balancer in front of the proxy would.
+    }
+    try (Socket fresh = server.accept()) {
+      readRequest(fresh);
+    }
+
+    assertThat(second.await()).containsExactly(LOST);
+  }
+
+  private Socket keptConnection(String serverName) throws IOException {
+    Outcomes first = Outcomes.of("first");
+    source.fetch(first);
+    Socket kept = answer(serverName);
+    assertThat(first.await()).containsExactly("v");
+    return kept;
+  }
+
+  private Socket answer(String serverName) throws IOException {
+    Socket socket = server.accept();
+    readRequest(socket);
+    String response = "HTTP/1.1 200 OK\r\nServer: " + serverName + "\r\nContent-Length: 1\r\n\r\nv";
+    socket.getOutputStream().write(response.getBytes(UTF_8));
+    return socket;
+  }
+
+  private static void readRequest(Socket socket) throws IOException {
+    var request = new BufferedReader(new InputStreamReader(socket.getInputStream(), UTF_8));
+    assertThat(request.lines().anyMatch(String::isEmpty)).isTrue();
+  }
+}
