@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
 import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A certificate to listen with, and the certificates to trust when dialling.
@@ -38,23 +39,27 @@ public final class Tls {
    *
    * @param privateKey an unencrypted PKCS #8 key ("BEGIN PRIVATE KEY")
    * @param trusted the fleet's authority, or {@code certificate} itself if all nodes share it
-   * @throws IllegalArgumentException if a file is missing or holds something else, or if the key is
-   *     not the certificate's
+   * @throws IllegalArgumentException if a file is missing or holds something else, if the key is
+   *     not the certificate's, or if nodes with the same trust would refuse the certificate
    */
   public static Tls fromPem(Path certificate, Path privateKey, Path trusted) {
     try {
       SslContext listening = withKey(certificate, privateKey).build();
-      if (!provesItself(listening)) {
+      SslContext trustingAnyone =
+          client().trustManager(InsecureTrustManagerFactory.INSTANCE).build();
+      if (handshakeFailure(trustingAnyone, listening) != null) {
         throw new IllegalArgumentException(
             "%s is not the key of the first certificate in %s; give the pair that was made together"
                 .formatted(privateKey, certificate));
       }
-      return new Tls(
-          listening,
-          SslContextBuilder.forClient()
-              .trustManager(trusted.toFile())
-              .endpointIdentificationAlgorithm(null)
-              .build());
+      SslContext dialling = client().trustManager(trusted.toFile()).build();
+      String refusal = handshakeFailure(dialling, listening);
+      if (refusal != null) {
+        throw new IllegalArgumentException(
+            "other nodes would refuse %s (%s); give a current certificate that %s covers"
+                .formatted(certificate, refusal, trusted));
+      }
+      return new Tls(listening, dialling);
     } catch (SSLException e) {
       throw new IllegalArgumentException("cannot use " + certificate + ": " + e.getMessage(), e);
     }
@@ -74,14 +79,14 @@ public final class Tls {
     }
   }
 
-  /** Shakes hands in memory with a client that trusts anyone, so that only the key can fail. */
-  private static boolean provesItself(SslContext listening) throws SSLException {
-    SslHandler trusting =
-        SslContextBuilder.forClient()
-            .trustManager(InsecureTrustManagerFactory.INSTANCE)
-            .build()
-            .newHandler(ByteBufAllocator.DEFAULT);
-    EmbeddedChannel client = new EmbeddedChannel(trusting);
+  private static SslContextBuilder client() {
+    return SslContextBuilder.forClient().endpointIdentificationAlgorithm(null);
+  }
+
+  /** Shakes hands in memory, and returns why that failed, or null. */
+  private static @Nullable String handshakeFailure(SslContext dialling, SslContext listening) {
+    SslHandler checking = dialling.newHandler(ByteBufAllocator.DEFAULT);
+    EmbeddedChannel client = new EmbeddedChannel(checking);
     EmbeddedChannel server = new EmbeddedChannel(listening.newHandler(ByteBufAllocator.DEFAULT));
     try {
       while (!client.outboundMessages().isEmpty()) {
@@ -90,9 +95,9 @@ public final class Tls {
           client.writeInbound(server.<Object>readOutbound());
         }
       }
-      return trusting.handshakeFuture().isSuccess();
+      return checking.handshakeFuture().isSuccess() ? null : "the handshake did not end";
     } catch (DecoderException refused) {
-      return false;
+      return String.valueOf(refused.getMessage());
     } finally {
       client.finishAndReleaseAll();
       server.finishAndReleaseAll();

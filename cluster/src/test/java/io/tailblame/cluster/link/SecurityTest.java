@@ -354,14 +354,14 @@ class SecurityTest {
   void tlsNeedsATrustedCertificateAndStillTheSecret() {
     Tls tls = ours.trusting(ours);
 
-    assertRefused(FLEET.withTls(tls), FLEET.withTls(theirs.trusting(ours)), "PKIX");
+    assertRefused(FLEET.withTls(tls), FLEET.withTls(theirs.trusting(theirs)), "PKIX");
     assertRefused(STRANGER.withTls(tls), FLEET.withTls(tls), "same secret");
     assertRefused(FLEET.withTls(tls), FLEET, "TLS");
   }
 
   @Test
   void namesAFailedTlsHandshakeByTheTimeTheSocketCloses() {
-    End listening = new End(PROTOCOL, FLEET.withTls(theirs.trusting(ours)), false);
+    End listening = new End(PROTOCOL, FLEET.withTls(theirs.trusting(theirs)), false);
     End dialling = new End(PROTOCOL, FLEET.withTls(ours.trusting(ours)), true);
     List<String> logged = new ArrayList<>();
     dialling.channel.closeFuture().addListener(done -> logged.add(dialling.connection.failure()));
@@ -407,6 +407,13 @@ class SecurityTest {
     assertThatThrownBy(() -> Tls.fromPem(ours.certificate(), theirs.key(), ours.certificate()))
         .isInstanceOf(IllegalArgumentException.class)
         .hasMessageContainingAll("theirs.key is not the key of", "ours.crt");
+  }
+
+  @Test
+  void refusesACertificateThatItsOwnTrustWouldNotAccept() {
+    assertThatThrownBy(() -> Tls.fromPem(theirs.certificate(), theirs.key(), ours.certificate()))
+        .isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("would refuse", "theirs.crt", "ours.crt");
   }
 
   @Test
