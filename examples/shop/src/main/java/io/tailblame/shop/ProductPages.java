@@ -3,8 +3,10 @@ package io.tailblame.shop;
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Tailblame;
+import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
-import java.util.Map;
+import org.springframework.beans.factory.annotation.Value;
 import org.springframework.http.ResponseEntity;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.PathVariable;
@@ -16,19 +18,16 @@ import org.springframework.web.bind.annotation.RestController;
 class ProductPages {
   record Product(String name, String cents, List<String> related) {}
 
-  private final Table priceTable = new Table(Map.of("1", "2400", "2", "900", "3", "1500"));
   private final BackendCache<String> names;
   private final BackendCache<String> prices;
   private final BackendCache<String> related;
+  private final String databaseUrl;
 
-  ProductPages(Tailblame cache) {
-    names = cached(cache, "names", new Table(Map.of("1", "Trowel", "2", "Twine", "3", "Gloves")));
-    prices = cached(cache, "prices", priceTable);
-    related = cached(cache, "related", new Table(Map.of("1", "2,3", "2", "1")));
-  }
-
-  private static BackendCache<String> cached(Tailblame cache, String name, Table table) {
-    return cache.backend(name, Codec.utf8()).feed(table.changes()).buildBulk(table::findAll);
+  ProductPages(Tailblame cache, @Value("${shop.database}") String databaseUrl) {
+    names = cache.existingBackend("names", Codec.utf8());
+    prices = cache.existingBackend("prices", Codec.utf8());
+    related = cache.existingBackend("related", Codec.utf8());
+    this.databaseUrl = databaseUrl;
   }
 
   /** Three lookups side by side, then a second round that depends on the first. */
@@ -48,10 +47,18 @@ class ProductPages {
     return ResponseEntity.of(prices.getFresh(id).map(Integer::valueOf));
   }
 
-  /** The feed reaches every server within 2 s. Invalidating shows the write on this one at once. */
+  /**
+   * The database's feed tells every instance of a write within 2 s, whichever instance made it.
+   * Invalidating shows the write on this one at once.
+   */
   @PutMapping("/products/{id}/cents/{cents}")
-  void setPrice(@PathVariable String id, @PathVariable int cents) {
-    priceTable.put(id, Integer.toString(cents));
+  void setPrice(@PathVariable String id, @PathVariable int cents) throws SQLException {
+    try (var database = DriverManager.getConnection(databaseUrl);
+        var update = database.prepareStatement("UPDATE prices SET cents = ? WHERE id = ?")) {
+      update.setInt(1, cents);
+      update.setString(2, id);
+      update.executeUpdate();
+    }
     prices.invalidate(id);
   }
 }
