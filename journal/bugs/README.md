@@ -1,6 +1,6 @@
 # Bugs
 
-The [README](../../README.md#known-issues) lists those that are open.
+[Known issues](../../docs/known-issues.md) lists those that are open.
 
 | file | bug |
 | --- | --- |
