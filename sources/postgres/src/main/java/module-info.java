@@ -10,4 +10,6 @@ module tailblame.source.postgres {
   requires static org.jspecify;
 
   exports io.tailblame.sources.postgres;
+
+  opens io.tailblame.sources.postgres.driver;
 }

@@ -4,8 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tailblame.data.Key;
+import io.tailblame.sources.postgres.driver.NameVerifier;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
+import io.tailblame.sources.support.Password;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.Shared;
+import java.net.InetAddress;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -17,6 +22,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -55,16 +62,42 @@ final class Database {
   static final String STANDBY = "this PostgreSQL is a standby, which may lag; use the primary";
   static final String SUBSCRIBED = "is filled by a subscription, which may lag; use its publisher";
 
+  private static final Shared<Hosts> HOSTS = new Shared<>();
+
+  final NameWatch names;
   private final String url;
   private final @Nullable String user;
-  private final @Nullable String password;
+  private final Password password;
   private final Hosts hosts;
 
-  Database(String url, @Nullable String user, @Nullable String password) {
+  Database(String url, @Nullable String user, @Nullable Supplier<String> password) {
+    this(url, user, password, InetAddress::getAllByName);
+  }
+
+  Database(
+      String url,
+      @Nullable String user,
+      @Nullable Supplier<String> password,
+      NameWatch.Resolver resolver) {
     this.url = url;
     this.user = user;
-    this.password = password;
-    hosts = new Hosts(requireNonNull(Driver.parseURL(url, null)), this::connectTo);
+    this.password = new Password(toString(), password);
+    hosts = sharedHosts();
+    names =
+        new NameWatch(resolver, hosts.all().stream().map(HostSpec::getHost).toArray(String[]::new));
+  }
+
+  private Database(Database whole, HostSpec host) {
+    url = whole.urlOf(host);
+    user = whole.user;
+    password = whole.password;
+    names = whole.names;
+    hosts = sharedHosts();
+  }
+
+  private Hosts sharedHosts() {
+    return HOSTS.get(
+        loginHash(), () -> new Hosts(requireNonNull(Driver.parseURL(url, null)), this::connectTo));
   }
 
   /** The driver would put a URL that it cannot parse, password and all, in its message. */
@@ -77,7 +110,7 @@ final class Database {
 
   /** Returns the same database at each of the URL's hosts alone, whether primary or standby. */
   List<Database> hosts() {
-    return hosts.all().stream().map(host -> new Database(urlOf(host), user, password)).toList();
+    return hosts.all().stream().map(host -> new Database(this, host)).toList();
   }
 
   private String urlOf(HostSpec host) {
@@ -85,14 +118,14 @@ final class Database {
     return url.substring(0, start) + host + url.substring(url.indexOf('/', start));
   }
 
-  /** Returns a number that is the same for every object with this URL, user and password. */
+  /** Returns a number that is the same for every object with this URL and user. */
   long loginHash() {
-    return Key.of(Arrays.asList(url, user, password).toString()).hash();
+    return Key.of(Arrays.asList(url, user).toString()).hash();
   }
 
-  /** Returns a new watch on the names of its hosts. */
-  NameWatch names() {
-    return new NameWatch(hosts.all().stream().map(HostSpec::getHost).toArray(String[]::new));
+  /** See {@link Hosts#requirePrimary}. */
+  void requirePrimary(Standing reached, long beganNanos) throws Refusal {
+    hosts.requirePrimary(reached, beganNanos, this::connectTo);
   }
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */
@@ -129,14 +162,37 @@ final class Database {
   private Connection connect(HostSpec host, Properties options, String queryMode)
       throws SQLException {
     PGProperty.USER.set(options, user);
-    PGProperty.PASSWORD.set(options, password);
     PGProperty.APPLICATION_NAME.set(options, "tailblame");
     PGProperty.ASSUME_MIN_SERVER_VERSION.set(options, "14");
     PGProperty.CONNECT_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.SOCKET_TIMEOUT.set(options, LOGIN_SECONDS);
     PGProperty.TCP_KEEP_ALIVE.set(options, true);
     String fixed = (url.contains("?") ? "&" : "?") + FIXED_OPTIONS + queryMode;
-    return requireNonNull(new Driver().connect(urlOf(host) + fixed, options));
+    PGProperty.SSL_HOSTNAME_VERIFIER.set(options, NameVerifier.class.getName());
+    options.setProperty(NameVerifier.HOST, ClientTls.certified(host.getHost()));
+    String dialled = urlOf(reachable(host)) + fixed;
+    return password.use(
+        text -> {
+          PGProperty.PASSWORD.set(options, text);
+          return requireNonNull(new Driver().connect(dialled, options));
+        },
+        failure -> failure instanceof SQLException error && isWrongPassword(error));
+  }
+
+  /** PgBouncer reports a wrong password as a violation of the protocol. */
+  private static boolean isWrongPassword(SQLException error) {
+    return String.valueOf(error.getSQLState()).matches("28.*|08P01");
+  }
+
+  /** Returns the host by its name or, while DNS fails, by one of its last addresses. */
+  private HostSpec reachable(HostSpec host) {
+    NameWatch.Found found = names.find(host.getHost());
+    if (found.resolves() || found.addresses().isEmpty()) {
+      return host;
+    }
+    int any = ThreadLocalRandom.current().nextInt(found.addresses().size());
+    String address = found.addresses().get(any).getHostAddress();
+    return new HostSpec(address.contains(":") ? "[" + address + "]" : address, host.getPort());
   }
 
   static void execute(Connection connection, String sql) throws SQLException {

@@ -262,6 +262,11 @@ final class FetchConnection {
     return sawReload;
   }
 
+  long refusedLogins() throws SQLException {
+    connection.setNetworkTimeout(Runnable::run, LEAST_TCP_TIMEOUT_MILLIS);
+    return Primary.refusedLogins(connection);
+  }
+
   boolean alive() {
     try {
       return connection.isValid(1);

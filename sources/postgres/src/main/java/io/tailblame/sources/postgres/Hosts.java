@@ -1,17 +1,23 @@
 package io.tailblame.sources.postgres;
 
+import static io.tailblame.sources.postgres.Standing.NO_PRIMARY;
+import static io.tailblame.sources.postgres.Standing.WRITABLE;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Lookout;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
@@ -23,17 +29,14 @@ import org.postgresql.util.HostSpec;
  * <p>The driver would wait for a silent host at every login, and then leave the next a millisecond
  * to connect in. So here each is tried alone, and a silent one goes last until it has answered a
  * login in the background.
+ *
+ * <p>An old primary that starts again does not know that it was replaced. Its timeline shows that,
+ * to a process that has seen its successor. While two hosts are both primaries, neither is read:
+ * writers that go by the URL's order use the first, whichever has the later timeline.
  */
 final class Hosts {
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
-  private static final long PROBE_EVERY_NANOS = SECONDS.toNanos(1);
-
-  /** A primary may be read-only because it has been fenced, or just for this user. */
-  private static final String RANK =
-      "SELECT pg_is_in_recovery()::int + current_setting('transaction_read_only')::bool::int";
-
-  private static final int WRITABLE = 0;
-  private static final int STANDBY = 2;
+  private static final long PROBE_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
   /** Connects to one host. */
   @FunctionalInterface
@@ -41,22 +44,29 @@ final class Hosts {
     Connection at(HostSpec host) throws SQLException;
   }
 
-  private record Reached(Connection connection, int rank) {}
+  private record Reached(Connection connection, Standing standing) {
+    int rank() {
+      return standing.rank();
+    }
+  }
 
-  private static final class Host {
+  private final class Host {
     final HostSpec address;
-    final Lookout<Boolean> probes;
+    final Lookout<Standing> probes = new Lookout<>(PROBE_EVERY_NANOS, this::probe);
     volatile boolean silent;
 
-    Host(HostSpec address, Login probe) {
+    Host(HostSpec address) {
       this.address = address;
-      probes =
-          new Lookout<>(
-              PROBE_EVERY_NANOS,
-              () -> {
-                reach(probe).connection().close();
-                return true;
-              });
+    }
+
+    private Standing probe() {
+      try {
+        Reached reached = reach(probeLogin);
+        reached.connection().close();
+        return reached.standing();
+      } catch (SQLException e) {
+        return Standing.UNREACHED;
+      }
     }
 
     Reached reach(Login login) throws SQLException {
@@ -64,11 +74,14 @@ final class Hosts {
       Connection connection = null;
       try {
         connection = login.at(address);
-        int rank = Integer.parseInt(Database.ask(connection, RANK));
+        Standing standing = Standing.of(connection);
+        var unused = latestTimelineWith(standing);
+        probes.saw(standing, beganNanos);
         silent = false;
-        return new Reached(connection, rank);
+        return new Reached(connection, standing);
       } catch (SQLException e) {
         Database.closeQuietly(connection);
+        probes.saw(Standing.UNREACHED, beganNanos);
         if (Clock.SYSTEM.nanos() - beganNanos > SLOW_NANOS) {
           silent = true; // Only a login clears it, since a dead host can also fail at once.
         }
@@ -79,14 +92,19 @@ final class Hosts {
 
   private final List<Host> hosts;
   private final boolean shuffled;
+  private final Map<String, Long> latestTimelines = new ConcurrentHashMap<>();
+
+  /** That of the last backend to connect, since each has its own password and may be closed. */
+  private volatile Login probeLogin;
 
   /** Takes the URL as the driver has parsed it. */
   Hosts(Properties url, Login probe) {
+    probeLogin = probe;
     String[] names = requireNonNull(PGProperty.PG_HOST.getOrNull(url)).split(",", -1);
     String[] ports = requireNonNull(PGProperty.PG_PORT.getOrNull(url)).split(",", -1);
     hosts =
         IntStream.range(0, names.length)
-            .mapToObj(i -> new Host(new HostSpec(names[i], Integer.parseInt(ports[i])), probe))
+            .mapToObj(i -> new Host(new HostSpec(names[i], Integer.parseInt(ports[i]))))
             .toList();
     shuffled = PGProperty.LOAD_BALANCE_HOSTS.getBoolean(url);
   }
@@ -95,7 +113,49 @@ final class Hosts {
     return hosts.stream().map(host -> host.address).toList();
   }
 
-  /** Returns a connection to a standby only if no primary answers. */
+  /** Throws unless the server behind a connection that began to open then is the one primary. */
+  void requirePrimary(Standing reached, long beganNanos, Login probe) throws Refusal {
+    if (reached.rank() == NO_PRIMARY) {
+      throw new Refusal(Fault.UNREACHED, Database.STANDBY);
+    }
+    if (hosts.size() > 1) {
+      probeLogin = probe;
+      requireNoRival(reached, beganNanos);
+    }
+    long latestTimeline = latestTimelineWith(reached);
+    if (reached.timeline() < latestTimeline) {
+      throw new Refusal(
+          Fault.UNREACHED,
+          ("this PostgreSQL is an old primary, on timeline %d after a failover to timeline %d;"
+                  + " make it a standby. If it is meant to be the primary, restart this process")
+              .formatted(reached.timeline(), latestTimeline));
+    }
+  }
+
+  private long latestTimelineWith(Standing standing) {
+    return latestTimelines.merge(standing.cluster(), standing.timeline(), Math::max);
+  }
+
+  private void requireNoRival(Standing reached, long beganNanos) throws Refusal {
+    for (Host host : hosts) {
+      try {
+        host.probes.checkSince(beganNanos - PROBE_EVERY_NANOS);
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new Refusal(Fault.UNREACHED, "the login was interrupted");
+      }
+      Standing other = requireNonNullElse(host.probes.latest(), Standing.UNREACHED);
+      if (other.rank() <= reached.rank() && !other.run().equals(reached.run())) {
+        throw new Refusal(
+            Fault.UNREACHED,
+            "two of the URL's hosts are primaries, of which one is "
+                + host.address
+                + "; stop the old primary, or make it a standby");
+      }
+    }
+  }
+
+  /** Returns a connection to a standby only if no other host answers, even with a refusal. */
   Connection connect(Login login) throws SQLException {
     if (hosts.size() == 1) {
       return login.at(hosts.get(0).address);
@@ -103,7 +163,7 @@ final class Hosts {
     Reached best = null;
     SQLException failure = null;
     for (Host host : inOrder()) {
-      if (best != null && (best.rank() == WRITABLE || (best.rank() < STANDBY && host.silent))) {
+      if (best != null && (best.rank() == WRITABLE || (best.rank() < NO_PRIMARY && host.silent))) {
         break;
       }
       try {
@@ -114,6 +174,10 @@ final class Hosts {
     }
     if (best == null) {
       throw requireNonNull(failure);
+    }
+    if (best.rank() == NO_PRIMARY && failure != null && Database.isFromServer(failure)) {
+      Database.closeQuietly(best.connection());
+      throw failure;
     }
     return best.connection();
   }

@@ -8,11 +8,13 @@ import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.support.Secret;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
 import org.postgresql.PGProperty;
@@ -49,7 +51,7 @@ public final class PostgresBackend {
   private @Nullable String user;
   private @Nullable String role;
   private String timeZone = "UTC";
-  private @Nullable String password;
+  private @Nullable Supplier<String> password;
   private @Nullable String query;
   private String publication = "tailblame";
   private int connections = 4;
@@ -77,6 +79,11 @@ public final class PostgresBackend {
   }
 
   public PostgresBackend password(String password) {
+    return password(() -> password);
+  }
+
+  /** Sets a password or token that is asked for at each login, such as {@link Secret#inFile}. */
+  public PostgresBackend password(Supplier<String> password) {
     this.password = password;
     return this;
   }
@@ -141,8 +148,8 @@ public final class PostgresBackend {
             "tailblame-postgres",
             dataset(),
             connections,
-            database.names().links(links),
-            Primary.of(database)::doubts);
+            database.names.links(links),
+            new Primary(database).watch::doubts);
     source.warmUp();
     return source;
   }

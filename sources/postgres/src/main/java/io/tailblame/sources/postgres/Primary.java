@@ -1,35 +1,25 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import io.tailblame.sources.support.Lookout;
+import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.List;
-import org.postgresql.PGConnection;
 
-/**
- * The primary that a URL leads to now. Any thread may call it.
- *
- * <p>A proxy or a floating address can move to a new primary and leave open connections on the old
- * one, which cannot tell. So while any is open, a new connection keeps asking which server it has
- * reached. The backends of one URL and login share those connections.
- */
-final class Primary {
-  /** Each round has a look of its own, or its evidence would be too old for a long deadline. */
-  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(60);
+/** The primary that a URL leads to now, as its {@link PrimaryWatch} finds. Thread-safe. */
+final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
+  private static final Shared<PrimaryWatch.Sightings<Sighting>> SIGHTINGS = new Shared<>();
 
-  private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
-  private static final Shared<Primary> BY_LOGIN = new Shared<>();
-  private static final String RUN = "extract(epoch FROM pg_postmaster_start_time())";
-
-  private static final String IDENTIFY =
-      "SELECT pg_is_in_recovery(), "
-          + RUN
-          + ", CASE WHEN pg_backend_pid() = ? THEN current_setting('DateStyle') END";
+  /**
+   * PostgreSQL has no count of refused logins as such. But each login looks up its user by name,
+   * and only a login that is let in goes on to look up its database.
+   */
+  private static final String REFUSED_LOGINS =
+      """
+      SELECT pg_stat_get_numscans('pg_catalog.pg_authid_rolname_index'::regclass)
+        - pg_stat_get_numscans('pg_catalog.pg_database_datname_index'::regclass)
+      """;
 
   /**
    * What a connection reached.
@@ -39,76 +29,57 @@ final class Primary {
    */
   record Sighting(String run, String dateStyle) {}
 
+  final PrimaryWatch<Sighting> watch;
   private final Database database;
-  private final Lookout<Sighting> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
-  private final Lookout<Sighting> forFetches = new Lookout<>(FETCHES_LOOK_EVERY_NANOS, this::look);
 
-  private Primary(Database database) {
+  Primary(Database database) {
     this.database = database;
+    watch = new PrimaryWatch<>(SIGHTINGS, database.loginHash(), this);
   }
 
-  static Primary of(Database database) {
-    return BY_LOGIN.get(database.loginHash(), () -> new Primary(database));
+  static long refusedLogins(Connection connection) throws SQLException {
+    return Long.parseLong(Database.ask(connection, REFUSED_LOGINS));
   }
 
-  /** Returns the database through which all who share this learn of its silent hosts. */
-  Database database() {
-    return database;
-  }
-
-  /** Names this run of a server. A restore or a failover always leads to another. */
-  static String run(Connection connection) throws SQLException {
-    return Database.ask(connection, "SELECT " + RUN);
-  }
-
-  /** Identifies the server behind a connection that began to open at that instant, if a primary. */
+  /** Identifies the server behind a connection that began to open then, if it is the primary. */
   Sighting identify(Connection connection, long beganNanos) throws SQLException, Refusal {
-    int process = connection.unwrap(PGConnection.class).getBackendPID();
-    List<String> row = Database.rows(connection, IDENTIFY, process).get(0);
-    if (row.get(0).equals("t")) {
-      throw new Refusal(Database.STANDBY);
-    }
-    Sighting sighting = new Sighting(row.get(1), row.get(2));
-    forFeeds.saw(sighting, beganNanos);
-    forFetches.saw(sighting, beganNanos);
+    Standing standing = Standing.of(connection);
+    database.requirePrimary(standing, beganNanos);
+    Sighting sighting = new Sighting(standing.run(), standing.dateStyle());
+    watch.saw(sighting, beganNanos);
     return sighting;
   }
 
-  /** Returns, at once, whether a feed's connection has been left behind. */
-  boolean hasLeftFeedAt(Sighting own) {
-    return !own.equals(forFeeds.latest());
-  }
-
-  /** Waits for the look that goes with a feed's round. See {@link Lookout#checkRound}. */
-  long checkRound(long beganNanos) throws InterruptedException {
-    return forFeeds.checkRound(beganNanos);
-  }
-
-  /** Returns, at once, whether a connection that fetches has been left behind. */
-  boolean hasMovedFrom(Sighting own) {
-    return !own.equals(forFetches.latest());
-  }
-
-  /** Returns the same, by a look that began no earlier than this. */
-  boolean hasMovedFrom(Sighting own, long sinceNanos) throws Refusal {
-    try {
-      forFetches.checkSince(sinceNanos);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new Refusal("the fetch was interrupted");
+  /** Throws if a feed's connection has been left behind. It starts a look, if one is due. */
+  void requireFeedAt(Sighting own) throws Refusal {
+    if (watch.hasLeftFeedAt(own)) {
+      throw new Refusal("new connections now reach another primary, or get another DateStyle");
     }
-    return hasMovedFrom(own);
   }
 
-  /** See {@link Lookout#doubts}. */
-  boolean doubts(long fetchedNanos) {
-    return forFetches.doubts(fetchedNanos);
+  /** Ends a feed's round, and returns the instant that the round may vouch up to. */
+  long checkRound(Connection connection, Sighting own, long beganNanos)
+      throws Refusal, InterruptedException {
+    long checkedNanos = watch.checkRound(own, beganNanos, () -> refusedLogins(connection));
+    requireFeedAt(own);
+    return checkedNanos;
   }
 
-  private Sighting look() throws SQLException, Refusal {
+  @Override
+  public Sighting look() throws SQLException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
     try (Connection connection = database.connect()) {
       return identify(connection, beganNanos);
     }
+  }
+
+  @Override
+  public boolean wasRefused(Exception failure) {
+    return failure instanceof SQLException error && Database.isFromServer(error);
+  }
+
+  @Override
+  public String toString() {
+    return database.toString();
   }
 }

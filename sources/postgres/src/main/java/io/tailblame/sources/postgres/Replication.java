@@ -82,8 +82,8 @@ final class Replication implements Follower.Session {
   private int movesPutOff;
 
   Replication(Database database, Watch watch, ChangeLog log, Progress progress) {
-    this.primary = Primary.of(database);
-    this.database = primary.database();
+    this.primary = new Primary(database);
+    this.database = database;
     this.watch = watch;
     this.log = log;
     this.progress = progress;
@@ -141,7 +141,7 @@ final class Replication implements Follower.Session {
     Connection connection = database.connectForReplication();
     try {
       Database.execute(connection, REPLICATION_SETTINGS);
-      if (!Primary.run(connection).equals(requireNonNull(reached).run())) {
+      if (!Standing.of(connection).run().equals(requireNonNull(reached).run())) {
         throw new Refusal("two connections to this URL reached different servers");
       }
       return connection;
@@ -279,7 +279,7 @@ final class Replication implements Follower.Session {
   public void catchUp() throws SQLException, IOException, Refusal, InterruptedException {
     try {
       long beganNanos = Clock.SYSTEM.nanos();
-      requireSamePrimary(); // This also starts a look, if one is due.
+      primary.requireFeedAt(requireNonNull(reached));
       requireSameCatalog(requireNonNull(control));
       SlotReader current = requireNonNull(reader);
       readRound(current);
@@ -289,8 +289,7 @@ final class Replication implements Follower.Session {
       } else if (move.isPresent()) {
         moveBetweenStreams(current, move.get().lsn());
       }
-      checkedNanos = primary.checkRound(beganNanos);
-      requireSamePrimary();
+      checkedNanos = primary.checkRound(control, reached, beganNanos);
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
@@ -310,12 +309,6 @@ final class Replication implements Follower.Session {
   @Override
   public long checkedNanos() {
     return checkedNanos;
-  }
-
-  private void requireSamePrimary() throws Refusal {
-    if (primary.hasLeftFeedAt(requireNonNull(reached))) {
-      throw new Refusal("new connections now reach another primary, or get another DateStyle");
-    }
   }
 
   private void requireSameCatalog(Connection connection) throws SQLException, Refusal {

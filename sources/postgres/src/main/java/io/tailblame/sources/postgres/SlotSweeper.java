@@ -104,7 +104,7 @@ final class SlotSweeper implements AutoCloseable {
       clean = false;
       try (Connection connection = database.connect()) {
         Slots slots = new Slots(database, connection);
-        String run = Primary.run(connection);
+        String run = Standing.of(connection).run();
         List<Slots.State> idle = slots.idle();
         idleSinceNanos.keySet().retainAll(idle);
         idle.forEach(state -> idleSinceNanos.putIfAbsent(state, nowNanos));

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
-import io.tailblame.sources.support.Lookout;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
@@ -48,6 +47,7 @@ final class Transactions implements AutoCloseable {
 
   private final AppSettings appSettings;
   private final Session session;
+  private final Database database;
   private final Primary primary;
   private FetchConnection connection;
   private Primary.@Nullable Sighting reached;
@@ -59,14 +59,15 @@ final class Transactions implements AutoCloseable {
       throws SQLException, Refusal {
     this.appSettings = appSettings;
     this.session = session;
-    primary = Primary.of(database);
+    this.database = database;
+    primary = new Primary(database);
     connection = connect();
   }
 
   private FetchConnection connect() throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       long beganNanos = Clock.SYSTEM.nanos();
-      Connection opened = primary.database().connectForFetches();
+      Connection opened = database.connectForFetches();
       try {
         reached = primary.identify(opened, beganNanos);
         FetchConnection ready = new FetchConnection(opened, session, appSettings);
@@ -85,10 +86,12 @@ final class Transactions implements AutoCloseable {
       throws SQLException, Refusal {
     for (int tries = 0; tries < MAX_TRIES; tries++) {
       try {
-        requireSameServer(Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
+        if (hasMoved(false)) {
+          throw new Outdated();
+        }
         Transaction ended = connection.run(statements, parameters, limit.remainingMillis());
-        if (connection.sawReload()) {
-          requireSameServer(Clock.SYSTEM.nanos());
+        if (connection.sawReload() && hasMoved(true)) {
+          throw new Outdated();
         }
         return ended;
       } catch (Outdated e) {
@@ -98,9 +101,15 @@ final class Transactions implements AutoCloseable {
     throw new Refusal(UNSETTLED);
   }
 
-  private void requireSameServer(long sinceNanos) throws Refusal, Outdated {
-    if (primary.hasMovedFrom(requireNonNull(reached), sinceNanos)) {
-      throw new Outdated();
+  private boolean hasMoved(boolean byANewLook) throws Refusal {
+    try {
+      if (byANewLook) {
+        primary.watch.lookNow();
+      }
+      return primary.watch.checkMovedFrom(requireNonNull(reached), connection::refusedLogins);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new Refusal("the fetch was interrupted");
     }
   }
 
@@ -108,14 +117,14 @@ final class Transactions implements AutoCloseable {
   void follow(Position feed) throws Refusal {
     if (feed.epoch() != soughtEpoch && !Slot.isOfRun(feed.epoch(), requireNonNull(reached).run())) {
       soughtEpoch = feed.epoch();
-      if (primary.hasMovedFrom(reached, Clock.SYSTEM.nanos())) {
+      if (hasMoved(true)) {
         reconnect();
       }
     }
   }
 
   boolean isLeftBehind() {
-    return primary.hasMovedFrom(requireNonNull(reached));
+    return primary.watch.hasMovedFrom(requireNonNull(reached));
   }
 
   /** Nothing is at work by now, so a failure is a definite one. */

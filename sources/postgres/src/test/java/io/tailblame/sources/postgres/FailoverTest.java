@@ -26,6 +26,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A name moves to a new primary while the old one still runs. */
@@ -126,16 +128,107 @@ class FailoverTest {
     }
   }
 
-  @Test
-  void aRoundVouchesForAllThatCameBeforeItWhateverTheLooksDo() throws Exception {
-    try (OpenFeed moving = named().openFeed()) {
-      FeedReader.caughtUp(moving);
-      name.close();
-      letTheBoundPass();
-      FeedReader reader = FeedReader.caughtUp(moving);
-      eventually()
-          .until(() -> moving.changesSince(reader.position()).join().ageNanos() < 500_000_000);
+  @ParameterizedTest
+  @ValueSource(strings = {"CONNECTION LIMIT 0", "NOLOGIN"})
+  void aNewPrimaryThatRefusesLoginsDoesNotHideTheMove(String rule) {
+    try (OpenSource limited = asAnOrdinaryUser().openSource();
+        OpenFeed moving = named().user("cache").openFeed();
+        TestCache cache = new TestCache(limited, moving)) {
+      cache.awaitCached(Map.of("1", "old"));
+      promoted.sql("ALTER ROLE cache " + rule);
+      name.moveTo(promoted);
+      long boundNanos = Clock.SYSTEM.nanos() + 2_000_000_000L;
+      while (Clock.SYSTEM.nanos() < boundNanos) {
+        old.sql("SELECT 1"); // Others' logins to the old primary must not pass for ours.
+      }
+      assertThat(cache.tryGet("1")).contains("cannot check for a failover");
+
+      promoted.sql("ALTER ROLE cache LOGIN CONNECTION LIMIT -1");
+      assertThat(cache.get("1")).isEqualTo("new");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CONNECTION LIMIT 0", "NOLOGIN"})
+  void aPrimaryThatItselfRefusesLoginsIsStillReadAndFollowed(String rule) {
+    try (OpenSource limited = asAnOrdinaryUser().openSource();
+        OpenFeed staying = named().user("cache").openFeed()) {
+      assertThat(Outcomes.of("1").from(limited)).containsExactly("old");
+      FeedReader reader = FeedReader.caughtUp(staying);
+      old.sql("ALTER ROLE cache " + rule);
+      letTheBoundPass();
+      old.sql("UPDATE p SET v = 'later' WHERE id = 1");
+
+      assertThat(Outcomes.of("1").from(limited)).containsExactly("later");
+      assertThat(reader.catchUp()).containsExactly("1");
+    }
+  }
+
+  private PostgresBackend asAnOrdinaryUser() {
+    for (ScratchPostgres db : List.of(old, promoted)) {
+      db.sql("CREATE ROLE cache LOGIN REPLICATION IN ROLE pg_read_all_data");
+    }
+    return named().user("cache").connections(1);
+  }
+
+  @Test
+  void anAddressThatGoesBackToTheOldPrimaryIsRefused() {
+    try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
+      name.moveTo(standby);
+      eventually().until(() -> Outcomes.of("1").from(source), List.of("new")::equals);
+      name.moveTo(old);
+      letTheBoundPass();
+
+      assertThat(Outcomes.of("1").from(source).get(0)).contains("an old primary, on timeline 1");
+    }
+  }
+
+  @Test
+  void anOldPrimaryThatIsFirstInTheUrlIsNotReadBesideItsSuccessorOrAfterIt() {
+    try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
+      old.shutDown();
+      try (OpenSource listed = listing(old.port(), standby.port()).openSource()) {
+        assertThat(Outcomes.of("1").from(listed)).containsExactly("new");
+        old.restart();
+        letTheBoundPass();
+        assertThat(Outcomes.of("1").from(listed).get(0)).contains("hosts are primaries");
+
+        standby.shutDown();
+        letTheBoundPass();
+        assertThat(Outcomes.of("1").from(listed).get(0)).contains("an old primary");
+
+        old.restartAsStandby();
+        standby.restart();
+        eventually().until(() -> Outcomes.of("1").from(listed), List.of("new")::equals);
+      }
+    }
+  }
+
+  @Test
+  void aListedHostThatBecomesASecondPrimaryEndsTheFirstOnesHits() {
+    promoted.shutDown();
+    PostgresBackend backend = listing(old.port(), promoted.port());
+    try (OpenSource listed = backend.openSource();
+        OpenFeed itsFeed = backend.openFeed();
+        TestCache cache = new TestCache(listed, itsFeed)) {
+      cache.awaitCached(Map.of("1", "old"));
+      promoted.restart();
+      letTheBoundPass();
+
+      assertThat(cache.tryGet("1")).contains("hosts are primaries");
+    }
+  }
+
+  @Test
+  void twoWaysToOnePrimaryAreNotTwoPrimaries() {
+    try (OpenSource listed = listing(name.port(), old.port()).openSource()) {
+      assertThat(Outcomes.of("1").from(listed)).containsExactly("old");
+    }
+  }
+
+  private static PostgresBackend listing(int first, int second) {
+    String url = "jdbc:postgresql://127.0.0.1:%d,127.0.0.1:%d/postgres".formatted(first, second);
+    return PostgresBackend.at(url).user(ScratchPostgres.USER).query(Shop.QUERY).watch("p", "id");
   }
 
   @Test

@@ -1,19 +1,29 @@
 package io.tailblame.sources.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.SelfSigned;
+import io.tailblame.sources.testkit.TestCache;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.sql.Connection;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class TlsTest {
@@ -57,6 +67,52 @@ class TlsTest {
                 db.url()
                     + "?sslmode=verify-full&sslfactory=org.postgresql.ssl.DefaultJavaSSLFactory"))
         .contains("valid certification path");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aPasswordRotatesWithNoResetOrFailedFetchWhicheverEndChangesFirst(boolean oursFirst) {
+    var password = new AtomicReference<>("hunter2");
+    try (OpenSource source = at(url).password(password::get).openSource();
+        OpenFeed feed = at(url).password(password::get).openFeed()) {
+      assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+      FeedReader reader = FeedReader.caughtUp(feed);
+      for (boolean ours : new boolean[] {oursFirst, !oursFirst}) {
+        if (ours) {
+          password.set("second");
+        } else {
+          db.sql("ALTER ROLE cache PASSWORD 'second'");
+        }
+        TestCache.letTheBoundPass();
+        assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+        assertThat(reader.catchUp()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void aNameWithAnUnderscoreAndAFinalDotIsVerifiedEvenWhileDnsFails() throws Exception {
+    db.requireTls(new SelfSigned("DNS:shop_db.test"));
+
+    try (Connection connection = foundOnce("shop_db.test.").connect()) {
+      assertThat(connection.isValid(5)).isTrue();
+    }
+    assertThatThrownBy(foundOnce("other.test.")::connect)
+        .hasMessageContaining("could not be verified");
+  }
+
+  private Database foundOnce(String name) {
+    var found = new AtomicBoolean();
+    NameWatch.Resolver dns =
+        host -> {
+          if (found.getAndSet(true)) {
+            throw new UnknownHostException(host);
+          }
+          return new InetAddress[] {InetAddress.getLoopbackAddress()};
+        };
+    Database database = new Database(url.replace("127.0.0.1", name), "cache", () -> "hunter2", dns);
+    assertThat(database.names.find(name).resolves()).isTrue();
+    return database;
   }
 
   private static PostgresBackend at(String url) {

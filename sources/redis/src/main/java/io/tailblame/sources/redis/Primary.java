@@ -1,92 +1,87 @@
 package io.tailblame.sources.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.Lookout;
-import io.tailblame.sources.support.NameWatch;
+import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.Shared;
 import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.net.SocketTimeoutException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import redis.clients.jedis.Connection;
-import redis.clients.jedis.HostAndPort;
-import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisException;
 
 /**
- * The Redis that an address leads to now. Any thread may call it.
+ * The Redis that an address leads to now, as its {@link PrimaryWatch} finds. Any thread may call
+ * it.
  *
- * <p>A proxy or a floating address can move to a new primary and leave open connections on the old
- * one, which cannot tell. So while any is open, a new connection keeps asking which process it has
- * reached. The backends of one address and login share those connections.
- *
- * <p>A user that may not ask can follow a move only by reconnecting, so its links are {@linkplain
- * io.tailblame.sources.support.FetchThreads.Link#isBlind blind}.
+ * <p>A user that may not ask which Redis it has reached can follow a move only by reconnecting, so
+ * its links are {@linkplain io.tailblame.sources.support.FetchThreads.Link#isBlind blind}.
  */
-final class Primary {
-  /** Less than a round, whose evidence would otherwise be too old for the longest deadline. */
-  private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(60);
+final class Primary implements PrimaryWatch.Login<RunId> {
+  /** A blind link is usually replaced by this age. */
+  private static final long BLIND_LINK_NANOS = MILLISECONDS.toNanos(600);
 
-  private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
-  private static final long BLIND_LINK_NANOS = MILLISECONDS.toNanos(500);
+  private static final Shared<PrimaryWatch.Sightings<RunId>> SIGHTINGS = new Shared<>();
+  private static final Pattern REFUSALS =
+      Pattern.compile("(?:rejected_connections:|errorstat_(?:WRONGPASS|NOAUTH):count=)(\\d{1,18})");
 
-  final HostAndPort address;
-  final JedisClientConfig config;
-  final NameWatch name;
-  private final Lookout<RunId> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
-  private final Lookout<RunId> forFetches = new Lookout<>(FETCHES_LOOK_EVERY_NANOS, this::look);
+  final RedisLogin login;
+  final PrimaryWatch<RunId> watch;
 
   /** Whether the last connection was not told the process. */
   private volatile boolean blind;
 
-  Primary(HostAndPort address, JedisClientConfig config) {
-    this(address, config, new NameWatch(address.getHost()));
-  }
+  /** When a blind link last fetched though it was overdue for replacement. */
+  private volatile long overdueNanos = Long.MIN_VALUE;
 
-  Primary(HostAndPort address, JedisClientConfig config, NameWatch name) {
-    this.name = name;
-    this.address = address;
-    this.config = config;
+  Primary(RedisLogin login) {
+    this.login = login;
+    watch =
+        new PrimaryWatch<>(
+            SIGHTINGS, Arrays.asList(login.address, login.database, login.user), this);
   }
 
   /** Returns the process behind a connection that began to open at that instant, if a primary. */
   RunId identify(Connection connection, long beganNanos) throws Refusal {
-    connection.sendCommand(Command.HELLO);
+    connection.sendCommand(Command.HELLO, "3", "SETNAME", "tailblame");
     connection.sendCommand(Command.INFO, "server"); // A user that only fetches may be refused.
     List<Object> replies = connection.getMany(2);
     Role.requirePrimary(replies.get(0));
     RunId id = RunId.in(replies.get(1));
     blind = !id.isKnown();
-    forFeeds.saw(id, beganNanos);
-    forFetches.saw(id, beganNanos);
+    watch.saw(id, beganNanos);
     return id;
   }
 
-  /** Waits for the look that goes with a feed's round. See {@link Lookout#checkRound}. */
-  long checkRound(long beganNanos) throws InterruptedException {
-    return forFeeds.checkRound(beganNanos);
+  /** Counts the logins that Redis has refused, by its reply to {@code INFO stats errorstats}. */
+  static long refusalsIn(Object reply) {
+    return REFUSALS
+        .matcher(new String((byte[]) reply, UTF_8))
+        .results()
+        .mapToLong(count -> Long.parseLong(count.group(1)))
+        .sum();
   }
 
-  /** Returns, at once, whether a feed's connection has been left behind. */
-  boolean hasLeftFeedAt(RunId own) {
-    return !own.equals(forFeeds.latest());
+  /** Returns whether a blind link may fetch now. It is only as good as its own opening. */
+  boolean admitBlindLink(long openedNanos) {
+    long nowNanos = Clock.SYSTEM.nanos();
+    if (nowNanos - openedNanos > BLIND_LINK_NANOS) {
+      overdueNanos = nowNanos;
+    }
+    return nowNanos - openedNanos <= Lookout.LASTS_NANOS;
   }
 
-  /** Returns whether a look that is recent enough for a fetch has reached another process. */
-  boolean checkMovedFrom(RunId own) throws InterruptedException {
-    forFetches.checkSince(Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
-    return hasMovedFrom(own);
-  }
-
-  /** Returns the same at once, by the latest look. */
-  boolean hasMovedFrom(RunId own) {
-    return !own.equals(forFetches.latest());
-  }
-
-  /** See {@link Lookout#doubts}. A blind fetch is only as good as its connection's opening. */
+  /** See {@link Lookout#doubts}. */
   boolean doubts(long fetchedNanos) {
-    return forFetches.doubts(fetchedNanos)
+    return watch.doubts(fetchedNanos)
+        || fetchedNanos <= overdueNanos
         || (blind && Clock.SYSTEM.nanos() - fetchedNanos > Lookout.LASTS_NANOS - BLIND_LINK_NANOS);
   }
 
@@ -100,14 +95,23 @@ final class Primary {
     }
   }
 
-  private RunId look() throws Refusal {
+  @Override
+  public RunId look() throws Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
-    Connection connection = new Connection(address, config);
+    Connection connection = login.open(Connection::new);
     try {
       return identify(connection, beganNanos);
     } finally {
       closeQuietly(connection);
     }
+  }
+
+  /** A full Redis hangs up at once, so its reason is often lost. */
+  @Override
+  public boolean wasRefused(Exception failure) {
+    return failure instanceof JedisException
+        && !(failure.getCause() instanceof SocketTimeoutException)
+        && !(failure instanceof RedisLogin.Unreached);
   }
 
   /** Closes the socket without the flush that could block or throw. */
@@ -117,5 +121,10 @@ final class Primary {
     } catch (IOException e) {
       // The socket is gone either way.
     }
+  }
+
+  @Override
+  public String toString() {
+    return login.toString();
   }
 }

@@ -4,20 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.Authority;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.FetchThreads;
 import io.tailblame.sources.support.Follower;
+import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
-import io.tailblame.sources.support.Shared;
+import io.tailblame.sources.support.Secret;
 import io.tailblame.time.Clock;
+import java.net.InetAddress;
 import java.net.URI;
-import java.util.Arrays;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
-import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.HostAndPort;
-import redis.clients.jedis.JedisClientConfig;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.util.JedisURIHelper;
 
@@ -36,12 +35,12 @@ public final class RedisBackend {
   private static final Pattern URL =
       Pattern.compile("rediss?://([\\w.-]+|\\[[0-9a-fA-F:.]+])(:\\d{1,5})?(/\\d{0,9})?");
 
-  private static final Shared<Primary> PRIMARIES = new Shared<>();
-
   private final URI url;
   private final Authority authority;
   private @Nullable String user;
-  private @Nullable String password;
+  private @Nullable Supplier<String> password;
+  private ClientTls tls = ClientTls.JVM;
+  private NameWatch.Resolver resolver = InetAddress::getAllByName;
   private String prefix = "";
   private int connections = 4;
 
@@ -67,7 +66,26 @@ public final class RedisBackend {
   }
 
   public RedisBackend password(String password) {
+    return password(() -> password);
+  }
+
+  /** Sets a password that is asked for at each login, such as {@link Secret#inFile}. */
+  public RedisBackend password(Supplier<String> password) {
     this.password = password;
+    return this;
+  }
+
+  /** Sets the certificates for a {@code rediss} URL. The default is the JVM's. */
+  public RedisBackend tls(ClientTls tls) {
+    if (!JedisURIHelper.isRedisSSLScheme(url)) {
+      throw new IllegalArgumentException("this URL has no TLS; start it with rediss://");
+    }
+    this.tls = tls;
+    return this;
+  }
+
+  RedisBackend resolver(NameWatch.Resolver resolver) {
+    this.resolver = resolver;
     return this;
   }
 
@@ -90,7 +108,7 @@ public final class RedisBackend {
 
   OpenSource openSource(Allowance allowance) {
     Primary primary = primary();
-    var links = primary.name.links(RedisLink.opener(primary, prefix.getBytes(UTF_8), allowance));
+    var links = primary.login.name.links(RedisLink.opener(primary, prefix, allowance));
     var threads =
         new FetchThreads("tailblame-redis", dataset(), connections, links, primary::doubts);
     threads.warmUp();
@@ -120,28 +138,9 @@ public final class RedisBackend {
     return new RedisFeed(Follower.start(url.toString(), sessions), feedDataset());
   }
 
-  private Primary primary() {
-    return PRIMARIES.get(
-        Arrays.asList(url, user, password),
-        () -> new Primary(new HostAndPort(authority.host(), authority.port()), config()));
-  }
-
-  @SuppressWarnings("deprecation") // Jedis's SslOptions would ignore the JVM's key store.
-  private JedisClientConfig config() {
-    DefaultJedisClientConfig.Builder config =
-        DefaultJedisClientConfig.builder()
-            .resp3()
-            .clientName("tailblame")
-            .timeoutMillis(TIMEOUT_MILLIS)
-            .user(user)
-            // With no password Jedis would not log in at all. A user that has none takes any.
-            .password(user != null && password == null ? "" : password)
-            .database(JedisURIHelper.getDBIndex(url));
-    if (JedisURIHelper.isRedisSSLScheme(url)) {
-      SSLParameters checkName = new SSLParameters();
-      checkName.setEndpointIdentificationAlgorithm("HTTPS");
-      config.ssl(true).sslParameters(checkName);
-    }
-    return config.build();
+  Primary primary() {
+    ClientTls used = JedisURIHelper.isRedisSSLScheme(url) ? tls : null;
+    return new Primary(
+        new RedisLogin(authority, JedisURIHelper.getDBIndex(url), user, password, used, resolver));
   }
 }

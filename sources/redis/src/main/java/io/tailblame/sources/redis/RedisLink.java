@@ -1,5 +1,7 @@
 package io.tailblame.sources.redis;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
@@ -18,6 +20,8 @@ import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.Connection;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.JedisSocketFactory;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.PushConsumerChain;
@@ -47,41 +51,67 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     }
   }
 
+  /** What one source's links have in common. */
+  private record Opening(Primary primary, String prefix, Allowance allowance, Suspects suspects) {}
+
   private final Primary primary;
   private final byte[] prefix;
   private final Allowance allowance;
   private final Suspects suspects;
-  private final RunId id;
-  private final ServerRun run;
+  private final long openedNanos;
+  private RunId id = new RunId("");
+  private ServerRun run = id.run();
   private boolean expectingValues;
 
   private RedisLink(
-      Primary primary, byte[] prefix, Allowance allowance, Suspects suspects, long beganNanos)
-      throws Refusal {
-    super(primary.address, primary.config);
-    this.primary = primary;
-    this.prefix = prefix;
-    this.allowance = allowance;
-    this.suspects = suspects;
+      JedisSocketFactory sockets, JedisClientConfig config, Opening opening, long openedNanos) {
+    super(sockets, config);
+    this.primary = opening.primary();
+    this.prefix = opening.prefix().getBytes(UTF_8);
+    this.allowance = opening.allowance();
+    this.suspects = opening.suspects();
+    this.openedNanos = openedNanos;
+  }
+
+  /** Returns what opens one source's links. */
+  static Callable<FetchThreads.Link> opener(Primary primary, String prefix, Allowance allowance) {
+    Opening opening = new Opening(primary, prefix, allowance, new Suspects());
+    return () -> {
+      long beganNanos = Clock.SYSTEM.nanos();
+      return primary
+          .login
+          .open((sockets, config) -> new RedisLink(sockets, config, opening, beganNanos))
+          .identified();
+    };
+  }
+
+  private RedisLink identified() throws Refusal {
     try {
-      id = primary.identify(this, beganNanos);
+      id = primary.identify(this, openedNanos);
     } catch (Refusal | JedisException e) {
       close();
       throw e;
     }
     run = id.run();
+    return this;
   }
 
-  /** Returns what opens one source's links. */
-  static Callable<FetchThreads.Link> opener(Primary primary, byte[] prefix, Allowance allowance) {
-    Suspects suspects = new Suspects();
-    return () -> new RedisLink(primary, prefix, allowance, suspects, Clock.SYSTEM.nanos());
+  private long refusedLogins() {
+    setSoTimeout(RedisBackend.TIMEOUT_MILLIS);
+    sendCommand(Command.INFO, "stats", "errorstats");
+    return Primary.refusalsIn(getOne());
   }
 
   @Override
   public void fetch(Job job) throws Refusal, IOException, InterruptedException, Job.Unfinished {
-    if (primary.checkMovedFrom(id)) {
-      throw new Job.Unfinished(job, job.items());
+    try {
+      if (primary.watch.checkMovedFrom(id, this::refusedLogins)
+          || (isBlind() && !primary.admitBlindLink(openedNanos))) {
+        throw new Job.Unfinished(job, job.items());
+      }
+    } catch (Refusal unchecked) {
+      job.failAll(unchecked); // Throwing it would close a connection that may be irreplaceable.
+      return;
     }
     List<Item> wanted = withoutOversized(job);
     if (!wanted.isEmpty() && !tryFetch(job, wanted, wanted.size())) {
@@ -233,7 +263,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
 
   @Override
   public boolean isLeftBehind() {
-    return primary.hasMovedFrom(id);
+    return primary.watch.hasMovedFrom(id);
   }
 
   @Override

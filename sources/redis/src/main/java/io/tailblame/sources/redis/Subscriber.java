@@ -1,21 +1,19 @@
 package io.tailblame.sources.redis;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.data.Key;
 import io.tailblame.time.Clock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import redis.clients.jedis.CommandArguments;
 import redis.clients.jedis.Connection;
-import redis.clients.jedis.DefaultJedisSocketFactory;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.JedisSocketFactory;
 import redis.clients.jedis.Protocol;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.PushConsumerChain;
@@ -37,36 +35,14 @@ final class Subscriber extends Connection {
   private static final long LONGEST_STALL_NANOS = SECONDS.toNanos(60);
   private static final long BUSY_PAUSE_MILLIS = 100;
 
-  /** Notes which of the name's addresses Jedis has chosen. */
-  private static final class Sockets extends DefaultJedisSocketFactory {
-    @Nullable InetAddress reached;
-
-    Sockets(Primary primary) {
-      super(primary.address, primary.config);
-    }
-
-    @Override
-    public Socket createSocket() {
-      Socket socket = super.createSocket();
-      reached = socket.getInetAddress();
-      return socket;
-    }
-  }
-
-  final InetAddress remote;
   private final Primary primary;
   private final byte[] prefix;
 
   /** Null until it listens. Jedis reads its first replies from inside its constructor. */
   private @Nullable Supplier<Heard> round;
 
-  Subscriber(Primary primary, byte[] prefix) {
-    this(primary, prefix, new Sockets(primary));
-  }
-
-  private Subscriber(Primary primary, byte[] prefix, Sockets sockets) {
-    super(sockets, primary.config);
-    this.remote = requireNonNull(sockets.reached);
+  Subscriber(JedisSocketFactory sockets, JedisClientConfig config, Primary primary, byte[] prefix) {
+    super(sockets, config);
     this.primary = primary;
     this.prefix = prefix;
   }

@@ -58,7 +58,8 @@ final class Tracking implements Follower.Session {
   @Override
   public void start() throws Refusal, InterruptedException {
     long beganNanos = Clock.SYSTEM.nanos();
-    connection = new Subscriber(primary, prefix);
+    connection =
+        primary.login.open((sockets, config) -> new Subscriber(sockets, config, primary, prefix));
     runId = primary.identify(connection, beganNanos);
     if (!runId.isKnown()) {
       throw new Refusal("Redis does not answer INFO for this user; allow it +info");
@@ -71,9 +72,6 @@ final class Tracking implements Follower.Session {
   @Override
   public void catchUp() throws Refusal, InterruptedException {
     Subscriber redis = requireNonNull(connection);
-    if (primary.name.hasLost(redis.remote)) {
-      throw new Refusal("its name has moved to another address");
-    }
     long beganNanos = Clock.SYSTEM.nanos();
     requireSamePrimary(); // This also starts a look, if one is due.
     long sentNanos = clock.nanos();
@@ -91,12 +89,16 @@ final class Tracking implements Follower.Session {
     } finally {
       earlier.release();
     }
-    checkedNanos = primary.checkRound(beganNanos);
+    checkedNanos =
+        primary.watch.checkRound(
+            requireNonNull(runId),
+            beganNanos,
+            () -> Primary.refusalsIn(redis.send(Command.INFO, "stats", "errorstats")));
     requireSamePrimary();
   }
 
   private void requireSamePrimary() throws Refusal {
-    if (primary.hasLeftFeedAt(requireNonNull(runId))) {
+    if (primary.watch.hasLeftFeedAt(requireNonNull(runId))) {
       throw new Refusal("its address now leads to another primary");
     }
   }

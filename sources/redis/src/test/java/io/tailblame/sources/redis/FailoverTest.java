@@ -24,9 +24,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import redis.clients.jedis.DefaultJedisClientConfig;
-import redis.clients.jedis.HostAndPort;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
 
@@ -109,10 +109,7 @@ class FailoverTest {
 
   @Test
   void aFeedThatWasPausedVouchesForNothingSinceTheMove() throws Exception {
-    Primary primary =
-        new Primary(
-            new HostAndPort("127.0.0.1", name.port()),
-            DefaultJedisClientConfig.builder().resp3().build());
+    Primary primary = backend.primary();
     ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, 1 << 20);
     try (Tracking tracking =
         new Tracking(primary, new byte[0], log, new Allowance(), Clock.SYSTEM)) {
@@ -172,15 +169,61 @@ class FailoverTest {
   }
 
   @Test
-  void aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull() {
+  void aUserThatMayNotAskReadsNoOldPrimaryWhileItsSuccessorIsFull() {
     try (OpenSource blind = withoutInfo().openSource();
-        Jedis admin = new Jedis("127.0.0.1", old.port())) {
+        Jedis admin = new Jedis("127.0.0.1", promoted.port())) {
       assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
       admin.configSet("maxclients", "1");
-      long endNanos = System.nanoTime() + 2_000_000_000L;
-      while (System.nanoTime() < endNanos) {
-        assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
-      }
+      name.moveTo(promoted);
+      letTheBoundPass();
+
+      assertThat(Outcomes.of("a").from(blind).get(0)).startsWith("failed: ");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"maxclients, 1, 500", "requirepass, other, ''"})
+  void aNewPrimaryThatRefusesLoginsDoesNotHideTheMove(String setting, String bad, String good) {
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed);
+        Jedis admin = new Jedis("127.0.0.1", promoted.port())) {
+      cache.awaitCached(Map.of("a", "old"));
+      admin.configSet(setting, bad);
+      name.moveTo(promoted);
+      letTheBoundPass();
+      assertThat(cache.tryGet("a")).contains("cannot check for a failover");
+
+      admin.configSet(setting, good);
+      assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aNewPrimaryThatLeavesLoginsUnansweredDoesNotHideTheMove() {
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed)) {
+      cache.awaitCached(Map.of("a", "old"));
+      promoted.pause();
+      name.moveTo(promoted);
+      letTheBoundPass();
+
+      assertThat(cache.tryGet("a")).startsWith("failed: ");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"maxclients, 1", "requirepass, other"})
+  void aPrimaryThatItselfRefusesLoginsIsStillReadAndFollowed(String setting, String bad) {
+    try (OpenFeed feed = backend.openFeed();
+        Jedis admin = new Jedis("127.0.0.1", old.port())) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly("old");
+      FeedReader reader = FeedReader.caughtUp(feed);
+      admin.configSet(setting, bad);
+      letTheBoundPass();
+      admin.set("a", "later");
+
+      assertThat(Outcomes.of("a").from(source)).containsExactly("later");
+      assertThat(reader.catchUp()).containsExactly("a");
     }
   }
 

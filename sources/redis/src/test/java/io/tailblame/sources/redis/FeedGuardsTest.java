@@ -1,14 +1,11 @@
 package io.tailblame.sources.redis;
 
 import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
-import static io.tailblame.sources.testkit.TestCache.eventually;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.DAYS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
@@ -17,7 +14,6 @@ import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
-import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
@@ -25,12 +21,7 @@ import io.tailblame.sources.testkit.Forwarder;
 import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.time.Clock;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -60,7 +51,7 @@ class FeedGuardsTest {
   @AutoClose
   private final Tracking tracking =
       new Tracking(
-          new Primary(address, config),
+          RedisBackend.at(server.url()).primary(),
           new byte[0],
           log,
           new Allowance(budget),
@@ -207,35 +198,6 @@ class FeedGuardsTest {
       FeedReader reader = FeedReader.caughtUp(feed);
       path.silenceOpenConnections();
       assertThat(reader.catchUp()).contains(EVERYTHING);
-    }
-  }
-
-  @Test
-  void onlyTheLossOfItsOwnAddressEndsTheFeedsConnection() throws Exception {
-    InetAddress own = InetAddress.getByAddress(new byte[] {127, 0, 0, 1});
-    InetAddress spare = InetAddress.getByAddress(new byte[] {127, 0, 0, 2});
-    Queue<InetAddress[]> answers =
-        new ConcurrentLinkedQueue<>(
-            List.of(
-                new InetAddress[] {own, spare}, new InetAddress[] {own}, new InetAddress[] {own}));
-    AtomicBoolean moved = new AtomicBoolean();
-    NameWatch name =
-        new NameWatch(
-            host ->
-                requireNonNullElse(answers.poll(), new InetAddress[] {moved.get() ? spare : own}),
-            "kv");
-    Primary primary = new Primary(address, config, name);
-    try (Tracking named = new Tracking(primary, new byte[0], log, new Allowance(), Clock.SYSTEM)) {
-      named.start();
-      eventually()
-          .until(
-              () -> {
-                named.catchUp();
-                return answers.isEmpty();
-              });
-      moved.set(true);
-      eventually()
-          .untilAsserted(() -> assertThatThrownBy(named::catchUp).hasMessageContaining("moved"));
     }
   }
 

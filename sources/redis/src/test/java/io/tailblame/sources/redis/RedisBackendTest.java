@@ -245,8 +245,7 @@ class RedisBackendTest {
   }
 
   private Tracking tracking(ChangeLog log) {
-    return new Tracking(
-        new Primary(address, config), new byte[0], log, new Allowance(), Clock.SYSTEM);
+    return new Tracking(backend.primary(), new byte[0], log, new Allowance(), Clock.SYSTEM);
   }
 
   @Test

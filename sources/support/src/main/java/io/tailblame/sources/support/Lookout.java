@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * Keeps up with where a new connection would go, for as long as anyone asks. Any thread may call
  * it. It looks in the background.
  *
- * <p>A backend that is full or slow looks just like one whose successor is. So a look that fails
- * counts as finding no change, and so does time in which looks go unanswered.
+ * <p>Only a look that succeeds shows that nothing has moved. A backend that is full or slow looks
+ * just like a successor that is full or slow.
  *
  * @param <T> what a look finds
  */
@@ -28,8 +28,11 @@ public final class Lookout<T> {
    */
   public static final long LASTS_NANOS = MILLISECONDS.toNanos(1490);
 
-  /** How long looks are waited for. After that they also start no oftener than this. */
+  /** How long looks are waited for. */
   private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** How often looks start while they fail, or take longer than that. */
+  private static final long RETRY_NANOS = MILLISECONDS.toNanos(240);
 
   /** A round that waited longer would hold up the next, and the changes that it brings. */
   private static final long ROUND_WAIT_NANOS = MILLISECONDS.toNanos(50);
@@ -58,13 +61,15 @@ public final class Lookout<T> {
   private @Nullable T latest;
   private long latestNanos = LONG_AGO;
   private long triedNanos = LONG_AGO;
+  private long askedNanos = LONG_AGO;
+  private long waitingSinceNanos = NOT_WAITING;
   private int looking;
+  private @Nullable Exception failure;
+  private long failedNanos = LONG_AGO;
 
   // These are written under the lock.
   private volatile long checkedNanos = LONG_AGO;
   private volatile long movedNanos = LONG_AGO;
-  private volatile long askedNanos = LONG_AGO;
-  private volatile long waitingSinceNanos = NOT_WAITING;
 
   public Lookout(long periodNanos, Callable<T> look) {
     this(Clock.SYSTEM, periodNanos, look);
@@ -85,13 +90,35 @@ public final class Lookout<T> {
       latest = found;
       latestNanos = beganNanos;
       triedNanos = Math.max(triedNanos, beganNanos);
-      checked(beganNanos);
+      checkedNanos = Math.max(checkedNanos, beganNanos);
+      if (clock.nanos() - beganNanos < PATIENCE_NANOS) {
+        waitingSinceNanos = NOT_WAITING;
+      }
+      notifyAll();
     }
+  }
+
+  /** Takes other proof than a look's that a connection which began then would have found this. */
+  synchronized void confirm(T found, long beganNanos) {
+    if (found.equals(latest)) {
+      checkedNanos = Math.max(checkedNanos, beganNanos);
+    }
+  }
+
+  /** Returns an instant before which nothing has moved but what {@link #latest} shows. */
+  long checkedNanos() {
+    return checkedNanos;
+  }
+
+  /** Returns why the newest look to have ended failed, or null if it succeeded. */
+  synchronized @Nullable Exception failure() {
+    return failedNanos > latestNanos ? failure : null;
   }
 
   /** Returns the last thing found, at once, and starts a look if one is due. */
   public synchronized @Nullable T latest() {
-    lookUnlessTriedSince(clock.nanos() - periodNanos);
+    long nowNanos = clock.nanos();
+    lookUnlessTriedSince(nowNanos - (isUnanswered(nowNanos) ? RETRY_NANOS : periodNanos));
     return latest;
   }
 
@@ -105,7 +132,7 @@ public final class Lookout<T> {
       long nowNanos = clock.nanos();
       waitingSinceNanos = Math.min(waitingSinceNanos, nowNanos);
       if (isUnanswered(nowNanos)) {
-        return nowNanos;
+        break;
       }
       NANOSECONDS.timedWait(this, waitingSinceNanos + PATIENCE_NANOS - nowNanos);
     }
@@ -134,9 +161,7 @@ public final class Lookout<T> {
    * been left. A peer may go on fetching there until its own last look runs out.
    */
   public boolean doubts(long fetchedNanos) {
-    long nowNanos = clock.nanos();
-    return fetchedNanos < movedNanos + LASTS_NANOS
-        || (nowNanos - checkedNanos > LASTS_NANOS && !isUnanswered(nowNanos));
+    return fetchedNanos < movedNanos + LASTS_NANOS || clock.nanos() - checkedNanos > LASTS_NANOS;
   }
 
   private boolean isUnanswered(long nowNanos) {
@@ -149,7 +174,7 @@ public final class Lookout<T> {
       waitingSinceNanos = NOT_WAITING;
     }
     askedNanos = nowNanos;
-    boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < PATIENCE_NANOS;
+    boolean tooSoon = isUnanswered(nowNanos) && nowNanos - triedNanos < RETRY_NANOS;
     if (triedNanos < nanos && !tooSoon && looking < MAX_LOOKS_AT_ONCE) {
       THREADS.execute(() -> look(nowNanos));
       looking++;
@@ -162,20 +187,20 @@ public final class Lookout<T> {
     try {
       saw(look.call(), beganNanos);
     } catch (Exception e) {
-      // An open connection is better than none, and a new one reports this itself.
+      failed(e, beganNanos);
     } finally {
       synchronized (this) {
         looking--;
-        checked(beganNanos);
       }
     }
   }
 
-  private void checked(long beganNanos) {
-    checkedNanos = Math.max(checkedNanos, beganNanos);
-    if (clock.nanos() - beganNanos < PATIENCE_NANOS) {
-      waitingSinceNanos = NOT_WAITING;
+  private synchronized void failed(Exception cause, long beganNanos) {
+    if (beganNanos > Math.max(latestNanos, failedNanos)) {
+      failure = cause;
+      failedNanos = beganNanos;
+      waitingSinceNanos = LONG_AGO;
+      notifyAll();
     }
-    notifyAll();
   }
 }

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.UnknownHostException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,10 +27,18 @@ public final class NameWatch {
     InetAddress[] resolve(String host) throws UnknownHostException;
   }
 
+  /**
+   * A host's last addresses.
+   *
+   * @param resolves whether its name gave them just now. If not, DNS is failing or slow.
+   */
+  public record Found(List<InetAddress> addresses, boolean resolves) {}
+
   private final Clock clock;
   private final Resolver resolver;
   private final List<String> hosts;
   private final Map<String, List<InetAddress>> byHost = new ConcurrentHashMap<>();
+  private final Set<String> failing = ConcurrentHashMap.newKeySet();
   private final Lookout<List<InetAddress>> addresses;
 
   public NameWatch(String... hosts) {
@@ -53,13 +62,31 @@ public final class NameWatch {
     return known != null && !known.isEmpty() && !known.contains(address);
   }
 
+  /** Looks a host up, and waits for half a second at most unless it has never been found. */
+  public Found find(String host) {
+    long nowNanos = clock.nanos();
+    boolean answered = true;
+    try {
+      if (byHost.containsKey(host)) {
+        answered = addresses.checkSince(nowNanos) >= nowNanos;
+      } else {
+        var unused = lookUp();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return new Found(List.of(), false);
+    }
+    return new Found(byHost.getOrDefault(host, List.of()), answered && !failing.contains(host));
+  }
+
   /**
    * Returns a connector whose links are replaced once the name has lost any address that it had as
    * they opened. A driver may not say which one it took, and a link is cheap to replace.
    */
   public Callable<FetchThreads.Link> links(Callable<FetchThreads.Link> connector) {
     return () -> {
-      List<InetAddress> then = lookUp();
+      List<InetAddress> then =
+          hosts.stream().flatMap(host -> find(host).addresses().stream()).toList();
       FetchThreads.Link link = connector.call();
       return new FetchThreads.Link() {
         @Override
@@ -111,8 +138,10 @@ public final class NameWatch {
     for (String host : hosts) {
       try {
         byHost.put(host, List.of(resolver.resolve(host)));
+        failing.remove(host);
       } catch (UnknownHostException e) {
         // The other hosts may have moved, and this one keeps the addresses that it had.
+        failing.add(host);
       }
     }
     return byHost.values().stream().flatMap(List::stream).toList();

@@ -59,19 +59,19 @@ class LookoutTest {
   }
 
   @Test
-  void looksThatGoUnansweredAreNotWaitedFor() throws InterruptedException {
+  void looksThatGoUnansweredAreNotWaitedForAndProveNothing() throws InterruptedException {
     var lookout = new Lookout<>(clock::get, MILLI, hung::get);
     lookout.saw("old", clock.get());
     for (int i = 0; i < 10; i++) {
       askAfter(250, lookout);
     }
 
-    assertThat(lookout.doubts(clock.get())).isFalse();
-    assertThat(lookout.checkSince(clock.get())).isEqualTo(clock.get());
+    assertThat(lookout.doubts(clock.get())).isTrue();
+    assertThat(lookout.checkSince(clock.get())).isZero();
   }
 
   @Test
-  void aLookThatFailsFindsNoChange() throws InterruptedException {
+  void aLookThatFailsProvesNothing() throws InterruptedException {
     var lookout =
         new Lookout<String>(
             clock::get,
@@ -81,8 +81,9 @@ class LookoutTest {
             });
     lookout.saw("old", clock.get());
 
-    assertThat(lookout.checkSince(clock.addAndGet(5000 * MILLI))).isEqualTo(clock.get());
-    assertThat(lookout.doubts(clock.get())).isFalse();
+    assertThat(lookout.checkSince(clock.addAndGet(5000 * MILLI))).isZero();
+    assertThat(lookout.doubts(clock.get())).isTrue();
+    assertThat(lookout.failure()).hasMessage("too many connections");
     assertThat(lookout.latest()).isEqualTo("old");
   }
 

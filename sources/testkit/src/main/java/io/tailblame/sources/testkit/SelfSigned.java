@@ -11,32 +11,30 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** A new key, with a certificate that names {@code 127.0.0.1} and nothing else. */
+/** A new key, with its certificate. */
 public final class SelfSigned {
   private static final String ALIAS = "test";
   private static final char[] PASSWORD = "password".toCharArray();
 
   private final KeyStore store;
 
+  /** Names {@code 127.0.0.1} and nothing else. */
   public SelfSigned() throws IOException, GeneralSecurityException {
+    this("IP:127.0.0.1");
+  }
+
+  /** Takes the names as OpenSSL does, such as {@code DNS:shop_db}. */
+  public SelfSigned(String names) throws IOException, GeneralSecurityException {
     try (Child scratch = new Child()) {
-      String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
-      scratch.run(
-          List.of(
-              keytool,
-              "-genkeypair",
-              "-keyalg",
-              "EC",
-              "-alias",
-              ALIAS,
-              "-dname",
-              "CN=test",
-              "-ext",
-              "SAN=ip:127.0.0.1",
-              "-keystore",
-              "store.p12",
-              "-storepass",
-              new String(PASSWORD)));
+      String make =
+          "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test"
+              + " -keyout key.pem -out certificate.pem -addext subjectAltName="
+              + names;
+      String pack =
+          "openssl pkcs12 -export -in certificate.pem -inkey key.pem -out store.p12 -name %s -passout pass:%s"
+              .formatted(ALIAS, new String(PASSWORD));
+      scratch.run(List.of(make.split(" ")));
+      scratch.run(List.of(pack.split(" ")));
       store = KeyStore.getInstance(scratch.directory().resolve("store.p12").toFile(), PASSWORD);
     }
   }

@@ -1,0 +1,110 @@
+package io.tailblame.sources.redis;
+
+import io.tailblame.sources.support.Authority;
+import io.tailblame.sources.support.ClientTls;
+import io.tailblame.sources.support.NameWatch;
+import io.tailblame.sources.support.Password;
+import io.tailblame.sources.support.Refusal;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import redis.clients.jedis.ClientSetInfoConfig;
+import redis.clients.jedis.Connection;
+import redis.clients.jedis.DefaultJedisClientConfig;
+import redis.clients.jedis.JedisClientConfig;
+import redis.clients.jedis.JedisSocketFactory;
+import redis.clients.jedis.exceptions.JedisConnectionException;
+
+/** Opens connections to one Redis, as one user. Any thread may call it. */
+final class RedisLogin {
+  /** No server took the connection. */
+  static final class Unreached extends JedisConnectionException {
+    Unreached(String reason) {
+      super(reason);
+    }
+  }
+
+  final Authority address;
+  final int database;
+  final @Nullable String user;
+  final NameWatch name;
+  private final Password password;
+  private final @Nullable ClientTls tls;
+
+  RedisLogin(
+      Authority address,
+      int database,
+      @Nullable String user,
+      @Nullable Supplier<String> password,
+      @Nullable ClientTls tls,
+      NameWatch.Resolver resolver) {
+    this.address = address;
+    this.database = database;
+    this.user = user;
+    this.password = new Password(toString(), password);
+    this.tls = tls;
+    name = new NameWatch(resolver, address.host());
+  }
+
+  /** Takes the constructor of a kind of connection. */
+  <C extends Connection> C open(BiFunction<JedisSocketFactory, JedisClientConfig, C> kind) {
+    return password.use(
+        text -> kind.apply(this::dial, config(text)),
+        failure -> String.valueOf(failure.getMessage()).contains("WRONGPASS"));
+  }
+
+  /** Sends no {@code CLIENT} command, which the least ACL denies. */
+  private JedisClientConfig config(@Nullable String text) {
+    return DefaultJedisClientConfig.builder()
+        .resp3()
+        .clientSetInfoConfig(ClientSetInfoConfig.DISABLED)
+        .timeoutMillis(RedisBackend.TIMEOUT_MILLIS)
+        .user(user)
+        // With no password Jedis would not log in at all. A user that has none takes any.
+        .password(user != null && text == null ? "" : text)
+        .database(database)
+        .build();
+  }
+
+  private Socket dial() {
+    List<InetAddress> candidates = new ArrayList<>(name.find(address.host()).addresses());
+    Collections.shuffle(candidates);
+    IOException failure = new UnknownHostException(address.host());
+    for (InetAddress candidate : candidates) {
+      try {
+        return dial(candidate);
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw new Unreached("Failed to connect to " + this + ": " + Refusal.reasonFor(failure));
+  }
+
+  private Socket dial(InetAddress candidate) throws IOException {
+    Socket socket = new Socket();
+    try {
+      socket.setKeepAlive(true);
+      socket.setTcpNoDelay(true);
+      socket.setSoLinger(true, 0); // Logins are too many to each hold a port after they close.
+      socket.setSoTimeout(RedisBackend.TIMEOUT_MILLIS);
+      socket.connect(new InetSocketAddress(candidate, address.port()), RedisBackend.TIMEOUT_MILLIS);
+      return tls == null ? socket : tls.wrap(socket, address.host());
+    } catch (IOException | RuntimeException e) {
+      socket.close();
+      throw e;
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "Redis at " + address.host() + ":" + address.port();
+  }
+}
