@@ -2,13 +2,19 @@ package io.tailblame;
 
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A feed that the app wrote, called off the engine's threads. */
-record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed {
+record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed, NonBlocking {
+  /** Returns the feed itself if it never blocks. */
+  static ChangeFeed around(ChangeFeed feed, AppCalls calls) {
+    return feed instanceof NonBlocking ? feed : new AppFeed(feed, calls);
+  }
+
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     CompletableFuture<Changes> answer = new CompletableFuture<>();
@@ -30,5 +36,10 @@ record AppFeed(ChangeFeed inner, AppCalls calls) implements ChangeFeed {
   @Override
   public ChangeFeed of(String dataset) {
     return new AppFeed(inner.of(dataset), calls);
+  }
+
+  @Override
+  public boolean needsItsSource() {
+    return inner.needsItsSource();
   }
 }

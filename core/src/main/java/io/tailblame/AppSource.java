@@ -2,8 +2,9 @@ package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.tailblame.internal.source.ForwardingBatch;
 import io.tailblame.source.Batch;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.ForwardingBatch;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Source;
 import java.util.concurrent.CompletableFuture;
@@ -11,10 +12,12 @@ import java.util.concurrent.CompletableFuture;
 /** A source that the app wrote, called off the engine's threads. */
 final class AppSource extends ForwardingSource {
   private final AppCalls calls;
+  private final AppCalls polls;
 
-  AppSource(Source inner, AppCalls calls) {
+  AppSource(Source inner, AppCalls calls, AppCalls polls) {
     super(inner);
     this.calls = calls;
+    this.polls = polls;
   }
 
   @Override
@@ -45,5 +48,11 @@ final class AppSource extends ForwardingSource {
           cancel.run();
           var unused = sourcesCancel.thenAccept(calls::run);
         });
+  }
+
+  /** Whatever the source wraps round its feed is its code too. */
+  @Override
+  public ChangeFeed follow(ChangeFeed feed) {
+    return AppFeed.around(inner.follow(feed), polls);
   }
 }

@@ -2,20 +2,16 @@ package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
-import io.tailblame.internal.source.SettlingSource;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Concurrency;
-import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Describes a backend. Set what differs from the defaults, then call one of the {@code build}
@@ -24,13 +20,8 @@ import org.slf4j.LoggerFactory;
  * @param <V> the type of its values
  */
 public final class BackendBuilder<V> {
-  private static final Logger LOG = LoggerFactory.getLogger(BackendBuilder.class);
+
   private static final int MAX_BLOCKING_LOADS = 64;
-
-  /** Leaves room beside those for loads that were cancelled, and have yet to return. */
-  private static final int MAX_LOADER_THREADS = 256;
-
-  private static final int MAX_FEED_THREADS = 4;
 
   private final Tailblame cache;
   private final Codec<V> codec;
@@ -99,16 +90,8 @@ public final class BackendBuilder<V> {
 
   /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
   public BackendCache<V> buildOn(Source source) {
-    if (!(source instanceof NonBlocking)) {
-      return add(calls -> settling(new AppSource(source, calls)));
-    }
-    // The app's own feed may wrap a log, and leave out that its answers are provisional.
-    ChangeFeed feed = settings.feed();
-    return add(
-        calls ->
-            feed == null || feed instanceof NonBlocking
-                ? SettlingSource.ifProvisional(source, cache.engine().scheduler())
-                : settling(source));
+    settings = settings.withSource(source);
+    return add(null);
   }
 
   /** Adds the backend, read one key to a call, with up to 64 calls at once. */
@@ -136,33 +119,11 @@ public final class BackendBuilder<V> {
   }
 
   private BackendCache<V> addLoader(LoaderSource.Load<V> load, Concurrency concurrency) {
-    return add(calls -> settling(new LoaderSource<>(calls, load, codec, concurrency)));
+    return add(calls -> new LoaderSource<>(calls, load, codec, concurrency));
   }
 
-  private Source settling(Source source) {
-    return SettlingSource.always(source, cache.engine().scheduler());
-  }
-
-  private BackendCache<V> add(Function<AppCalls, Source> sourceOn) {
-    // Any code may block, so each fetch must be able to have a thread. Otherwise they would queue
-    // here, oldest first, and all be late.
-    AppCalls fetches = cache.newCalls(Math.max(MAX_LOADER_THREADS, settings.maxFetches()));
-    AppCalls polls = cache.newCalls(MAX_FEED_THREADS);
-    Source source = sourceOn.apply(fetches);
-    ChangeFeed feed = settings.feed();
-    // Nothing else would show that a peer runs another release of the app's code.
-    boolean identified = !version.isEmpty() || !source.dataset().isEmpty();
-    if (settings.pooled() && !identified) {
-      LOG.info(
-          "Backend {} has no version, so it will not pool with other servers", settings.name());
-    }
-    BackendSettings isolated =
-        settings
-            .withPooled(settings.pooled() && identified)
-            .withSource(version.isEmpty() ? source : source.withDatasetPart(version))
-            .withFeed(
-                feed == null || feed instanceof NonBlocking ? feed : new AppFeed(feed, polls));
-    return new BackendCache<>(
-        cache, cache.addBackend(isolated, List.of(fetches, polls)), codec, /* byName= */ false);
+  private BackendCache<V> add(@Nullable Function<AppCalls, Source> loader) {
+    Backend backend = cache.addBackend(cache.opener.open(settings, version, loader));
+    return new BackendCache<>(cache, backend, codec, /* byName= */ false);
   }
 }

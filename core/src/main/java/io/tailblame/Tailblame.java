@@ -1,7 +1,7 @@
 package io.tailblame;
 
+import io.tailblame.BackendOpener.ReadyBackend;
 import io.tailblame.engine.Backend;
-import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.jvm.MemoryCheck;
 import io.tailblame.internal.jvm.RecordCaches;
@@ -9,7 +9,6 @@ import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.time.SystemScheduler;
 import io.tailblame.time.Tasks;
 import java.security.SecureRandom;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -39,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * each other.
  */
 public final class Tailblame implements AutoCloseable {
-  private static final long CLOSE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long CLOSE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   @SuppressWarnings("ThreadLocalUsage") // A page belongs to one cache.
   final ThreadLocal<@Nullable Page> boundPage = new ThreadLocal<>();
@@ -48,21 +47,22 @@ public final class Tailblame implements AutoCloseable {
   final PageSweeper<Page> unsent;
   final PageSweeper<PageWaiters> leftForCallers;
   final Shedding shedding;
+  final BackendOpener opener;
   volatile boolean closed;
 
   private final SystemScheduler scheduler;
   private final Engine engine;
-  private final AppThreads loaderThreads = new AppThreads(LoaderThread::new);
+
   private final AppThreads callbackThreads = new AppThreads(Tasks.daemons("tailblame-callback"));
 
-  /** The calls to the app's code that each backend makes. */
-  private final Map<String, List<AppCalls>> appCalls = new ConcurrentHashMap<>();
+  private final Map<String, ReadyBackend> opened = new ConcurrentHashMap<>();
 
   private final Map<String, Callbacks> callbacks = new ConcurrentHashMap<>();
 
   private Tailblame(ArenaStore store, @Nullable Executor executor) {
     this.executor = executor;
     this.scheduler = new SystemScheduler();
+    this.opener = new BackendOpener(scheduler);
     this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
     this.shedding = new Shedding(scheduler);
     this.unsent =
@@ -102,11 +102,11 @@ public final class Tailblame implements AutoCloseable {
    * interrupted.
    */
   public void removeBackend(String name) {
-    List<AppCalls> calls = appCalls.remove(name);
+    ReadyBackend backend = opened.remove(name);
     callbacks.remove(name);
     engine.removeBackend(name);
-    if (calls != null) {
-      calls.forEach(AppCalls::close);
+    if (backend != null) {
+      backend.close();
     }
   }
 
@@ -135,23 +135,19 @@ public final class Tailblame implements AutoCloseable {
     closed = true;
     unsent.visitAll();
     leftForCallers.visitAll();
-    appCalls.keySet().forEach(this::removeBackend);
+    opened.keySet().forEach(this::removeBackend);
     scheduler.close();
     long untilNanos = System.nanoTime() + CLOSE_WAIT_NANOS;
-    loaderThreads.retire(untilNanos);
+    opener.close();
     callbackThreads.retire(untilNanos);
     RecordCaches.evict();
   }
 
-  /** Adds a backend that makes these calls, which end when it is removed. */
-  Backend addBackend(BackendSettings settings, List<AppCalls> calls) {
-    Backend backend = engine.addBackend(settings);
-    appCalls.put(settings.name(), calls);
+  /** Adds a backend, which is closed when it is removed. */
+  Backend addBackend(ReadyBackend ready) {
+    Backend backend = engine.addBackend(ready.settings());
+    opened.put(backend.name(), ready);
     return backend;
-  }
-
-  AppCalls newCalls(int maxThreads) {
-    return new AppCalls(new Lane(loaderThreads::start, loaderThreads.classLoader, maxThreads));
   }
 
   /** Every handle on a backend shares its threads. */

@@ -24,8 +24,39 @@ public interface Batch {
    */
   @Nullable Position notBefore();
 
-  /** Gives the value for the key at {@code index}. */
+  /**
+   * Returns how fresh the values must be: each must reflect every write that was acknowledged this
+   * long before the fetch began. It is 0 for a lookup that skips the cache. A source that cannot
+   * meet it should wait, read the primary, or fail the fetch. A lookup that gets an older value
+   * fails.
+   */
+  default long maxAgeNanos() {
+    return 0;
+  }
+
+  /**
+   * Returns a copy of this server's entry for a key, however old, or null. A source that can ask
+   * its backend whether those bytes are still current may then answer with them.
+   */
+  default @Nullable Value held(int index) {
+    return null;
+  }
+
+  /** Gives the current value for the key at {@code index}. */
   void answer(int index, Value value);
+
+  /** Gives a value, and says how fresh it is. A batch that wraps another must pass this call on. */
+  default void answer(int index, Value value, Dating dating) {
+    Position goodAt = dating.goodAt();
+    Position needed = notBefore();
+    if (dating.ageNanos() > 0 || (goodAt != null && needed != null && !goodAt.covers(needed))) {
+      fail(index, "the value may be behind, and a wrapper of its batch cannot pass that on");
+    } else if (dating.validForNanos() == Long.MAX_VALUE) {
+      answer(index, value);
+    } else {
+      answerExpiring(index, value, dating.validForNanos());
+    }
+  }
 
   /**
    * Gives a value that may end by itself, with no word from the feed, this long after the fetch

@@ -4,7 +4,8 @@ package io.tailblame.source;
  * Fetches values from one backend.
  *
  * <p>A fetch must reflect every write that the backend acknowledged before the fetch began, and
- * every change that its feed has published. A replica that may lag does not qualify.
+ * every change that its feed has published. A source that may not, as one that reads a replica,
+ * must say {@linkplain Dating how fresh} each value is.
  *
  * <p>A source that wraps another must pass every call on, as {@link ForwardingSource} does.
  */
@@ -21,7 +22,8 @@ public interface Source {
   /**
    * Describes what decides its values, such as a URL or a query. Servers read from each other only
    * where this is the same, so none takes old values from a peer while an edit is rolled out. Only
-   * a hash of it is ever sent.
+   * a hash of it is ever sent. A source that names none is not pooled, and its entries do not
+   * outlive a restart.
    */
   default String dataset() {
     return "";
@@ -50,7 +52,8 @@ public interface Source {
   /**
    * Returns the instant before which a value misses no write, if its fetch began at this reading of
    * {@link io.tailblame.time.Clock#SYSTEM}. That is earlier only for a backend that has been seen
-   * to lag. Lookups call this, so it must be quick.
+   * to lag. It dates each value that comes with no age or position {@linkplain Dating of its own},
+   * and a lookup that needs a newer one fails. Lookups call this, so it must be quick.
    */
   default long asOfNanos(long fetchedNanos) {
     return fetchedNanos;

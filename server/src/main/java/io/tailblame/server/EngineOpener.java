@@ -1,10 +1,10 @@
 package io.tailblame.server;
 
+import io.tailblame.BackendOpener;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
-import io.tailblame.internal.source.SettlingSource;
 import io.tailblame.server.OpenBackends.Plan;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.source.ChangeFeed;
@@ -17,7 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Opens the file's backends in a server's engine. */
-record EngineOpener(Engine engine, @Nullable FeedClient relays) implements OpenBackends.Opener {
+record EngineOpener(Engine engine, BackendOpener opener, @Nullable FeedClient relays)
+    implements OpenBackends.Opener {
   private static final Logger LOG = LoggerFactory.getLogger(EngineOpener.class);
 
   @Override
@@ -34,15 +35,15 @@ record EngineOpener(Engine engine, @Nullable FeedClient relays) implements OpenB
 
   private void open(Plan plan, Wiring wiring, Function<BackendSettings, Backend> add) {
     String name = wiring.backend();
-    Source source =
-        SettlingSource.ifProvisional(plan.connector().openSource(wiring), engine.scheduler());
+    Source source = plan.connector().openSource(wiring);
     ChangeFeed feed =
         switch (plan.route()) {
           case NONE -> null;
           case RELAY -> Objects.requireNonNull(relays).feed(name).of(plan.connector().dataset());
           case DIRECT -> plan.connector().openFeed(wiring);
         };
-    Backend backend = add.apply(plan.config().settings(source).withFeed(feed));
+    var ready = wiring.own(opener.open(plan.config().settings(source).withFeed(feed)));
+    Backend backend = add.apply(ready.settings());
     wiring.own(() -> removeUnlessReplaced(backend));
     if (feed == null) {
       LOG.warn("Opened backend {}. It has no feed, so nothing of it stays cached for 2 s", name);

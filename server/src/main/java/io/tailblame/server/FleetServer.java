@@ -1,5 +1,6 @@
 package io.tailblame.server;
 
+import io.tailblame.BackendOpener;
 import io.tailblame.cluster.FleetMember;
 import io.tailblame.cluster.FleetSettings;
 import io.tailblame.cluster.feed.FeedClient;
@@ -53,7 +54,8 @@ final class FleetServer {
     membership.identify(node.network());
     FeedClient relays =
         fleet.relays().isEmpty() ? null : node.own(new FeedClient(node.network(), fleet.relays()));
-    backends = node.own(new OpenBackends(node, new EngineOpener(engine, relays)));
+    BackendOpener opener = node.own(new BackendOpener(engine.scheduler()));
+    backends = node.own(new OpenBackends(node, new EngineOpener(engine, opener, relays)));
     node.own(engine); // Closing it keeps the entries, which closing each backend would discard.
     backends.match(plans);
     awaitReplay();
@@ -86,7 +88,7 @@ final class FleetServer {
       Backend backend = engine.backend(config.name());
       if (backend != null) {
         BackendSettings was = backend.settings();
-        engine.changeBackend(config.settings(was.source()).withFeed(was.feed()));
+        engine.changeBackend(BackendOpener.edit(was, config.settings(was.source())));
       }
     }
     warnIfLeftOutOfPool(fleet);

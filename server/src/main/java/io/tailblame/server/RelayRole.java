@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.BackendOpener;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.feed.Mirror;
 import io.tailblame.cluster.link.Address;
@@ -11,6 +12,7 @@ import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
 import io.tailblame.server.status.RelayStatus;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.time.Scheduler;
 import java.util.Map;
@@ -35,6 +37,7 @@ final class RelayRole implements Role {
 
   private final Node node;
   private final FeedServer server;
+  private final BackendOpener opener;
   private final OpenBackends backends;
   private final Map<String, Mirror> mirrors = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
@@ -44,6 +47,7 @@ final class RelayRole implements Role {
     this.node = node;
     node.network().identify(Identity.ofRelay(node.fleet().controllers()));
     this.server = node.own(new FeedServer(node.network(), listen));
+    this.opener = node.own(new BackendOpener(node.scheduler()));
     this.backends = node.own(new OpenBackends(node, this::open));
     backends.match(plans);
     awaitFeeds(node.scheduler().nanos() + LONGEST_START_NANOS);
@@ -71,8 +75,8 @@ final class RelayRole implements Role {
   private void open(Plan plan, Wiring wiring) {
     if (plan.route() == FeedRoute.RELAY) {
       String name = wiring.backend();
-      Mirror mirror =
-          wiring.own(Mirror.follow(name, plan.connector().openFeed(wiring), node.scheduler()));
+      ChangeFeed feed = opener.openFeed(plan.connector().openFeed(wiring));
+      Mirror mirror = wiring.own(Mirror.follow(name, feed, node.scheduler()));
       mirrors.put(name, mirror);
       wiring.own(() -> mirrors.remove(name));
       server.offer(name, plan.connector().dataset(), mirror);

@@ -6,6 +6,7 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** A backend in memory, which a test can write to, hold up or break. */
-public final class Shelf implements Source {
+public final class Shelf implements Source, NonBlocking {
   public final ChangeLog log = ChangeLog.origin(7, 1 << 20).asSoleWriter();
   public final AtomicInteger fetches = new AtomicInteger();
 

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class Fetcher {
   private static final int MAX_QUEUED = 16_384;
   private static final Failure REMOVED = new Failure(Kind.REFUSED, "it has been removed");
+  private static final Failure TOO_OLD =
+      new Failure(
+          Kind.BACKEND, "the source lags too far behind for this lookup; read from the primary");
 
   final Source source;
   final Freshness freshness;
@@ -349,6 +352,9 @@ public final class Fetcher {
       Waiter waiter = waiters.get(i);
       if (waiter.takes(answer)) {
         dispatch.answer(waiters.remove(i), answer, tookNanos);
+      } else if (waiter.oldestNanos <= batch.neededNanos) {
+        // The source was told of this need, so another fetch would do no better.
+        dispatch.fail(waiters.remove(i), TOO_OLD);
       }
     }
     endFetch(flight, dispatch);

@@ -2,13 +2,14 @@ package io.tailblame.internal.fetch;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.freshness.Evidenced;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.source.Batch;
+import io.tailblame.source.Dating;
 import io.tailblame.source.Fault;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
@@ -26,6 +27,10 @@ final class SourceBatch implements Batch {
   private final List<Key> keys;
   private final @Nullable Position position;
   final long beganNanos;
+
+  /** The oldest evidence that the source was told would do. */
+  final long neededNanos;
+
   private final long lifetimeNanos;
 
   /** A flight's place is cleared when it ends. Guarded by this. */
@@ -63,6 +68,21 @@ final class SourceBatch implements Batch {
     this.position = fetcher.freshness.feed().position();
     this.lifetimeNanos = fetcher.limits().lifetimeNanos();
     this.beganNanos = clock.nanos();
+    this.neededNanos = neededNanos(flights, beganNanos);
+  }
+
+  /** A fetch that nobody waits for is made to gain a whole lease, so it needs a current value. */
+  private static long neededNanos(List<Flight> flights, long beganNanos) {
+    long neededNanos = Long.MIN_VALUE;
+    for (Flight flight : flights) {
+      if (flight.waiters.isEmpty()) {
+        return beganNanos;
+      }
+      for (Waiter waiter : flight.waiters) {
+        neededNanos = Math.max(neededNanos, waiter.oldestNanos);
+      }
+    }
+    return Math.min(neededNanos, beganNanos);
   }
 
   /** Hands it to the source, on behalf of a dispatch that is running. */
@@ -96,12 +116,28 @@ final class SourceBatch implements Batch {
   }
 
   @Override
+  public long maxAgeNanos() {
+    return beganNanos - neededNanos;
+  }
+
+  @Override
+  public @Nullable Value held(int index) {
+    HeapSink sink = new HeapSink();
+    return fetcher.freshness.peek(keys.get(index), sink).present() ? sink.value() : null;
+  }
+
+  @Override
   public void answer(int index, Value value) {
-    answerExpiring(index, value, Lease.FOREVER);
+    answer(index, value, Dating.CURRENT);
   }
 
   @Override
   public void answerExpiring(int index, Value value, long validForNanos) {
+    answer(index, value, Dating.CURRENT.validFor(validForNanos));
+  }
+
+  @Override
+  public void answer(int index, Value value, Dating dating) {
     if (value.bytes().length > Value.MAX_BYTES) {
       fail(index, "the value is over the limit of " + Value.MAX_BYTES + " bytes");
       return;
@@ -112,10 +148,10 @@ final class SourceBatch implements Batch {
     }
     Evidenced answer;
     try {
-      Evidenced arrival = Evidenced.fetched(value, beganNanos, position);
+      Evidenced arrival = fetcher.freshness.date(flight.key, value, dating, beganNanos, position);
       answer =
           fetcher.freshness.admit(
-              flight.key, arrival, validForNanos, fetcher.homes.tierOf(flight.key));
+              flight.key, arrival, dating.validForNanos(), fetcher.homes.tierOf(flight.key));
     } catch (Throwable thrown) {
       end(flight, Fault.KEY, "the cache could not store the value", thrown);
       throw thrown;

@@ -9,11 +9,13 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Dating;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,9 @@ public final class Freshness {
   private volatile FeedState feed = FeedState.NONE;
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
+
+  /** When the last fetch began for which the source knew of no lag. It may find some later. */
+  private final AtomicLong unlaggedNanos = new AtomicLong(Long.MIN_VALUE);
 
   /**
    * Starts with no feed position.
@@ -113,6 +118,31 @@ public final class Freshness {
       checks.picker.offer(key);
     }
     return entry;
+  }
+
+  /**
+   * Returns a fetched value with its evidence.
+   *
+   * @param notBefore where the feed was as the fetch began
+   */
+  public Evidenced date(
+      Key key, Value value, Dating dating, long beganNanos, @Nullable Position notBefore) {
+    if (dating.ageNanos() > 0 || dating.goodAt() != null) {
+      long asOfNanos = Math.max(Lease.NO_EVIDENCE, beganNanos - dating.ageNanos());
+      return Evidenced.fetched(value, asOfNanos, dating.goodAt());
+    }
+    long asOfNanos = Math.max(Lease.NO_EVIDENCE, source.asOfNanos(beganNanos));
+    if (asOfNanos >= beganNanos) {
+      unlaggedNanos.accumulateAndGet(beganNanos, Math::max);
+      return Evidenced.fetched(value, beganNanos, notBefore);
+    }
+    // A copy that lags may have missed a change that the feed had named before the fetch began.
+    return Evidenced.fetched(value, asOfNanos, namedSince(key, asOfNanos) ? null : notBefore);
+  }
+
+  /** A write that was acknowledged after an instant is noted here later still. */
+  private synchronized boolean namedSince(Key key, long nanos) {
+    return changes.changedSinceNanos(key, nanos - Lease.DRIFT_NANOS);
   }
 
   /**
@@ -194,10 +224,9 @@ public final class Freshness {
       return false;
     }
     if (goodAt.epoch() != first.epoch()) {
-      // Only times can be compared. A write that the value misses came after its evidence, and so
-      // is noted here later still.
+      // Only times can be compared.
       return source.sameHistory(goodAt.epoch(), first.epoch())
-          && !changes.changedSinceNanos(key, arrival.evidenceNanos() - Lease.DRIFT_NANOS);
+          && !namedSince(key, arrival.evidenceNanos());
     }
     return !changedAfter(key, goodAt);
   }
@@ -244,7 +273,8 @@ public final class Freshness {
             && Lease.renewable(stamp)
             && Lease.renewalLimitNanos(stamp) != Lease.FOREVER
             && isFromBeforeWaking(ownNanos);
-    long asOfNanos = unvouched ? source.asOfNanos(ownNanos) : ownNanos;
+    long asOfNanos =
+        unvouched && ownNanos <= unlaggedNanos.get() ? source.asOfNanos(ownNanos) : ownNanos;
     return new Reading(before, mayHaveEnded ? Lease.stamp(ownNanos, 0) : stamp, asOfNanos);
   }
 

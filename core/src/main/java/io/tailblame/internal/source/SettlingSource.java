@@ -4,6 +4,8 @@ import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Dating;
+import io.tailblame.source.ForwardingBatch;
 import io.tailblame.source.ForwardingSource;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
@@ -34,8 +36,8 @@ public final class SettlingSource extends ForwardingSource {
     inner.fetch(
         new ForwardingBatch(batch) {
           @Override
-          public void answerExpiring(int index, Value value, long validForNanos) {
-            super.answerExpiring(index, value, unsettled.get(index) ? 0 : validForNanos);
+          public void answer(int index, Value value, Dating dating) {
+            super.answer(index, value, unsettled.get(index) ? dating.validFor(0) : dating);
           }
         });
   }

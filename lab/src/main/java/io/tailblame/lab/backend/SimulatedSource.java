@@ -11,6 +11,7 @@ import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Value;
 import io.tailblame.source.Batch;
 import io.tailblame.source.Fault;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
@@ -21,7 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches from one simulated backend, over one link. Any thread may call it. */
-public final class SimulatedSource implements Source, AutoCloseable {
+public final class SimulatedSource implements Source, NonBlocking, AutoCloseable {
   /** Tells this run of this process from every other, for the count of duplicate fetches. */
   private static final long SENDER = new SecureRandom().nextLong();
 

@@ -7,6 +7,7 @@ import io.tailblame.server.config.Field;
 import io.tailblame.server.config.SourceType;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 
@@ -27,17 +28,23 @@ public final class GeneratedType implements SourceType {
   @Override
   public Connector configure(Field source) {
     Data data = new Data((int) source.get("value_bytes").integer(Long.BYTES, Value.MAX_BYTES));
-    Source made = batch -> answer(data, batch);
     return new DirectConnector(
-        wiring -> made.withDatasetPart(data.valueBytes + " bytes"),
-        wiring -> ChangeLog.origin(1, 0).asSoleWriter());
+        wiring -> new Generator(data), wiring -> ChangeLog.origin(1, 0).asSoleWriter());
   }
 
-  private static void answer(Data data, Batch batch) {
-    for (int i = 0; i < batch.keys().size(); i++) {
-      ByteBuffer value = ByteBuffer.allocate(data.valueBytes);
-      data.putValue(value, Long.parseLong(batch.keys().get(i).toString()));
-      batch.answer(i, Value.wrap(value.array()));
+  private record Generator(Data data) implements Source, NonBlocking {
+    @Override
+    public String dataset() {
+      return data.valueBytes + " bytes";
+    }
+
+    @Override
+    public void fetch(Batch batch) {
+      for (int i = 0; i < batch.keys().size(); i++) {
+        ByteBuffer value = ByteBuffer.allocate(data.valueBytes);
+        data.putValue(value, Long.parseLong(batch.keys().get(i).toString()));
+        batch.answer(i, Value.wrap(value.array()));
+      }
     }
   }
 }

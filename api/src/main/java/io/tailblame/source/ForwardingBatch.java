@@ -1,15 +1,14 @@
-package io.tailblame.internal.source;
+package io.tailblame.source;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
-import io.tailblame.internal.freshness.Lease;
-import io.tailblame.source.Batch;
-import io.tailblame.source.Fault;
-import io.tailblame.source.Position;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A batch that passes every call on to another. Each value goes by {@link #answerExpiring}. */
+/**
+ * A batch that passes every call on to another. Each value goes by {@link #answer(int, Value,
+ * Dating)}, so a wrapper overrides only that.
+ */
 public abstract class ForwardingBatch implements Batch {
   private final Batch batch;
 
@@ -33,13 +32,28 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
-  public final void answer(int index, Value value) {
-    answerExpiring(index, value, Lease.FOREVER);
+  public long maxAgeNanos() {
+    return batch.maxAgeNanos();
   }
 
   @Override
-  public void answerExpiring(int index, Value value, long validForNanos) {
-    batch.answerExpiring(index, value, validForNanos);
+  public @Nullable Value held(int index) {
+    return batch.held(index);
+  }
+
+  @Override
+  public final void answer(int index, Value value) {
+    answer(index, value, Dating.CURRENT);
+  }
+
+  @Override
+  public final void answerExpiring(int index, Value value, long validForNanos) {
+    answer(index, value, Dating.CURRENT.validFor(validForNanos));
+  }
+
+  @Override
+  public void answer(int index, Value value, Dating dating) {
+    batch.answer(index, value, dating);
   }
 
   @Override

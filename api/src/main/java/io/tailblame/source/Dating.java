@@ -1,0 +1,41 @@
+package io.tailblame.source;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How fresh a fetched value is. A source that reads a replica gives one with each answer:
+ *
+ * <pre>{@code
+ * if (replica.lagNanos() <= batch.maxAgeNanos()) {
+ *   batch.answer(index, row.value(), Dating.behind(replica.lagNanos(), row.position()));
+ * } else {
+ *   batch.answer(index, primary.read(key));
+ * }
+ * }</pre>
+ *
+ * @param ageNanos the value misses no write that was acknowledged this long before its fetch began
+ * @param goodAt the value reflects every change up to this position of the backend's feed. If it is
+ *     null, a value of age 0 is good at {@link Batch#notBefore}, and an older one is never renewed.
+ * @param validForNanos the value may end by itself, with no word from the feed, this long after its
+ *     fetch began. That end is treated as a write. It is the largest long if there is no such end.
+ */
+public record Dating(long ageNanos, @Nullable Position goodAt, long validForNanos) {
+  /** For a value that reflects every write acknowledged before its fetch began. */
+  public static final Dating CURRENT = new Dating(0, null, Long.MAX_VALUE);
+
+  public Dating {
+    if (ageNanos < 0) {
+      throw new IllegalArgumentException("a value's age cannot be negative");
+    }
+  }
+
+  /** For a value from a copy of the data that may lag. */
+  public static Dating behind(long ageNanos, @Nullable Position goodAt) {
+    return new Dating(ageNanos, goodAt, Long.MAX_VALUE);
+  }
+
+  /** Returns the same, for a value that may end by itself. */
+  public Dating validFor(long validForNanos) {
+    return new Dating(ageNanos, goodAt, validForNanos);
+  }
+}
