@@ -45,7 +45,9 @@ final class EmbeddedTailblame implements AppCache {
       backends.add(
           server
               .cache()
-              .existingBackend(spec.name(), codec(new Values(spec.name(), keys::sizeBytes))));
+              .existingBackend(
+                  spec.name(),
+                  codec(new Values(spec.name(), scenario.content(), keys::sizeBytes))));
     }
   }
 

@@ -22,6 +22,9 @@ public final class BackendHost {
   /** A loop can answer the misses of this many pages even while the caches are cold. */
   private static final int PAGES_A_SECOND_A_LOOP = 2500;
 
+  /** With no relays, every server reads every change from here. */
+  private static final int FEED_LOOPS = 2;
+
   record Plan(int format, Scenario scenario, List<BackendPorts> backends) {}
 
   private BackendHost() {}
@@ -36,6 +39,9 @@ public final class BackendHost {
     ObjectNode plan = json.valueToTree(new Plan(FORMAT, scenario, backends));
     ObjectNode world = (ObjectNode) plan.get("scenario");
     world.remove("zones");
+    if (scenario.content() == Scenario.Content.RANDOM) {
+      world.remove("content");
+    }
     ArrayNode events = world.putArray("events");
     for (Event event : scenario.events()) {
       if (event.effect().hitsBackends()) {
@@ -63,9 +69,10 @@ public final class BackendHost {
         plan.scenario().pages().peakPerSecond() * backends / plan.scenario().backends().size();
     int loops = (int) Math.min(backends, 1 + pages / PAGES_A_SECOND_A_LOOP);
     List<Network> networks = Stream.generate(() -> new Network(security, 1)).limit(loops).toList();
+    Network feeds = new Network(security, FEED_LOOPS);
     for (int i = 0; i < backends; i++) {
       new SimulatedBackend(
-          plan.scenario(), timeline, plan.backends().get(i), networks.get(i % loops), data);
+          plan.scenario(), timeline, plan.backends().get(i), networks.get(i % loops), feeds, data);
     }
     System.out.println("ready");
     new CountDownLatch(1).await();

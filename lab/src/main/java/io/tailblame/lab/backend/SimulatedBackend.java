@@ -29,8 +29,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One backend of a scenario, on its own ports. All of it runs on the one loop of the network that
- * it is given, which must be closed before it is.
+ * One backend of a scenario, on its own ports. Fetches and writes run on the one loop of the first
+ * network that it is given. The feed runs on the second, so that its readers hold up no fetch. Both
+ * must be closed before it is.
  *
  * <p>A fetch reads its row on arrival and answers when the queue says so. That is the earliest read
  * that a source may make, so it gives a change the most time to overtake the fetch.
@@ -61,7 +62,12 @@ final class SimulatedBackend implements Closeable {
   private long unreportedBytes;
 
   SimulatedBackend(
-      Scenario scenario, Timeline timeline, BackendPorts ports, Network network, Path directory)
+      Scenario scenario,
+      Timeline timeline,
+      BackendPorts ports,
+      Network network,
+      Network feeds,
+      Path directory)
       throws IOException {
     this.index = ports.backend();
     BackendSpec spec = scenario.backends().get(index);
@@ -69,12 +75,13 @@ final class SimulatedBackend implements Closeable {
     this.timeline = timeline;
     this.queue = new WorkerQueue(scenario, timeline, index);
     this.rows = new Rows(directory.resolve("backend-" + index + ".rows"));
-    this.table = new Table(spec.name(), new Keyspace(scenario, timeline, index), rows);
+    this.table =
+        new Table(spec.name(), scenario.content(), new Keyspace(scenario, timeline, index), rows);
     this.watch = new FetchWatch(spec.name(), this::duplicate);
     this.network = network;
     network.listen(ports.fetch(), Messages.PROTOCOL, spec.name(), this::received);
     if (spec.feed()) {
-      new FeedServer(network, ports.feed()).offer(spec.name(), this::changesSince);
+      new FeedServer(feeds, ports.feed()).offer(spec.name(), this::changesSince);
     }
     RedisPort.open(network, ports.redisPort(), spec.name(), table, this);
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tailblame.data.Key;
 import io.tailblame.lab.backend.Rows.Kind;
 import io.tailblame.lab.backend.Rows.Row;
+import io.tailblame.lab.scenario.Scenario.Content;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.source.ChangeLog;
 import java.security.SecureRandom;
@@ -28,9 +29,9 @@ final class Table {
   private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong(), LOG_BYTES);
   private final BitSet paddedWidths = new BitSet();
 
-  Table(String backend, Keyspace keyspace, Rows rows) {
+  Table(String backend, Content content, Keyspace keyspace, Rows rows) {
     this.keyspace = keyspace;
-    this.values = new Values(backend, keyspace::sizeBytes);
+    this.values = new Values(backend, content, keyspace::sizeBytes);
     this.rows = rows;
   }
 

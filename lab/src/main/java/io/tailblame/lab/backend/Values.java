@@ -4,17 +4,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.tailblame.lab.scenario.Scenario.Content;
 import java.util.Arrays;
-import java.util.SplittableRandom;
 import java.util.function.LongToIntFunction;
 
 /**
  * Makes and verifies the values of one simulated backend. Any thread may call it.
  *
- * <p>A value is a heading such as {@code reviews:17:v3:}, filled to the key's size with letters.
- * The letters are a slice of one fixed random text, at a place that the backend, key and version
- * choose. So making a value is one copy and checking it is one comparison, yet a value spliced from
- * two others is caught wherever the splice falls.
+ * <p>A value is a heading such as {@code reviews:17:v3:}, and a {@link Filling} up to the key's
+ * size.
  */
 public final class Values {
   /** One version of one key. */
@@ -23,17 +21,18 @@ public final class Values {
   /** What {@link #identify} returns for bytes that are no version of any key. */
   public static final Version WRONG = new Version(-1, -1);
 
-  private static final int PLACE_BITS = 16;
-  private static final int MAX_FILL_BYTES = 1 << 20;
   private static final int MAX_DIGITS = 18;
-  private static final byte[] LETTERS = letters();
 
   private final byte[] prefix;
+  private final byte[] opening;
+  private final Filling filling;
   private final long salt;
   private final LongToIntFunction sizeBytes;
 
   /** Takes the backend's name, and the size of each key's value, up to 1 MB. */
-  public Values(String backend, LongToIntFunction sizeBytes) {
+  public Values(String backend, Content content, LongToIntFunction sizeBytes) {
+    this.filling = content == Content.JSON ? ProductJson.INSTANCE : RandomLetters.INSTANCE;
+    this.opening = (filling.opening() + backend + ":").getBytes(UTF_8);
     this.prefix = (backend + ":").getBytes(UTF_8);
     this.salt = backend.hashCode();
     this.sizeBytes = sizeBytes;
@@ -73,15 +72,15 @@ public final class Values {
   /** Writes one version of a key's value. A size too small for the heading is raised to fit it. */
   public void write(long key, long version, ByteBuf out) {
     int start = out.writerIndex();
-    out.writeBytes(prefix).writeCharSequence(key + ":v" + version + ":", US_ASCII);
+    out.writeBytes(opening).writeCharSequence(key + ":v" + version + ":", US_ASCII);
     int fillBytes = fillBytes(key, out.writerIndex() - start);
-    out.writeBytes(LETTERS, place(key, version), fillBytes);
+    filling.write(hash(key, version), fillBytes, out);
   }
 
   /** Returns which key and version these bytes are, byte for byte, or {@link #WRONG}. */
   public Version identify(byte[] bytes, int from, int to) {
-    int keyStart = from + prefix.length;
-    if (keyStart > to || !Arrays.equals(bytes, from, keyStart, prefix, 0, prefix.length)) {
+    int keyStart = from + opening.length;
+    if (keyStart > to || !Arrays.equals(bytes, from, keyStart, opening, 0, opening.length)) {
       return WRONG;
     }
     long key = numberBeforeColon(bytes, keyStart, to);
@@ -94,9 +93,8 @@ public final class Values {
       return WRONG;
     }
     int fillStart = versionStart + digitCount(version) + 1;
-    int place = place(key, version);
-    int fillEnd = place + fillBytes(key, fillStart - from);
-    return Arrays.equals(bytes, fillStart, to, LETTERS, place, fillEnd)
+    return filling.matches(
+            hash(key, version), fillBytes(key, fillStart - from), bytes, fillStart, to)
         ? new Version(key, version)
         : WRONG;
   }
@@ -116,9 +114,9 @@ public final class Values {
     return Math.max(0, sizeBytes.applyAsInt(key) - headingBytes);
   }
 
-  private int place(long key, long version) {
+  private long hash(long key, long version) {
     long golden = 0x9E3779B97F4A7C15L;
-    return (int) ((((salt * golden + key) * golden + version) * golden) >>> (64 - PLACE_BITS));
+    return ((salt * golden + key) * golden + version) * golden;
   }
 
   private static int digitCount(long number) {
@@ -127,14 +125,5 @@ public final class Values {
       count++;
     }
     return count;
-  }
-
-  private static byte[] letters() {
-    SplittableRandom random = new SplittableRandom(1);
-    byte[] letters = new byte[MAX_FILL_BYTES + (1 << PLACE_BITS)];
-    for (int i = 0; i < letters.length; i++) {
-      letters[i] = (byte) ('a' + random.nextInt(26));
-    }
-    return letters;
   }
 }

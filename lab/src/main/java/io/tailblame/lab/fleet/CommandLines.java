@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import io.tailblame.lab.scenario.Scenario.Content;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -122,7 +123,9 @@ final class CommandLines {
       options.addAll(setup.launch().javaOptions());
     }
     Path jars = setup.launch().jars();
-    if (jars != null) {
+    // An earlier release's backends can make no JSON.
+    boolean ours = role == Role.BACKENDS && setup.layout().scenario().content() == Content.JSON;
+    if (jars != null && !ours) {
       options.addAll(List.of("-cp", jars.toAbsolutePath() + "/*"));
     }
     return options;

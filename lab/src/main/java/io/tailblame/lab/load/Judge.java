@@ -31,6 +31,7 @@ final class Judge {
         backend ->
             new Values(
                 schedule.scenario().backends().get(backend).name(),
+                schedule.scenario().content(),
                 new Keyspace(schedule.scenario(), schedule.timeline(), backend)::sizeBytes));
   }
 

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the backends: keeps their clocks, sends their writes, and records what they report. It
@@ -34,6 +35,9 @@ public final class Writes implements AutoCloseable {
 
   /** Writes leave on this grid, so that those to one backend share a packet. */
   private static final long GRID_NANOS = MILLISECONDS.toNanos(25);
+
+  /** A backend saves a frame of writes at once, and answers no fetch meanwhile. */
+  private static final int MAX_WRITES_A_FRAME = 1024;
 
   private final Run run;
   private final Network network;
@@ -70,7 +74,7 @@ public final class Writes implements AutoCloseable {
 
   /** Sends the scenario's writes from now on. */
   public void start() {
-    targets.forEach(target -> loop.execute(target::scheduleNext));
+    targets.forEach(target -> loop.execute(() -> target.sendFrom(target.writes.next())));
     loop.scheduleAtFixedRate(this::storm, 0, STORM_STEP_MILLIS, MILLISECONDS);
   }
 
@@ -125,20 +129,24 @@ public final class Writes implements AutoCloseable {
       this.link = new BackendLink(network, address, this);
     }
 
-    void scheduleNext() {
-      WriteGenerator.Write write = writes.next();
-      for (; write != null && write.atNanos() <= run.elapsedNanos(); write = writes.next()) {
-        link.write(write.id());
+    /** Sends the writes that are due, from this one on, and waits for the next. */
+    void sendFrom(WriteGenerator.@Nullable Write first) {
+      LongStream.Builder due = LongStream.builder();
+      WriteGenerator.Write write = first;
+      for (int room = MAX_WRITES_A_FRAME;
+          room > 0 && write != null && write.atNanos() <= run.elapsedNanos();
+          room--) {
+        due.add(write.id());
+        write = writes.next();
+      }
+      long[] ids = due.build().toArray();
+      if (ids.length > 0) {
+        link.write(ids);
       }
       if (write != null) {
-        long id = write.id();
-        Runnable send =
-            () -> {
-              link.write(id);
-              scheduleNext();
-            };
+        WriteGenerator.Write next = write;
         long dueNanos = (write.atNanos() / GRID_NANOS + 1) * GRID_NANOS;
-        loop.schedule(send, dueNanos - run.elapsedNanos(), NANOSECONDS);
+        loop.schedule(() -> sendFrom(next), dueNanos - run.elapsedNanos(), NANOSECONDS);
       }
     }
 

@@ -22,7 +22,16 @@ public record Scenario(
     long durationNanos,
     Pages pages,
     List<BackendSpec> backends,
-    List<Event> events) {
+    List<Event> events,
+    Content content) {
+
+  /** What the values are made of. */
+  public enum Content {
+    /** Random letters. */
+    RANDOM,
+    /** Made-up product records. */
+    JSON
+  }
 
   public Scenario {
     backends = List.copyOf(backends);
@@ -54,7 +63,8 @@ public record Scenario(
         newDurationNanos,
         pages,
         backends,
-        events);
+        events,
+        content);
   }
 
   /** Returns the number of a server's zone. */
@@ -121,6 +131,7 @@ public record Scenario(
         durationNanos,
         newPages,
         newBackends,
-        events);
+        events,
+        content);
   }
 }

@@ -50,7 +50,10 @@ public final class ScenarioReader {
         durationNanos,
         pages(top),
         backends,
-        new EventReader(servers, backends).read(top.get("events")));
+        new EventReader(servers, backends).read(top.get("events")),
+        top.get("content").or("random").choice(List.of("random", "json")).equals("json")
+            ? Scenario.Content.JSON
+            : Scenario.Content.RANDOM);
   }
 
   private static Pages pages(Field top) {

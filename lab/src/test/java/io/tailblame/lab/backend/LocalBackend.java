@@ -24,7 +24,8 @@ public final class LocalBackend implements AutoCloseable {
     int port = Ports.findFree(3);
     this.scenario = scenario;
     this.ports = new BackendPorts(0, Address.loopback(port), Address.loopback(port + 1), port + 2);
-    this.backend = new SimulatedBackend(scenario, new Timeline(scenario), ports, own, directory);
+    this.backend =
+        new SimulatedBackend(scenario, new Timeline(scenario), ports, own, own, directory);
   }
 
   public Address address() {

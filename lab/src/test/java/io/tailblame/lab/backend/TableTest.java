@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tailblame.data.Key;
 import io.tailblame.lab.backend.Rows.Kind;
 import io.tailblame.lab.scenario.Scenario;
+import io.tailblame.lab.scenario.Scenario.Content;
 import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.traffic.Keyspace;
@@ -27,7 +28,7 @@ class TableTest {
   }
 
   private static Table table(Rows rows) {
-    return new Table("reviews", new Keyspace(DEMO, new Timeline(DEMO), 0), rows);
+    return new Table("reviews", Content.RANDOM, new Keyspace(DEMO, new Timeline(DEMO), 0), rows);
   }
 
   @Test

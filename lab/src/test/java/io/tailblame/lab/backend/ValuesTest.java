@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tailblame.lab.scenario.Scenario.Content;
 import java.util.Arrays;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -16,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ValuesTest {
   private static final long WRONG = -1;
 
-  private final Values values = new Values("reviews", key -> 100);
+  private final Values values = new Values("reviews", Content.RANDOM, key -> 100);
 
   private static byte[] make(Values values, long key, long version) {
     ByteBuf out = Unpooled.buffer();
@@ -39,7 +40,7 @@ class ValuesTest {
       @ForAll @LongRange(max = 1L << 50) long key,
       @ForAll @LongRange(max = 1L << 40) long version,
       @ForAll @IntRange(min = 1, max = 1 << 20) int size) {
-    Values sized = new Values("a", any -> size);
+    Values sized = new Values("a", Content.RANDOM, any -> size);
     byte[] bytes = make(sized, key, version);
     assertThat(sized.identify(bytes, 0, bytes.length)).isEqualTo(new Values.Version(key, version));
   }
@@ -59,7 +60,8 @@ class ValuesTest {
   @Test
   void catchesAnotherKeyBackendOrTheTailOfAnotherVersion() {
     assertThat(versionOf(17, make(values, 171, 0))).isEqualTo(WRONG);
-    assertThat(versionOf(17, make(new Values("ratings", key -> 100), 17, 0))).isEqualTo(WRONG);
+    assertThat(versionOf(17, make(new Values("ratings", Content.RANDOM, key -> 100), 17, 0)))
+        .isEqualTo(WRONG);
     byte[] torn = make(values, 17, 2);
     System.arraycopy(make(values, 17, 1), 80, torn, 80, 20);
     assertThat(versionOf(17, torn)).isEqualTo(WRONG);

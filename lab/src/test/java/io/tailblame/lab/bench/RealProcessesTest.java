@@ -88,6 +88,7 @@ class RealProcessesTest {
             """
               - {at: 1s, for: 100ms, deploy_servers: 1}
               - {at: 2s, for: 1s, split_servers: 1}
+            content: json
             """);
 
     assertThat(scores.get("failed_pages").asDouble()).isLessThan(0.05);
