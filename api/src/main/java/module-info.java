@@ -9,6 +9,7 @@ module tailblame.api {
   requires static org.jspecify;
 
   exports io.tailblame.data;
+  exports io.tailblame.plugin;
   exports io.tailblame.source;
   exports io.tailblame.time;
   exports io.tailblame.internal.fleet to

@@ -27,10 +27,7 @@ open module tailblame.server {
   exports io.tailblame.server;
   exports io.tailblame.server.config;
 
+  uses io.tailblame.plugin.FeedPlugin;
+  uses io.tailblame.plugin.SourcePlugin;
   uses io.tailblame.server.config.SourceType;
-
-  provides io.tailblame.server.config.SourceType with
-      io.tailblame.server.sources.HttpType,
-      io.tailblame.server.sources.PostgresType,
-      io.tailblame.server.sources.RedisType;
 }

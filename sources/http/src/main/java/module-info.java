@@ -12,4 +12,9 @@ module tailblame.source.http {
   requires static org.jspecify;
 
   exports io.tailblame.sources.http;
+
+  provides io.tailblame.plugin.SourcePlugin with
+      io.tailblame.sources.http.HttpPlugin;
+  provides io.tailblame.plugin.FeedPlugin with
+      io.tailblame.sources.http.HttpFeedPlugin;
 }

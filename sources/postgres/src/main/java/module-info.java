@@ -12,4 +12,9 @@ module tailblame.source.postgres {
   exports io.tailblame.sources.postgres;
 
   opens io.tailblame.sources.postgres.driver;
+
+  provides io.tailblame.plugin.SourcePlugin with
+      io.tailblame.sources.postgres.PostgresPlugin;
+  provides io.tailblame.plugin.FeedPlugin with
+      io.tailblame.sources.postgres.PostgresFeedPlugin;
 }

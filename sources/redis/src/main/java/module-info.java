@@ -9,4 +9,7 @@ module tailblame.source.redis {
   requires static org.jspecify;
 
   exports io.tailblame.sources.redis;
+
+  provides io.tailblame.plugin.SourcePlugin with
+      io.tailblame.sources.redis.RedisPlugin;
 }

@@ -1,6 +1,7 @@
 package io.tailblame;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
@@ -36,7 +37,8 @@ public final class BackendBuilder<V> {
 
   /**
    * Sets the feed that tells which keys have changed. <b>Without one, nothing stays cached for as
-   * long as 2 s</b>, since nothing else can show that a value is still current.
+   * long as 2 s</b>, since nothing else can show that a value is still current. For values that
+   * never change, give {@link ChangeFeed#immutable}.
    */
   public BackendBuilder<V> feed(ChangeFeed feed) {
     settings = settings.withFeed(feed);
@@ -50,6 +52,17 @@ public final class BackendBuilder<V> {
    */
   public BackendBuilder<V> deadline(Duration deadline) {
     settings = settings.withDeadlineNanos(deadline.toNanos());
+    return this;
+  }
+
+  /**
+   * Lets values be served for longer than 2 s after a write has replaced them. With no feed, a
+   * value then stays cached for that long, less the deadline.
+   *
+   * @throws IllegalArgumentException unless it is from 2 s to 24 h
+   */
+  public BackendBuilder<V> maxStaleness(Duration bound) {
+    settings = settings.withMaxStalenessNanos(NANOSECONDS.convert(bound));
     return this;
   }
 

@@ -17,9 +17,10 @@ import java.util.function.Supplier;
 /**
  * One backend's values, read through the cache. Any thread may call any method.
  *
- * <p>A value is never one that the backend replaced 2 s ago or more. "Not found" is an empty
- * result, and is cached too. A lookup that has no such answer by the backend's deadline fails with
- * a {@link LookupException}.
+ * <p>A value is never one that the backend replaced 2 s ago or more, unless it has a longer
+ * {@linkplain BackendBuilder#maxStaleness bound}. "Not found" is an empty result, and is cached
+ * too. A lookup that has no such answer by the backend's deadline fails with a {@link
+ * LookupException}.
  *
  * <p>Each call is part of the page that is {@linkplain Page#bind bound} to the calling thread, or
  * is a page by itself if none is. A {@link Loader} may not make one.
@@ -119,7 +120,7 @@ public final class BackendCache<V> {
     if (bound != null) {
       return lookup.apply(bound);
     }
-    Page page = new Page(cache, /* endsWithItsLookup= */ true);
+    Page page = new Page(cache, backend(), /* endsWithItsLookup= */ true);
     CompletableFuture<T> result = lookup.apply(page);
     if (result instanceof MissFuture) {
       page.send();
@@ -134,7 +135,7 @@ public final class BackendCache<V> {
     if (bound != null) {
       return await(lookup.apply(bound));
     }
-    try (Page page = cache.openPage()) {
+    try (Page page = new Page(cache, backend(), /* endsWithItsLookup= */ false)) {
       return await(lookup.apply(page));
     }
   }

@@ -1,6 +1,7 @@
 package io.tailblame;
 
 import io.tailblame.data.Key;
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Round;
@@ -39,6 +40,9 @@ public final class Page implements AutoCloseable {
   private final Scheduler scheduler;
   private final boolean endsWithItsLookup;
 
+  /** The only backend that it will look up, if that is known. */
+  private final @Nullable Backend sole;
+
   /** Also the lock. The engine's threads take it, so it is not the page, which the app can lock. */
   private final io.tailblame.engine.Page trace;
 
@@ -49,7 +53,8 @@ public final class Page implements AutoCloseable {
   private boolean timed;
   private @Nullable PageWaiters waiters;
 
-  Page(Tailblame cache, boolean endsWithItsLookup) {
+  Page(Tailblame cache, @Nullable Backend sole, boolean endsWithItsLookup) {
+    this.sole = sole;
     this.cache = cache;
     this.scheduler = cache.engine().scheduler();
     this.endsWithItsLookup = endsWithItsLookup;
@@ -206,7 +211,7 @@ public final class Page implements AutoCloseable {
 
   private Round round() {
     if (round == null) {
-      round = trace.round();
+      round = sole == null ? trace.round() : trace.round(sole.settings().deadlineNanos());
       roundDueNanos = round.beganNanos() + GATHER_NANOS;
       shedding = cache.shedding.isOn();
       if (shedding) {

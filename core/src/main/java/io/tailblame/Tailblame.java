@@ -112,7 +112,7 @@ public final class Tailblame implements AutoCloseable {
 
   /** Opens a page, which starts now. Close it when its response is ready. */
   public Page openPage() {
-    return new Page(this, /* endsWithItsLookup= */ false);
+    return new Page(this, null, /* endsWithItsLookup= */ false);
   }
 
   /** Returns the page that is {@linkplain Page#bind bound} to the calling thread. */

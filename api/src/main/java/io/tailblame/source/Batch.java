@@ -25,6 +25,14 @@ public interface Batch {
   @Nullable Position notBefore();
 
   /**
+   * Returns whether a feed may renew these values. If none may, a source need not find out when
+   * they {@linkplain #answerExpiring expire}.
+   */
+  default boolean mayBeRenewed() {
+    return notBefore() != null;
+  }
+
+  /**
    * Returns how fresh the values must be: each must reflect every write that was acknowledged this
    * long before the fetch began. It is 0 for a lookup that skips the cache. A source that cannot
    * meet it should wait, read the primary, or fail the fetch. A lookup that gets an older value

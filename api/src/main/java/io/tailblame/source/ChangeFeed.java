@@ -32,6 +32,15 @@ public interface ChangeFeed {
     return false;
   }
 
+  /**
+   * Returns the feed for a backend whose values never change and are never deleted, as when a key
+   * holds its content's hash. A value then stays cached until it is evicted. "Not found" is not
+   * renewed, since the key may yet be written, and spot checks still catch a value that changes.
+   */
+  static ChangeFeed immutable() {
+    return ImmutableFeed.INSTANCE;
+  }
+
   /** Calls {@link #changesSince}, and returns whatever that throws as a failed future. */
   static CompletableFuture<Changes> ask(ChangeFeed feed, @Nullable Position since) {
     try {

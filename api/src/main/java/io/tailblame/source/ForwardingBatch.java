@@ -32,6 +32,11 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
+  public boolean mayBeRenewed() {
+    return batch.mayBeRenewed();
+  }
+
+  @Override
   public long maxAgeNanos() {
     return batch.maxAgeNanos();
   }

@@ -84,4 +84,16 @@ public interface Source {
       }
     };
   }
+
+  /**
+   * Returns this source, ready for a feed that is not its own: a database's feed, say, for a
+   * service in front of that database. The source is not told that feed's positions, so it cannot
+   * check its answers against them. The feed must name a change only once this source's reads see
+   * it, and spell each key as lookups do.
+   *
+   * @param feedDataset describes what the feed follows
+   */
+  default Source pairedWith(String feedDataset) {
+    return PairedSource.of(this, feedDataset);
+  }
 }

@@ -13,6 +13,7 @@ import io.tailblame.internal.lookup.Refreshes;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.refresh.Refetcher;
+import io.tailblame.internal.source.ImmutableSource;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
@@ -54,7 +55,8 @@ public final class Backend {
       Scheduler scheduler,
       long seed) {
     this.settings = settings;
-    String dataset = settings.source().dataset();
+    Source source = ImmutableSource.ifNeeded(settings.source(), settings.feed());
+    String dataset = source.dataset();
     this.identity = settings.name() + '\n' + dataset;
     this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
@@ -63,7 +65,7 @@ public final class Backend {
     this.refetcher = new Refetcher(recorder, checks);
     this.freshness =
         new Freshness(
-            settings.source(),
+            source,
             partition,
             keys -> warm(store, keys),
             recorder,
@@ -71,7 +73,7 @@ public final class Backend {
             checks,
             recentChanges,
             scheduler);
-    Source source = settings.source();
+
     this.pooled =
         new PooledBackend(
             settings.name(),
@@ -91,6 +93,7 @@ public final class Backend {
     this.follower =
         feed == null ? null : new FeedFollower(settings.name(), feed, freshness, scheduler);
     this.catchUp = new CatchUp(pooled, scheduler, follower == null ? () -> {} : follower::poll);
+    freshness.bound(settings.maxStalenessNanos());
   }
 
   private static FetchLimits limits(BackendSettings settings) {
@@ -114,6 +117,7 @@ public final class Backend {
           "backend " + name() + ": to change its source or feed, remove it and add it again");
     }
     settings = next;
+    freshness.bound(next.maxStalenessNanos());
     fetcher.change(limits(next));
   }
 

@@ -3,6 +3,7 @@ package io.tailblame.engine;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param pooled whether its keys and values may go to other servers
  * @param refresh whether entries that have changed, or will soon expire, are fetched ahead of need.
  *     Spot checks are made either way.
+ * @param maxStalenessNanos once this long has passed since a write was acknowledged, no older value
+ *     is served. It is from 2 s to 24 h.
  */
 public record BackendSettings(
     String name,
@@ -26,7 +29,8 @@ public record BackendSettings(
     int maxFetches,
     long fetchLifetimeNanos,
     boolean pooled,
-    boolean refresh) {
+    boolean refresh,
+    long maxStalenessNanos) {
   /** A value must stay fresh until its lookup's deadline, and a feed needs the rest of the 2 s. */
   public static final long MAX_DEADLINE_NANOS = MILLISECONDS.toNanos(1500);
 
@@ -39,6 +43,11 @@ public record BackendSettings(
                   NANOSECONDS.toMillis(deadlineNanos),
                   NANOSECONDS.toMillis(MAX_DEADLINE_NANOS)));
     }
+    if (maxStalenessNanos < Lease.USUAL_BOUND_NANOS
+        || maxStalenessNanos > Lease.LONGEST_BOUND_NANOS) {
+      throw new IllegalArgumentException(
+          "backend " + name + ": its max staleness must be from 2 s to 24 h");
+    }
     if (maxFetches < 1) {
       throw new IllegalArgumentException("backend " + name + ": allow at least 1 fetch in flight");
     }
@@ -47,44 +56,129 @@ public record BackendSettings(
     }
   }
 
-  /** Returns the defaults: no feed, 500 ms, 256 fetches that live 2 s, pooled, and refreshed. */
+  /**
+   * Returns the defaults: no feed, 500 ms, 256 fetches that live 2 s, pooled, refreshed, and at
+   * most 2 s stale.
+   */
   public static BackendSettings of(String name, Source source) {
     return new BackendSettings(
-        name, source, null, MILLISECONDS.toNanos(500), 256, MILLISECONDS.toNanos(2000), true, true);
+        name,
+        source,
+        null,
+        MILLISECONDS.toNanos(500),
+        256,
+        MILLISECONDS.toNanos(2000),
+        true,
+        true,
+        Lease.USUAL_BOUND_NANOS);
   }
 
   public BackendSettings withSource(Source source) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
   }
 
   public BackendSettings withFeed(@Nullable ChangeFeed feed) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
   }
 
   public BackendSettings withDeadlineNanos(long deadlineNanos) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
   }
 
   public BackendSettings withMaxFetches(int maxFetches) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
   }
 
   public BackendSettings withFetchLifetimeNanos(long fetchLifetimeNanos) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
   }
 
   public BackendSettings withPooled(boolean pooled) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
   }
 
   public BackendSettings withRefresh(boolean refresh) {
     return new BackendSettings(
-        name, source, feed, deadlineNanos, maxFetches, fetchLifetimeNanos, pooled, refresh);
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
+  }
+
+  public BackendSettings withMaxStalenessNanos(long maxStalenessNanos) {
+    return new BackendSettings(
+        name,
+        source,
+        feed,
+        deadlineNanos,
+        maxFetches,
+        fetchLifetimeNanos,
+        pooled,
+        refresh,
+        maxStalenessNanos);
+  }
+
+  /** Returns whether its values may be over 2 s stale. */
+  public boolean hasLongerBound() {
+    return maxStalenessNanos > Lease.USUAL_BOUND_NANOS;
   }
 }

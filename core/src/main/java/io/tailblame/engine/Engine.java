@@ -6,7 +6,6 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Freshness;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
@@ -58,7 +57,7 @@ public final class Engine implements AutoCloseable {
   // Replaced whole, under this engine's lock.
   private volatile Map<String, Backend> backends = Map.of();
   private volatile List<Backend> listed = List.of();
-  private volatile long maxAgeNanos = Lease.NANOS;
+  private volatile long longestDeadlineNanos;
   private volatile Policy policy = Policy.INITIAL;
 
   /** Those whose own setting explains why the policy does not pool them, and so may overrule it. */
@@ -184,9 +183,9 @@ public final class Engine implements AutoCloseable {
 
   private void publish(Map<String, Backend> next) {
     Pool current = pool;
-    long longestDeadlineNanos = 0;
+    long longestNanos = 0;
     for (Backend backend : next.values()) {
-      longestDeadlineNanos = Math.max(longestDeadlineNanos, backend.settings.deadlineNanos());
+      longestNanos = Math.max(longestNanos, backend.settings.deadlineNanos());
       Share share = policy.allocation().shares().get(backend.name());
       if (!backend.settings.pooled()) {
         unpooledHere.add(backend.name());
@@ -196,8 +195,7 @@ public final class Engine implements AutoCloseable {
       backend.pooled.poolThrough(pooled ? current : null);
       backend.refetcher.prefetch(share != null && share.prefetched());
     }
-    maxAgeNanos = Lease.NANOS - longestDeadlineNanos;
-    next.values().forEach(backend -> backend.pooled.limitAge(maxAgeNanos));
+    longestDeadlineNanos = longestNanos;
     backends = next;
     listed = List.copyOf(next.values());
     if (current != null) {
@@ -320,9 +318,8 @@ public final class Engine implements AutoCloseable {
     return sendTimers;
   }
 
-  /** Returns how old evidence may be now, and still outlast the longest deadline. */
-  long maxAgeNanos() {
-    return maxAgeNanos;
+  long longestDeadlineNanos() {
+    return longestDeadlineNanos;
   }
 
   private void tick() {

@@ -5,7 +5,6 @@ import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.freshness.Evidenced;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.peer.Search;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.time.Tasks;
@@ -45,7 +44,7 @@ final class OpenMiss extends Search implements Miss {
   // Written by whoever ends it, and read once it has ended.
   long waitNanos;
   boolean onPeer;
-  long evidenceNanos = Long.MAX_VALUE;
+  long freshUntilNanos = Long.MAX_VALUE;
   private @Nullable Value value;
   private @Nullable LookupException failure;
 
@@ -121,11 +120,12 @@ final class OpenMiss extends Search implements Miss {
   @Override
   public void answer(Evidenced answer, long backendNanos) {
     long nowNanos = backend.scheduler.nanos();
-    if (nowNanos > answer.evidenceNanos() + Lease.NANOS) {
+    long untilNanos = answer.evidenceNanos() + backend.freshness.leaseNanos();
+    if (nowNanos > untilNanos) {
       fail(Round.tooLate(backend));
     } else if (STATE.compareAndSet(this, OPEN, ENDING)) {
       value = answer.value();
-      evidenceNanos = answer.evidenceNanos();
+      freshUntilNanos = untilNanos;
       onPeer = peerNanos > backendNanos;
       end(nowNanos);
     }

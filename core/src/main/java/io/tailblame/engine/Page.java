@@ -23,13 +23,24 @@ public final class Page implements AutoCloseable {
     this.startedNanos = startedNanos;
   }
 
-  /** Begins a round. Earlier rounds take no more lookups, but may still be waiting. */
+  /**
+   * Begins a round that may look up any backend. Earlier rounds take no more lookups, but may still
+   * be waiting.
+   */
   public Round round() {
+    return round(engine.longestDeadlineNanos());
+  }
+
+  /**
+   * Begins a round whose backends have no longer deadline than this, and which can so use older
+   * entries.
+   */
+  public Round round(long longestDeadlineNanos) {
     checkOpen();
     settle();
     hasRound = true;
     Round round =
-        new Round(engine.scheduler(), trace, engine.scheduler().nanos(), engine.maxAgeNanos());
+        new Round(engine.scheduler(), trace, engine.scheduler().nanos(), longestDeadlineNanos);
     unattributed.add(round);
     return round;
   }

@@ -6,7 +6,6 @@ import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.engine.LookupException.Kind;
 import io.tailblame.internal.fetch.Failure;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.lookup.MissRouter;
 import io.tailblame.internal.stats.Counter;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * {@link #send}, so that they leave as one batch for each backend or peer.
  *
  * <p>Deadlines count from when the round began. A value is used only if it stays fresh until the
- * longest deadline of any backend, so a slow sibling cannot carry it past the bound.
+ * longest deadline of its backends, so a slow sibling cannot carry it past the bound.
  *
  * <p>Whoever holds the page makes the lookups and sends the round, once.
  */
@@ -33,16 +32,17 @@ public final class Round {
   /** A miss fails this fraction of its deadline early, so that the failure arrives in time. */
   private static final int DEADLINE_MARGIN_DIVISOR = 10;
 
-  private record Refresh(Backend backend, Key key) {}
+  private record Refresh(Backend backend, Key key, long oldestNanos) {}
 
   private final Scheduler scheduler;
   private final PageTrace trace;
   private final long beganNanos;
-  private final long oldestNanos;
+  private final long endsNanos;
+  private final long wokeNanos;
   private final List<OpenMiss> misses = new ArrayList<>();
   private @Nullable List<Refresh> refreshes;
   private @Nullable MeasuringSink measured;
-  private long oldestHitNanos;
+  private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
   private @Nullable LongUnaryOperator stallForecast;
   private long firstStallNanos;
@@ -51,13 +51,13 @@ public final class Round {
   private @Nullable Runnable allAnswered;
   private volatile Scheduler.@Nullable Timer timer;
 
-  Round(Scheduler scheduler, PageTrace trace, long beganNanos, long maxAgeNanos) {
+  Round(Scheduler scheduler, PageTrace trace, long beganNanos, long longestDeadlineNanos) {
 
     this.scheduler = scheduler;
     this.trace = trace;
     this.beganNanos = beganNanos;
-    this.oldestNanos = Math.max(beganNanos - maxAgeNanos, scheduler.wokeNanos());
-    this.oldestHitNanos = beganNanos;
+    this.endsNanos = beganNanos + longestDeadlineNanos;
+    this.wokeNanos = scheduler.wokeNanos();
   }
 
   public long beganNanos() {
@@ -96,11 +96,13 @@ public final class Round {
     }
     Tier tier = backend.pooled.tierOf(key);
     Reading entry = backend.freshness.read(key, measuring);
+    long leaseNanos = backend.freshness.leaseNanos();
+    long oldestNanos = Math.max(endsNanos - leaseNanos, wokeNanos);
     if (entry.satisfies(oldestNanos)) {
-      oldestHitNanos = Math.min(oldestHitNanos, entry.evidenceNanos());
+      hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, entry.evidenceNanos() + leaseNanos);
       trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
-      if (backend.pooled.needsRefresh(entry, beganNanos)) {
-        addRefresh(backend, key);
+      if (backend.pooled.needsRefresh(entry, oldestNanos, beganNanos)) {
+        addRefresh(new Refresh(backend, key, oldestNanos));
       }
       return null;
     }
@@ -142,11 +144,11 @@ public final class Round {
     return beganNanos - lostNanos + deadlineNanos - marginNanos;
   }
 
-  private void addRefresh(Backend backend, Key key) {
+  private void addRefresh(Refresh refresh) {
     if (refreshes == null) {
       refreshes = new ArrayList<>();
     }
-    refreshes.add(new Refresh(backend, key));
+    refreshes.add(refresh);
   }
 
   /**
@@ -171,7 +173,8 @@ public final class Round {
         route(misses.get(i), router);
       }
       if (refreshes != null) {
-        refreshes.forEach(it -> it.backend().refreshes.start(it.key(), beganNanos, router));
+        refreshes.forEach(
+            it -> it.backend().refreshes.start(it.key(), it.oldestNanos(), beganNanos, router));
       }
     } finally {
       router.run();
@@ -197,12 +200,12 @@ public final class Round {
    * caller that was held up, as by a pause, can be too late.
    */
   public long freshUntilNanos() {
-    long oldest = oldestHitNanos;
+    long untilNanos = hitsFreshUntilNanos;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
-      oldest = miss.ended() ? Math.min(oldest, miss.evidenceNanos) : oldest;
+      untilNanos = miss.ended() ? Math.min(untilNanos, miss.freshUntilNanos) : untilNanos;
     }
-    return oldest + Lease.NANOS;
+    return untilNanos;
   }
 
   /** Throws a failure of a lookup to {@code backend} if {@link #freshUntilNanos} has passed. */

@@ -26,6 +26,7 @@ class ArchitectureTest {
     "io.tailblame.engine",
     "io.tailblame.internal..",
     "io.tailblame.metrics",
+    "io.tailblame.plugin",
     "io.tailblame.policy",
     "io.tailblame.source",
     "io.tailblame.time"

@@ -4,7 +4,9 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
+import io.tailblame.server.sources.ProcessLoops;
 import io.tailblame.time.Scheduler;
+import java.util.Optional;
 
 /**
  * What every kind of process has before it takes up its role.
@@ -49,6 +51,11 @@ record Node(String id, Fleet fleet, Network network, Scheduler scheduler, Resour
       @Override
       public <T extends AutoCloseable> T own(T resource) {
         return owner.own(resource);
+      }
+
+      @Override
+      public <T> Optional<T> shared(Class<T> type) {
+        return Optional.of(new ProcessLoops(network)).filter(type::isInstance).map(type::cast);
       }
     };
   }

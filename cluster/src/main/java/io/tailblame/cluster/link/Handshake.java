@@ -105,8 +105,9 @@ final class Handshake {
     }
     remoteName = Wire.readText(hello);
     version = Math.min(hello.readUnsignedByte(), protocol.version());
-    if (version == 0) {
-      throw new IllegalArgumentException("the other end knows no format that this one does");
+    if (version < protocol.oldestVersion()) {
+      throw new IllegalArgumentException(
+          "the other end knows no format that this one does; upgrade it to release 0.6.0 first");
     }
     fleet.read(hello.skipBytes(NONCE_BYTES));
   }

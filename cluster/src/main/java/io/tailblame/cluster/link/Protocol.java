@@ -7,10 +7,22 @@ package io.tailblame.cluster.link;
  *     ends' versions, and marks each frame with it.
  * @param maxFrameBytes the longest frame. A link may also have twice this much waiting to be sent.
  * @param carriesValues whether it does, and so must be proved to stay within its fleet
+ * @param oldestVersion the oldest format that this end knows
  */
-public record Protocol(String name, int version, int maxFrameBytes, boolean carriesValues) {
+public record Protocol(
+    String name, int version, int maxFrameBytes, boolean carriesValues, int oldestVersion) {
+  /** Describes a link in any format up to {@code version}. */
+  public Protocol(String name, int version, int maxFrameBytes, boolean carriesValues) {
+    this(name, version, maxFrameBytes, carriesValues, 1);
+  }
+
   /** Describes a link that carries no values. */
   public Protocol(String name, int version, int maxFrameBytes) {
     this(name, version, maxFrameBytes, false);
+  }
+
+  /** Returns the same, but refusing an end that knows only formats before this one. */
+  public Protocol since(int oldestVersion) {
+    return new Protocol(name, version, maxFrameBytes, carriesValues, oldestVersion);
   }
 }

@@ -230,11 +230,9 @@ public final class Cell implements AutoCloseable {
           router.send(opened, Records.HELLO, 0, hello);
           updateMembers();
         }
-        if (link.format() >= 2) {
-          ByteBuf policy = Unpooled.buffer();
-          ControlCodec.writePolicy(policy, engine.policy());
-          router.send(opened, Records.POLICY, 0, policy);
-        }
+        ByteBuf policy = Unpooled.buffer();
+        ControlCodec.writePolicy(policy, engine.policy());
+        router.send(opened, Records.POLICY, 0, policy);
       }
     }
 
@@ -284,7 +282,7 @@ public final class Cell implements AutoCloseable {
     private void welcome(PeerLink link, Address address) {
       discover(link.peer.name, address);
       for (PeerLink other : open.values()) {
-        if (other.advertised != null && link.link.format() >= 2) {
+        if (other.advertised != null) {
           ByteBuf member = Unpooled.buffer();
           Wire.writeText(member, other.peer.name);
           Wire.writeAddress(member, other.advertised);

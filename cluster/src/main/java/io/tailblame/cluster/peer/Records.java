@@ -31,20 +31,24 @@ final class Records {
   static final byte FULL_ECHO = 6;
 
   /**
-   * Answers a hello, since format 2. Its bytes are the name and address of another server that has
-   * dialled in, and there is one for each.
+   * Answers a hello. Its bytes are the name and address of another server that has dialled in, and
+   * there is one for each.
    */
   static final byte MEMBER = 7;
 
-  /** The policy that the sender runs. Since format 2, each end sends it as a link opens. */
+  /** The policy that the sender runs. Each end sends it as a link opens. */
   static final byte POLICY = 8;
 
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
+
+  /** That of release 0.6.0. */
+  private static final int OLDEST_FORMAT = 2;
 
   private Records() {}
 
   /** Names the cell, so that the handshake refuses a server from any other. */
   static Protocol protocol(String cell) {
-    return new Protocol("cell/" + cell, FORMAT, Frame.MAX_BYTES, /* carriesValues= */ true);
+    return new Protocol("cell/" + cell, FORMAT, Frame.MAX_BYTES, /* carriesValues= */ true)
+        .since(OLDEST_FORMAT);
   }
 }

@@ -148,8 +148,9 @@ public final class FeedFollower {
     silent = !silent;
     if (silent) {
       LOG.warn(
-          "The feed of {} is silent, so its entries last under 2 s: {}",
+          "The feed of {} is silent, so its entries last under {} s: {}",
           backend,
+          (long) Math.ceil(freshness.leaseNanos() / 1e9),
           lastFailure == null ? "no fresh answer" : lastFailure.toString());
     } else {
       LOG.info("The feed of {} is back", backend);

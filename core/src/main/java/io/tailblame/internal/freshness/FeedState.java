@@ -44,8 +44,8 @@ public record FeedState(
   }
 
   /** Returns whether a run that has begun has had no evidence for over half a lease. */
-  boolean isSilent(long nowNanos) {
-    return Math.max(firstNanos, evidenceNanos) < nowNanos - Lease.NANOS / 2;
+  boolean isSilent(long nowNanos, long leaseNanos) {
+    return Math.max(firstNanos, evidenceNanos) < nowNanos - leaseNanos / 2;
   }
 
   /** Returns whether the feed says that the entry has not changed, believed or not. */

@@ -6,6 +6,7 @@ import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
@@ -13,6 +14,7 @@ import io.tailblame.source.Dating;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,8 +52,8 @@ public final class Freshness {
   private final SpotChecks checks;
   private final Clock clock;
   private final RecentChanges changes;
-  private final RecentDrops drops = new RecentDrops();
-  private final RecentDrops peersDrops = new RecentDrops();
+  private final RecentDrops drops = new RecentDrops(this::leaseNanos);
+  private final RecentDrops peersDrops = new RecentDrops(this::leaseNanos);
   private final Refill refill;
 
   /** Guards the writing of {@link #feed}. It is taken before this object's lock. */
@@ -61,6 +63,7 @@ public final class Freshness {
   private int copies;
 
   private volatile FeedState feed = FeedState.NONE;
+  private volatile long leaseNanos = Lease.NANOS;
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
 
@@ -99,6 +102,24 @@ public final class Freshness {
 
   public SpotChecks checks() {
     return checks;
+  }
+
+  /** Sets how long after a write the value before it may still be served. */
+  public void bound(long boundNanos) {
+    leaseNanos = Lease.under(boundNanos);
+    recorder.extendUnrenewed(boundNanos - Lease.USUAL_BOUND_NANOS);
+    if (boundNanos > Lease.USUAL_BOUND_NANOS) {
+      BigDecimal seconds = BigDecimal.valueOf(boundNanos, 9).stripTrailingZeros();
+      recorder.begin(
+          Condition.LONGER_BOUND, "its max_staleness is " + seconds.toPlainString() + " s");
+    } else {
+      recorder.end(Condition.LONGER_BOUND);
+    }
+  }
+
+  /** Returns how long after its evidence a value may be served. */
+  public long leaseNanos() {
+    return leaseNanos;
   }
 
   public FeedState feed() {
@@ -383,7 +404,8 @@ public final class Freshness {
       long nowNanos = clock.nanos();
       refill.tick(nowNanos);
       trust = checks.tick(feed, this::changedAfter, nowNanos);
-      lostEntries = refill.isUnderWay() || feed.isSilent(nowNanos) || trust != Trust.BELIEVED;
+      lostEntries =
+          refill.isUnderWay() || feed.isSilent(nowNanos, leaseNanos) || trust != Trust.BELIEVED;
       changes.trim(nowNanos);
     }
     if (trust != feed.trust()) {
@@ -441,7 +463,7 @@ public final class Freshness {
   public boolean mayHoldOwnValuesFrom(long nanos) {
     long firstNanos = feed.firstNanos();
     return firstNanos == Lease.NO_EVIDENCE
-        || nanos > Math.min(firstNanos, clock.nanos()) - Lease.NANOS;
+        || nanos > Math.min(firstNanos, clock.nanos()) - leaseNanos;
   }
 
   /**
@@ -449,7 +471,7 @@ public final class Freshness {
    * within its lease. Otherwise it returns the least long.
    */
   public long droppedLately(Key key, long nowNanos) {
-    long sinceNanos = nowNanos - RecentDrops.BEARS_NANOS;
+    long sinceNanos = nowNanos - leaseNanos - RecentDrops.HEARD_NANOS;
     long nanos = drops.latest(key, sinceNanos);
     return nanos > sinceNanos ? nanos : Long.MIN_VALUE;
   }

@@ -1,27 +1,32 @@
 package io.tailblame.internal.freshness;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.HOURS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 /**
  * The arithmetic of freshness.
  *
  * <p>Every value has <em>evidence</em>: an instant, on this server's clock, before which the
- * backend acknowledged no write that the value misses. It may be served until {@link #NANOS} after
- * that instant.
+ * backend acknowledged no write that the value misses. It may be served until its backend's lease
+ * has passed since that instant.
  *
  * <p>An entry's stamp in the store packs its own evidence (56 bits, in steps of 16 ns: 36 years)
  * and how far past that a feed may renew it (7 bits, as a small floating-point number). Both round
  * down, which errs on the safe side.
  */
 public final class Lease {
-  /** What a clock that runs half a percent slow loses in 2 s. */
-  static final long DRIFT_NANOS = MILLISECONDS.toNanos(10);
+  /** The bound on staleness of a backend that sets none, and the shortest. */
+  public static final long USUAL_BOUND_NANOS = SECONDS.toNanos(2);
 
-  /** The promised 2 s, less that. */
-  public static final long NANOS = MILLISECONDS.toNanos(2000) - DRIFT_NANOS;
+  public static final long LONGEST_BOUND_NANOS = HOURS.toNanos(24);
+
+  /** The lease under the usual bound. A backend's own is {@link Freshness#leaseNanos}. */
+  public static final long NANOS = under(USUAL_BOUND_NANOS);
+
+  static final long DRIFT_NANOS = USUAL_BOUND_NANOS - NANOS;
 
   /** Evidence that is too old for any lookup. */
-  public static final long NO_EVIDENCE = -2 * NANOS;
+  public static final long NO_EVIDENCE = -2 * LONGEST_BOUND_NANOS;
 
   /** A renewal span for a value whose every change is announced. */
   public static final long FOREVER = Long.MAX_VALUE;
@@ -32,6 +37,11 @@ public final class Lease {
   private static final int SPAN_UNIT_SHIFT = 24;
 
   private Lease() {}
+
+  /** Returns a bound, less what a clock that runs half a percent slow loses in that time. */
+  static long under(long boundNanos) {
+    return boundNanos - boundNanos / 200;
+  }
 
   /** Packs a stamp. A span of 0 is never renewed. */
   static long stamp(long evidenceNanos, long spanNanos) {

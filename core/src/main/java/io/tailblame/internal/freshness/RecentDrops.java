@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,7 @@ final class RecentDrops {
   /** The rest of the cell has been told of a drop by this much later. */
   static final long HEARD_NANOS = Lease.NANOS / 2;
 
-  /** Until then, a peer may hold a value from before a drop that is within its lease. */
-  static final long BEARS_NANOS = Lease.NANOS + HEARD_NANOS;
-
-  /** Longer, since any key may be one that was forgotten, and a round asks as of its start. */
-  private static final long KEEP_NANOS = 2 * Lease.NANOS;
+  private final LongSupplier leaseNanos;
 
   /** By the key's hash, oldest first. */
   private Map<Long, Long> droppedNanos = new LinkedHashMap<>();
@@ -35,6 +32,10 @@ final class RecentDrops {
   private long forgottenNanos = Long.MIN_VALUE;
   private volatile long latestNanos = Long.MIN_VALUE;
 
+  RecentDrops(LongSupplier leaseNanos) {
+    this.leaseNanos = leaseNanos;
+  }
+
   synchronized void add(Key key, long nowNanos) {
     latestNanos = nowNanos;
     droppedNanos.remove(key.hash());
@@ -46,11 +47,13 @@ final class RecentDrops {
     if (droppedNanos.isEmpty()) {
       return;
     }
+    // Longer than a drop bears on lookups, since any key may be one that was forgotten.
+    long keepNanos = 2 * leaseNanos.getAsLong();
     for (var oldestFirst = droppedNanos.entrySet().iterator();
         oldestFirst.hasNext();
         oldestFirst.remove()) {
       Map.Entry<Long, Long> drop = oldestFirst.next();
-      if (nowNanos - drop.getValue() > KEEP_NANOS) {
+      if (nowNanos - drop.getValue() > keepNanos) {
         forgottenNanos = drop.getValue();
         crowdedOut = null; // All those came earlier still.
       } else if (droppedNanos.size() > MAX_KEYS) {

@@ -23,12 +23,12 @@ public final class Refreshes {
     this.backend = backend;
   }
 
-  public void start(Key key, long nowNanos, MissRouter router) {
+  public void start(Key key, long oldestNanos, long nowNanos, MissRouter router) {
     if (backend.tierOf(key) == Tier.HOME) {
       backend.fetcher().refresh(key, router.dispatch());
       return;
     }
-    Refresh refresh = new Refresh(key, nowNanos);
+    Refresh refresh = new Refresh(key, oldestNanos, nowNanos);
     if (open.putIfAbsent(key, refresh) == null) {
       backend.recorder.count(Counter.REFRESHES);
       router.viaHome(backend, refresh);
@@ -43,8 +43,8 @@ public final class Refreshes {
   }
 
   private final class Refresh extends Search {
-    Refresh(Key key, long nowNanos) {
-      super(backend, key, nowNanos - backend.maxAgeNanos(), nowNanos + backend.deadlineNanos());
+    Refresh(Key key, long oldestNanos, long nowNanos) {
+      super(backend, key, oldestNanos, nowNanos + backend.deadlineNanos());
     }
 
     @Override

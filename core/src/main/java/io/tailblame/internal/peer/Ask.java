@@ -123,9 +123,14 @@ final class Ask {
     return unanswered == 0;
   }
 
-  /** Returns the greatest age that {@link #arrival} turns into evidence that a search will take. */
-  long maxAgeNanos(Search search) {
-    return (sentNanos - search.oldestNanos) / 101 * 100;
+  /**
+   * Its age is the greatest that {@link #arrival} turns into evidence that the search will take.
+   */
+  Need needOf(Search search) {
+    return new Need(
+        (sentNanos - search.oldestNanos) / 101 * 100,
+        search.expiresNanos - sentNanos,
+        search.isOptional());
   }
 
   /**

@@ -143,7 +143,7 @@ final class DropNews {
   private void forEachCursor(CursorAction action) {
     for (Section section : log.sections()) {
       for (Peer peer : members.peers()) {
-        if (peer.knowsFormatTwo()) {
+        if (peer.hasSpoken()) {
           action.run(section, peer, cursorOf(peer, section));
         }
       }
@@ -151,7 +151,7 @@ final class DropNews {
     for (Section section : deputies.held.sections()) {
       for (Peer peer : members.peers()) {
         Cursor cursor = peer.drops.get(section);
-        if (cursor != null && peer.knowsFormatTwo()) {
+        if (cursor != null && peer.hasSpoken()) {
           action.run(section, peer, cursor);
         }
       }

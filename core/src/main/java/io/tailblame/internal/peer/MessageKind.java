@@ -13,13 +13,13 @@ public enum MessageKind {
 
   /**
    * Asks a home for values, which it fetches if it must. It has an id (8) and then, for each value,
-   * a backend, a key and how old its evidence may be on arrival (8).
+   * a backend, a key and a {@link Need}.
    */
   ASK,
 
   /**
    * An ask that is never answered from memory, and whose ages count from when the fetch began. It
-   * is declined if the peer's own fetch of the key began too early. Format 1 answered from memory.
+   * is declined if the peer's own fetch of the key began too early.
    */
   SECOND_ASK,
 
@@ -48,27 +48,27 @@ public enum MessageKind {
   TRANSFER,
 
   /**
-   * Has a backend that the sender has spot-checked, whether the feed has been caught (1) and, since
-   * format 2, how long its verdict has left to run, or minus how long ago it ended (8), and the
-   * verdict's mark (8).
+   * Has a backend that the sender has spot-checked, whether the feed has been caught (1) and, if
+   * so, how long its verdict has left to run, or minus how long ago it ended (8), and the verdict's
+   * mark (8).
    */
   SPOT_CHECK,
   /**
    * Has a backend, and the numbers after which and up to which it covers the sender's drops (8
    * each). Unless it is only a probe, it goes on with the ages of the newest and the oldest (8
    * each), whether any are left out (1: 0 for no, 1 for yes, 2 for only some from before the two
-   * met, 3 if also from before the sender started), and their keys. Since format 2.
+   * met, 3 if also from before the sender started), and their keys.
    */
   DROP,
   /**
    * Echoes the backend and the two numbers of drops that have been applied. It has the id of the
    * sender's entries (8), whether they were kept from an earlier process (1), and then the number
-   * (8) of each whose key the sender holds as a home. Since format 2.
+   * (8) of each whose key the sender holds as a home.
    */
   DROPS_HEARD,
   /**
    * Has a backend, a count (2) of servers and their names as keys, and then the drops that those
-   * have yet to hear: for each a key, an age (8) and whether it is a repeat (1). Since format 2.
+   * have yet to hear: for each a key, an age (8) and whether it is a repeat (1).
    */
   DROPS_LODGED;
 

@@ -34,7 +34,7 @@ record Outcome(
   private static final byte NOT_FOUND = 2;
   private static final byte FOUND = 3;
 
-  /** Failed, because the backend had no room or time. Since format 2. */
+  /** Failed, because the backend had no room or time. */
   private static final byte BUSY = 4;
 
   private static final int FIELDS_BYTES = 36;
@@ -69,6 +69,7 @@ record Outcome(
   /** Writes outcomes. As a sink, it lets the store copy a value straight into the frame. */
   static final class Writer implements ValueSink {
     private final Frame frame;
+
     private int start;
     private int index;
     private int lengthBytes;
@@ -80,6 +81,7 @@ record Outcome(
 
     /** Starts an outcome, which {@link #found}, {@link #declined} or {@link #failed} may end. */
     void start(int place) {
+
       start = frame.length();
       index = place;
     }

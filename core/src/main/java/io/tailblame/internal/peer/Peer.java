@@ -68,7 +68,7 @@ final class Peer {
 
   /** Returns whether it is overdue to hear of a drop, so that its values may be from before it. */
   boolean isBehindOnDrops(long backendId) {
-    return knowsFormatTwo()
+    return hasSpoken()
         && !drops.isEmpty()
         && drops.entrySet().stream()
             .anyMatch(
@@ -84,11 +84,19 @@ final class Peer {
 
   /** Returns whether others should pass it the drops that it has not heard from this server. */
   boolean needsDeputies() {
-    return knowsFormatTwo() || (expected && format == 0);
+    return hasSpoken() || expected;
   }
 
-  /** Format 2 has drops and busy outcomes, and makes a real fetch for a second ask. */
-  boolean knowsFormatTwo() {
-    return format >= 2;
+  /** Returns whether it has ever given its status. */
+  boolean hasSpoken() {
+    return format > 0;
+  }
+
+  /**
+   * Format 3 has a whole {@link Need} in an ask, and versions, encodings and several logs in an
+   * {@link Outcome}.
+   */
+  boolean knowsFormatThree() {
+    return format >= 3;
   }
 }

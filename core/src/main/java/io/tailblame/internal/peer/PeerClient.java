@@ -91,7 +91,7 @@ final class PeerClient {
 
   private List<Peer> secondFetchers(Search search) {
     return members.holders().homes(search.key, MAX_SECOND_ASKS + 1).stream()
-        .filter(peer -> peer != members.self && peer.knowsFormatTwo())
+        .filter(peer -> peer != members.self)
         .limit(MAX_SECOND_ASKS)
         .toList();
   }
@@ -120,7 +120,7 @@ final class PeerClient {
       frame.setRepeat(ask.isRepeat());
       for (int index = 0; index < ask.size; index++) {
         Search search = requireNonNull(ask.searches[index]);
-        frame.putKey(search.pooled.id, search.key).putLong(ask.maxAgeNanos(search));
+        frame.putKey(search.pooled.id, search.key).putLong(ask.needOf(search).packFor(ask.peer));
       }
       network.send(ask.peer.name, frame);
       if (ask.awaited) {

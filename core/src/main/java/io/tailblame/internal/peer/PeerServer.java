@@ -36,22 +36,19 @@ final class PeerServer {
   private final Frame frame;
   private final Outcome.Writer out;
   private final Spares spares;
-  private final Members members;
 
   /** Until then, a peer may be waiting for a fetch that this server has taken on. */
   private long owingUntilNanos;
 
   private boolean stopping;
 
-  PeerServer(
-      Object lock, Clock clock, PeerNetwork network, Frame frame, Spares spares, Members members) {
+  PeerServer(Object lock, Clock clock, PeerNetwork network, Frame frame, Spares spares) {
     this.lock = lock;
     this.clock = clock;
     this.network = network;
     this.frame = frame;
     this.out = new Outcome.Writer(frame);
     this.spares = spares;
-    this.members = members;
   }
 
   /** Starts no more fetches for peers, and returns when the last will have been answered. */
@@ -68,7 +65,8 @@ final class PeerServer {
       long nowNanos,
       Dispatch dispatch) {
     Request request = new Request(from, in.getLong(), kind, nowNanos);
-    long mostAgeNanos = nowNanos - Math.max(nowNanos - Lease.NANOS, clock.wokeNanos());
+    long mostAgeNanos =
+        nowNanos - Math.max(nowNanos - Lease.LONGEST_BOUND_NANOS, clock.wokeNanos());
     beginReply(request);
     for (int index = 0; in.hasRemaining(); index++) {
       Frame.checkCount(index);
@@ -78,14 +76,15 @@ final class PeerServer {
       }
       PooledBackend backend = backends.get(in.getLong());
       Key key = Frame.readKey(in);
-      long oldestNanos = nowNanos - Math.max(0, Math.min(in.getLong(), mostAgeNanos));
+      Need need = Need.read(in);
+      long oldestNanos = nowNanos - Math.max(0, Math.min(need.maxAgeNanos(), mostAgeNanos));
       out.start(index);
       if (backend == null) {
         out.declined();
       } else if (kind == MessageKind.PULL) {
         answerPull(request, backend, key, oldestNanos);
       } else {
-        answer(request, index, backend, key, oldestNanos, dispatch);
+        answer(request, index, backend, key, need, oldestNanos, dispatch);
       }
     }
     network.send(from, frame);
@@ -96,6 +95,7 @@ final class PeerServer {
       int index,
       PooledBackend backend,
       Key key,
+      Need need,
       long oldestNanos,
       Dispatch dispatch) {
     long nowNanos = request.arrivedNanos();
@@ -104,14 +104,13 @@ final class PeerServer {
       backend.recorder.peerLookup(key.hash(), out.sizeBytes());
       found(request, entry.evidenceNanos(), entry.goodAt());
       spares.used(backend, key, out.sizeBytes());
-      if (backend.needsRefresh(entry, nowNanos)) {
+      if (backend.needsRefresh(entry, oldestNanos, nowNanos)) {
         backend.fetcher().refresh(key, dispatch);
       }
       return;
     }
     backend.recorder.peerLookup(key.hash(), -1);
-    Waiter waiter =
-        new PeerWaiter(request, index, key, oldestNanos, nowNanos + backend.deadlineNanos());
+    Waiter waiter = new PeerWaiter(request, index, key, need, oldestNanos, backend.deadlineNanos());
     boolean stuck = request.kind() == MessageKind.SECOND_ASK && backend.fetcher().isStuck(waiter);
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
     if (!stuck && !leftToPeer && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
@@ -151,8 +150,13 @@ final class PeerServer {
     private final Request request;
     private final int index;
 
-    PeerWaiter(Request request, int index, Key key, long oldestNanos, long expiresNanos) {
-      super(key, oldestNanos, expiresNanos);
+    private final long deadlineNanos;
+
+    PeerWaiter(
+        Request request, int index, Key key, Need need, long oldestNanos, long deadlineNanos) {
+      super(key, oldestNanos, request.arrivedNanos() + need.remainingNanosOr(deadlineNanos));
+      this.deadlineNanos = deadlineNanos;
+
       this.request = request;
       this.index = index;
     }
@@ -169,10 +173,10 @@ final class PeerServer {
     }
 
     private boolean repeats(Waiter earlier) {
-      long deadlineNanos = expiresNanos - request.arrivedNanos();
+
       return earlier instanceof PeerWaiter other
           && other.request.from().equals(request.from())
-          && expiresNanos - other.expiresNanos > deadlineNanos / 4;
+          && request.arrivedNanos() - other.request.arrivedNanos() > deadlineNanos / 4;
     }
 
     @Override
@@ -194,8 +198,8 @@ final class PeerServer {
         begin();
         boolean busy = failure.kind() == Failure.Kind.BACKEND_BUSY;
         if (busy || failure.kind() == Failure.Kind.BACKEND) {
-          Peer peer = members.get(request.from());
-          out.failed(failure.reason(), busy && peer != null && peer.knowsFormatTwo());
+
+          out.failed(failure.reason(), busy);
         } else {
           out.declined();
         }
@@ -206,7 +210,7 @@ final class PeerServer {
     private void begin() {
       long waitedNanos = clock.nanos() - request.arrivedNanos();
       frame.begin(MessageKind.FETCHED).putLong(request.id()).putLong(waitedNanos);
-      frame.setLastChance(waitedNanos > (expiresNanos - request.arrivedNanos()) / 5);
+      frame.setLastChance(waitedNanos > deadlineNanos / 5);
       out.start(index);
     }
   }

@@ -5,13 +5,13 @@ import java.nio.ByteBuffer;
 /**
  * What a server says of itself in a ping or a pong.
  *
- * @param format the newest form of messages that it knows. A status that ends before it means 1.
+ * @param format the newest form of messages that it knows
  * @param run differs each time that the server starts
  * @param filled the run of the receiver to which it has given every entry that it should, if any
  */
 @SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
 record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int format) {
-  static final int FORMAT = 2;
+  static final int FORMAT = 3;
 
   /** A run begins at random, and counts up each time that its server asks to be filled again. */
   private static final long MAX_RUNS_A_PROCESS = 1 << 16;
@@ -24,7 +24,7 @@ record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int fo
       throw new IllegalArgumentException("a peer's status is damaged");
     }
     long filled = in.getLong();
-    int format = in.hasRemaining() ? in.get() : 1;
+    int format = in.get();
     return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format);
   }
 

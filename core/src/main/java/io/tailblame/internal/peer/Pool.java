@@ -59,7 +59,7 @@ public final class Pool {
     news = new SpotCheckNews(members, network, frame);
     drops =
         new DropNews(members, network, frame, delay -> scheduler.schedule(delay, this::flushDrops));
-    server = new PeerServer(lock, scheduler, network, frame, spares, members);
+    server = new PeerServer(lock, scheduler, network, frame, spares);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
   }

@@ -44,7 +44,7 @@ public final class PooledBackend implements KeyHomes {
 
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
-  private volatile long maxAgeNanos;
+
   private volatile byte[] keptDrops = {};
 
   /** Takes what makes the backend's fetcher, which needs to know of this object in turn. */
@@ -118,22 +118,13 @@ public final class PooledBackend implements KeyHomes {
   }
 
   /** Returns whether a hit on this entry should also fetch it in the background. */
-  public boolean needsRefresh(Reading entry, long nowNanos) {
+  public boolean needsRefresh(Reading entry, long oldestNanos, long nowNanos) {
     if (entry.renewed() || !fetcher.limits().refresh()) {
       return false;
     }
     // Without a feed each refresh is an extra fetch, so the entry first serves most of its time.
-    long ageNanos = hasFeed ? CHANGED_REFRESH_AGE_NANOS : maxAgeNanos * 3 / 4;
+    long ageNanos = hasFeed ? CHANGED_REFRESH_AGE_NANOS : (nowNanos - oldestNanos) * 3 / 4;
     return nowNanos - Lease.evidenceNanos(entry.stamp()) > ageNanos;
-  }
-
-  /** Returns how old an entry may be for a hit. The longest deadline of any backend decides it. */
-  public long maxAgeNanos() {
-    return maxAgeNanos;
-  }
-
-  public void limitAge(long nanos) {
-    maxAgeNanos = nanos;
   }
 
   public long deadlineNanos() {

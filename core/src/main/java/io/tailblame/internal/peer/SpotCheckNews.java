@@ -1,6 +1,5 @@
 package io.tailblame.internal.peer;
 
-import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.freshness.SpotChecks;
@@ -12,8 +11,6 @@ import java.nio.ByteBuffer;
  * verdict on a feed. Guarded by the pool's lock.
  */
 record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
-  /** What a server of format 1 means by a verdict with no time in it. */
-  private static final long UNTIMED_VERDICT_NANOS = MINUTES.toNanos(1);
 
   /** Is taken off a verdict's time, so that passing it to and fro cannot prolong it. */
   private static final long TRANSIT_NANOS = SECONDS.toNanos(1);
@@ -32,10 +29,7 @@ record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
           .put((byte) 1)
           .putLong(verdict.leftNanos() - TRANSIT_NANOS)
           .putLong(verdict.mark());
-      // Format 1 would take a verdict that is over for a new one.
-      members.peers().stream()
-          .filter(peer -> verdict.leftNanos() > 0 || peer.knowsFormatTwo())
-          .forEach(peer -> network.send(peer.name, frame));
+      members.peers().forEach(peer -> network.send(peer.name, frame));
     }
   }
 
@@ -48,8 +42,8 @@ record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
     if (in.get() == 0) {
       checks.peerChecked();
     } else {
-      long leftNanos = in.hasRemaining() ? in.getLong() : UNTIMED_VERDICT_NANOS;
-      long mark = in.hasRemaining() ? in.getLong() : 0;
+      long leftNanos = in.getLong();
+      long mark = in.getLong();
       checks.hear(new Verdict(mark, leftNanos), backend.freshness.feed(), nowNanos);
     }
   }

@@ -35,6 +35,7 @@ public final class BackendRecorder {
   private final StripedCounts counts = new StripedCounts(FETCH_LATENCY + BUCKETS);
   private final Map<Condition, String> conditions = new ConcurrentHashMap<>();
   private volatile long feedAgeNanos = -1;
+  private volatile long unrenewedNanos = UNRENEWED_NANOS;
 
   /** Guarded by the recorder. */
   private long expiredAtNanos;
@@ -128,6 +129,11 @@ public final class BackendRecorder {
     feedAgeNanos = nanos;
   }
 
+  /** Says how much longer than usual a value can be served when no feed renews it. */
+  public void extendUnrenewed(long extraNanos) {
+    unrenewedNanos = UNRENEWED_NANOS + extraNanos;
+  }
+
   /** Leaves this backend out of later measurements. */
   public void close() {
     recorder.close(this);
@@ -160,7 +166,7 @@ public final class BackendRecorder {
             copyKeys.usesByHeat(),
             homeKeys.bytesByHeat(),
             copyKeys.bytesByHeat());
-    if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= UNRENEWED_NANOS) {
+    if (feedAgeNanos < 0 && nowNanos - expiredAtNanos >= unrenewedNanos) {
       expiredAtNanos = nowNanos;
       homeKeys.expireAll();
       copyKeys.expireAll();

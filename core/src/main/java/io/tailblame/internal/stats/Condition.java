@@ -20,7 +20,9 @@ public enum Condition {
   TAKING_OVER("is being taken over from peers"),
 
   /** The server is stopping, and is giving its entries to their next homes. */
-  HANDING_OVER("is being handed over to peers");
+  HANDING_OVER("is being handed over to peers"),
+  /** Its owner has chosen a longer bound on staleness than the usual 2 s. */
+  LONGER_BOUND("may be over 2 s stale");
 
   /** A longer reason is cut short. */
   static final int MAX_REASON_CHARS = 300;

@@ -82,7 +82,7 @@ class RecentChangesTest {
 
   @Test
   void aDropThatIsPushedOutStillBarsOlderValues() {
-    RecentDrops drops = new RecentDrops();
+    RecentDrops drops = new RecentDrops(() -> Lease.NANOS);
     IntStream.rangeClosed(1, 70_000).forEach(i -> drops.add(Key.of("k" + i), i));
 
     assertThat(drops.latest(Key.of("k10"), 0)).isGreaterThanOrEqualTo(10);

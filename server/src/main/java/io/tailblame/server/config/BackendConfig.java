@@ -3,11 +3,6 @@ package io.tailblame.server.config;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.Source;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.ServiceLoader;
-import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -20,18 +15,10 @@ public final class BackendConfig {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.-]{0,63}");
   private static final Pattern PERCENT = Pattern.compile("(100(\\.0+)?|\\d{1,2}(\\.\\d{1,4})?) *%");
 
-  /** Found once, since finding them opens the jars by their paths, which an upgrade may remove. */
-  private static final class Types {
-    static final Map<String, SourceType> BY_NAME = new TreeMap<>();
-
-    static {
-      ServiceLoader.load(SourceType.class, SourceType.class.getClassLoader())
-          .forEach(type -> BY_NAME.put(type.name(), type));
-    }
-  }
-
   private final Field item;
   private final String name;
+  private final FeedConfig feed;
+  private final long maxStalenessNanos;
   private final long deadlineNanos;
   private final @Nullable Integer maxFetches;
   private final @Nullable Long fetchLifetimeNanos;
@@ -43,7 +30,8 @@ public final class BackendConfig {
     name = item.get("name").parse(BackendConfig::checkName);
     item.get("type").text();
     item.get("source").defer();
-    item.get("feed").ifPresent(feed -> feed.choice(FeedRoute.class));
+    feed = new FeedConfig(item.get("feed"));
+    maxStalenessNanos = item.get("max_staleness").or("2s").durationNanos("2s", "24h");
     Field deadline = item.get("deadline");
     deadlineNanos = deadline.present() ? deadlineNanos(deadline) : fleetDeadlineNanos;
     maxFetches = item.get("max_fetches").ifPresent(field -> (int) field.integer(1, 1_000_000));
@@ -65,34 +53,17 @@ public final class BackendConfig {
     return rule;
   }
 
-  /** Checks the {@code type} and {@code source} fields, and returns what they describe. */
+  /**
+   * Checks the {@code type}, {@code source} and {@code feed} fields, and returns what they
+   * describe.
+   */
   public Connector connector() {
-    List<String> suggested =
-        Types.BY_NAME.values().stream()
-            .filter(SourceType::suggested)
-            .map(SourceType::name)
-            .toList();
-    String chosen = item.get("type").choice(Types.BY_NAME.keySet(), suggested);
-    SourceType type = Objects.requireNonNull(Types.BY_NAME.get(chosen));
-    return item.get("source").required().read(type::configure);
+    return feed.pair(InstalledTypes.get().source(item.get("type"), item.get("source")));
   }
 
   /** Returns how this backend's changes reach servers: through relays if the fleet has any. */
   public FeedRoute route(Connector connector, boolean hasRelays) {
-    FeedRoute most = connector.feed();
-    Field feed = item.get("feed");
-    FeedRoute usual = most == FeedRoute.DIRECT && hasRelays ? FeedRoute.RELAY : most;
-    FeedRoute route = feed.or(usual.name()).choice(FeedRoute.class);
-    if (route.compareTo(most) > 0) {
-      throw feed.error(
-          most == FeedRoute.NONE
-              ? "the source section describes no feed; add one there, or write none"
-              : "only a relay can read this kind of feed; write relay");
-    }
-    if (route == FeedRoute.RELAY && !hasRelays) {
-      throw feed.error("this feed needs a relay; list one under relays, or write feed: none");
-    }
-    return route;
+    return feed.route(connector.feed(), hasRelays);
   }
 
   /** Returns the engine's settings for it, as yet with no feed. */
@@ -101,6 +72,7 @@ public final class BackendConfig {
         BackendSettings.of(name, source)
             .withDeadlineNanos(deadlineNanos)
             .withPooled(rule.pooled())
+            .withMaxStalenessNanos(maxStalenessNanos)
             .withRefresh(refresh);
     if (maxFetches != null) {
       settings = settings.withMaxFetches(maxFetches);
@@ -110,10 +82,11 @@ public final class BackendConfig {
         : settings.withFetchLifetimeNanos(fetchLifetimeNanos);
   }
 
-  /** Returns whether both have the same type and source section. */
+  /** Returns whether both have the same type, source section and feed. */
   public boolean hasSourceOf(BackendConfig other) {
-    return Stream.of("type", "source")
-        .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
+    return feed.namesFeedOf(other.feed)
+        && Stream.of("type", "source")
+            .allMatch(field -> item.get(field).plain().equals(other.item.get(field).plain()));
   }
 
   /**

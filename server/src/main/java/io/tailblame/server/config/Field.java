@@ -1,6 +1,8 @@
 package io.tailblame.server.config;
 
+import io.tailblame.plugin.Setting;
 import java.math.BigDecimal;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -27,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Asking for a field is what makes it known, so there is no schema to keep in step. Names and
  * choices ignore case, and treat {@code -} and {@code _} alike.
  */
-public final class Field {
+public final class Field implements Setting {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\$\\{|\\$\\{(?:(\\w+)})?");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
@@ -80,7 +82,7 @@ public final class Field {
     this.content = content;
   }
 
-  /** Returns a field of this mapping. Every field of an absent mapping is absent. */
+  @Override
   public Field get(String field) {
     asked.add(fold(field));
     Field found = fields().get(fold(field));
@@ -96,12 +98,12 @@ public final class Field {
     return absent;
   }
 
-  /** Returns whether the file gives this field a value. */
+  @Override
   public boolean present() {
     return content != null;
   }
 
-  /** Returns this field or, if it is absent, one that holds {@code fallback} as if typed there. */
+  @Override
   public Field or(String fallback) {
     return present() ? this : new Field(origin, path, line, fallback);
   }
@@ -119,7 +121,7 @@ public final class Field {
     return this;
   }
 
-  /** Returns the items of this list, or none if it is absent. */
+  @Override
   public List<Field> list() {
     if (content instanceof Sequence sequence) {
       return sequence.items();
@@ -130,7 +132,7 @@ public final class Field {
     return List.of();
   }
 
-  /** Returns the fields of a mapping whose names are the user's own, or none if it is absent. */
+  @Override
   public Map<String, Field> entries() {
     Map<String, Field> entries = new LinkedHashMap<>();
     fields().values().forEach(field -> entries.put(field.name, field));
@@ -138,9 +140,7 @@ public final class Field {
     return entries;
   }
 
-  /**
-   * Returns the text, with variables filled in. No message of this class repeats what they hold.
-   */
+  @Override
   public String text() {
     if (!(required().content instanceof String typed)) {
       throw error("expected a single value, not a list or mapping");
@@ -172,7 +172,7 @@ public final class Field {
             });
   }
 
-  /** Parses the text with a function whose {@link IllegalArgumentException} states the fix. */
+  @Override
   public <T> T parse(Function<String, T> parser) {
     String text = text().strip();
     try {
@@ -183,15 +183,12 @@ public final class Field {
     }
   }
 
-  /** Like {@link #parse}, but does not quote the text, since a URL or header can be secret. */
+  @Override
   public <T> T parseSecret(Function<String, T> parser) {
     return build(() -> parser.apply(text().strip()));
   }
 
-  /**
-   * Does the same. While an edit is checked with a variable of this field yet to be set, it parses
-   * the example instead, so that the fields after it are checked too.
-   */
+  @Override
   public <T> T parseSecret(Function<String, T> parser, String example) {
     try {
       return parseSecret(parser);
@@ -209,6 +206,12 @@ public final class Field {
     }
   }
 
+  @Override
+  public Path file() {
+    return parse(Path.of(origin.file())::resolveSibling);
+  }
+
+  @Override
   public long durationNanos() {
     return parse(Units::durationNanos);
   }
@@ -222,11 +225,12 @@ public final class Field {
     return nanos;
   }
 
+  @Override
   public long sizeBytes() {
     return parse(Units::sizeBytes);
   }
 
-  /** Returns a whole number from {@code min} to {@code max}. */
+  @Override
   public long integer(long min, long max) {
     BigDecimal value = decimal(BigDecimal.valueOf(min), BigDecimal.valueOf(max), "a whole number");
     if (value.stripTrailingZeros().scale() > 0) {
@@ -240,6 +244,7 @@ public final class Field {
     return decimal(BigDecimal.valueOf(min), BigDecimal.valueOf(max), "a number").doubleValue();
   }
 
+  @Override
   public boolean flag() {
     return switch (fold(text())) {
       case "true", "yes", "on" -> true;
@@ -262,7 +267,7 @@ public final class Field {
         .orElseThrow(() -> invalid("write one of " + String.join(", ", suggested)));
   }
 
-  /** Returns the constant that the text names. */
+  @Override
   public <E extends Enum<E>> E choice(Class<E> type) {
     Map<String, E> constants = new LinkedHashMap<>();
     for (E constant : type.getEnumConstants()) {
@@ -271,7 +276,7 @@ public final class Field {
     return Enum.valueOf(type, choice(constants.keySet()).toUpperCase(Locale.ROOT));
   }
 
-  /** Returns an error, to throw, that names this place. Say what is wrong, and then the fix. */
+  @Override
   public ConfigException error(String problem) {
     if (readStandIn) {
       return new ConfigException.InStandIn();
@@ -309,6 +314,10 @@ public final class Field {
         .results()
         .map(match -> match.group(1))
         .filter(variable -> variable != null && !environment.containsKey(variable));
+  }
+
+  boolean isMapping() {
+    return content instanceof Mapping;
   }
 
   String path() {

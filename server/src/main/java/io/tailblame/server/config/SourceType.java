@@ -1,6 +1,10 @@
 package io.tailblame.server.config;
 
-/** A kind of backend, found by {@link java.util.ServiceLoader}. */
+/**
+ * A kind of backend that runs on the server's own {@linkplain Wiring#network links}, found by
+ * {@link java.util.ServiceLoader}. Any other is better written as a {@link
+ * io.tailblame.plugin.SourcePlugin}.
+ */
 public interface SourceType {
   /** Returns what a backend's {@code type} field says to choose this kind. */
   String name();

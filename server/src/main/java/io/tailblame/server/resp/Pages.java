@@ -69,7 +69,7 @@ final class Pages {
       warm(targets);
     }
     Page page = page();
-    Round round = page.round();
+    Round round = page.round(longestDeadlineNanos(targets));
     round.allowForStalls(sidecar.stalls()::expectedNanos);
     long waitedNanos = round.beganNanos() - deadlinesFromNanos;
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
@@ -208,6 +208,16 @@ final class Pages {
       }
     }
     sidecar.engine().warm(from, keys, count);
+  }
+
+  private static long longestDeadlineNanos(@Nullable Target[] targets) {
+    long longestNanos = 0;
+    for (Target target : targets) {
+      if (target != null) {
+        longestNanos = Math.max(longestNanos, target.backend().settings().deadlineNanos());
+      }
+    }
+    return longestNanos;
   }
 
   private String refusal(BackendTable backends, int argument) {

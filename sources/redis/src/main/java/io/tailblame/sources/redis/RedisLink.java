@@ -153,7 +153,7 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     setSoTimeout(job.remainingMillis());
     byte[][] names = items.stream().map(item -> name(item.key())).toArray(byte[][]::new);
     // Only a feed can keep a value past its expiry.
-    boolean renewable = items.stream().anyMatch(item -> item.batch().notBefore() != null);
+    boolean renewable = items.stream().anyMatch(item -> item.batch().mayBeRenewed());
     sendCommand(Command.HELLO);
     if (renewable) {
       for (byte[] name : names) {

@@ -1,0 +1,22 @@
+package io.tailblame.plugin;
+
+import io.tailblame.source.ChangeFeed;
+import java.util.function.Function;
+
+/**
+ * A feed whose settings have been checked.
+ *
+ * @param dataset describes what it follows, such as a URL or a topic. A relay serves only the
+ *     servers that give the same. Only a hash of it is ever sent.
+ * @param needsRelay whether only relays may read it, as when each reader costs the backend a slot
+ * @param opener opens it on a relay or a server. It neither waits for the backend, nor fails
+ *     because that is down.
+ */
+public record ConfiguredFeed(
+    String dataset, boolean needsRelay, Function<PluginContext, ChangeFeed> opener) {
+  public ConfiguredFeed {
+    if (dataset.isBlank()) {
+      throw new IllegalArgumentException("a feed must name the dataset that it follows");
+    }
+  }
+}

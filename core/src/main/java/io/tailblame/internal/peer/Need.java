@@ -1,0 +1,67 @@
+package io.tailblame.internal.peer;
+
+import java.nio.ByteBuffer;
+
+/**
+ * What an ask says of one key. In a frame it takes 8 bytes:
+ *
+ * <pre>
+ * the bits 10 | flags 6 bits | remaining time 16 bits, in steps of 100 µs | greatest age 40 bits, in µs
+ * </pre>
+ *
+ * <p>Format 2 has only the age, in nanoseconds. It reads the form above as an age of 0, which is
+ * safe.
+ *
+ * @param maxAgeNanos how old the value's evidence may be when the ask arrives
+ * @param remainingNanos how long the asker would still wait as it sent the ask, or {@link #UNKNOWN}
+ *     from format 2
+ * @param background whether no page is waiting for it
+ */
+record Need(long maxAgeNanos, long remainingNanos, boolean background) {
+  static final long UNKNOWN = -1;
+
+  private static final long MARK = 0b10;
+  private static final int MARK_SHIFT = 62;
+  private static final int AGE_BITS = 40;
+  private static final long MAX_AGE_STEPS = (1L << AGE_BITS) - 1;
+  private static final long AGE_STEP_NANOS = 1000;
+  private static final long MAX_REMAINING_STEPS = 0xffff;
+  private static final long REMAINING_STEP_NANOS = 100_000;
+  private static final long BACKGROUND = 1L << 56;
+
+  static Need read(ByteBuffer in) {
+    long word = in.getLong();
+    if (word >>> MARK_SHIFT != MARK) {
+      return new Need(Math.max(0, word), UNKNOWN, false);
+    }
+    return new Need(
+        (word & MAX_AGE_STEPS) * AGE_STEP_NANOS,
+        ((word >>> AGE_BITS) & MAX_REMAINING_STEPS) * REMAINING_STEP_NANOS,
+        (word & BACKGROUND) != 0);
+  }
+
+  /** Returns whether the asker can read a reply in format 3. */
+  boolean inFormatThree() {
+    return remainingNanos != UNKNOWN;
+  }
+
+  /** Returns the asker's remaining time, or else this server's own deadline for the backend. */
+  long remainingNanosOr(long deadlineNanos) {
+    return inFormatThree() ? remainingNanos : deadlineNanos;
+  }
+
+  /** Returns its 8 bytes, in a format that the peer knows. */
+  long packFor(Peer peer) {
+    if (!peer.knowsFormatThree()) {
+      return Math.max(0, maxAgeNanos);
+    }
+    return MARK << MARK_SHIFT
+        | (background ? BACKGROUND : 0)
+        | steps(remainingNanos, REMAINING_STEP_NANOS, MAX_REMAINING_STEPS) << AGE_BITS
+        | steps(maxAgeNanos, AGE_STEP_NANOS, MAX_AGE_STEPS);
+  }
+
+  private static long steps(long nanos, long stepNanos, long most) {
+    return Math.max(0, Math.min(most, nanos / stepNanos));
+  }
+}
