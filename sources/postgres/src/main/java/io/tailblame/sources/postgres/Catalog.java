@@ -24,7 +24,8 @@ final class Catalog {
   static final long FIRST_USER_OID = 16384;
 
   private static final List<String> FUNCTION_FIELDS = List.of("funcid", "aggfnoid", "winfnoid");
-  private static final List<String> OPERATOR_FIELDS = List.of("opno", "opnos", "eqop", "sortop");
+  private static final List<String> OPERATOR_FIELDS =
+      List.of("opno", "opnos", "eqop", "sortop", "cycle_mark_neop");
   private static final List<String> COLLATION_FIELDS =
       List.of("inputcollid", "collOid", "collation", "colCollations", "varcollid");
   private static final List<String> TYPE_FIELDS =
@@ -110,7 +111,9 @@ final class Catalog {
       relations.addAll(node.oids("relid"));
       loadFunctions(oids(node, FUNCTION_FIELDS));
       loadTypes(oids(node, TYPE_FIELDS));
-      if (node.is("COERCETODOMAIN") || node.is("COERCEVIAIO")) {
+      loadTypes(typesParsedBy(node));
+      loadCastsTo(typesParsedBy(node));
+      if (node.is("COERCETODOMAIN")) {
         loadCastsTo(node.oids("resulttype"));
       } else if (node.is("CONST")) { // A literal array or row is checked as it is parsed.
         loadCastsTo(node.oids("consttype"));
@@ -129,6 +132,17 @@ final class Catalog {
         }
       }
     }
+  }
+
+  /** Returns the types whose values a node makes from text, as the query runs. */
+  static List<Long> typesParsedBy(Node node) {
+    return switch (node.type()) {
+      case "COERCEVIAIO" -> node.oids("resulttype");
+      case "JSONEXPR" -> node.child("returning").oids("typid");
+      case "TABLEFUNC" -> node.oids("coltypes");
+      case "RANGETBLFUNCTION" -> node.oids("funccoltypes");
+      default -> List.of();
+    };
   }
 
   private void loadFunctions(List<Long> oids) throws SQLException, Refusal {

@@ -106,6 +106,11 @@ final class Node {
     return only(String.class, value(field)).stream().findFirst().orElse("");
   }
 
+  /** Returns all of a field's words, such as a constant's bytes, with a space between each two. */
+  String words(String field) {
+    return String.join(" ", only(String.class, value(field)));
+  }
+
   /** Returns a field that must be there. */
   long number(String field) {
     return Long.parseLong(word(field));

@@ -42,7 +42,7 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
       throw new Refusal("what the query reads has just changed");
     }
     try {
-      Purity.require(tree, catalog);
+      Purity.require(tree, unused(QueryShape.replaceParameter(watch.query(), "$1")), catalog);
       if (Purity.hasTimeLiteral(tree, catalog)) {
         ClockLiterals.refuse(connection, watch.query());
       }
@@ -62,8 +62,7 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
   /** Has the server parse the query, but neither plan nor run it. */
   static Node tree(Connection connection, String query) throws SQLException, Refusal {
     Database.execute(connection, PRINT_TREES);
-    String unused = "WITH unused AS (SELECT FROM (" + query + "\n) q) SELECT";
-    try (PreparedStatement statement = connection.prepareStatement(unused)) {
+    try (PreparedStatement statement = connection.prepareStatement(unused(query))) {
       statement.setNull(1, Types.OTHER);
       statement.execute();
       for (SQLWarning note = statement.getWarnings(); note != null; note = note.getNextWarning()) {
@@ -76,6 +75,10 @@ record Proof(Fingerprint fingerprint, Map<Long, String> keyColumns, @Nullable St
     } finally {
       Database.execute(connection, "RESET debug_print_rewritten; RESET client_min_messages");
     }
+  }
+
+  private static String unused(String query) {
+    return "WITH unused AS (SELECT FROM (" + query + "\n) q) SELECT";
   }
 
   private static void requireTied(

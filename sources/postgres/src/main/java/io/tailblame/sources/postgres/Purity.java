@@ -1,7 +1,10 @@
 package io.tailblame.sources.postgres;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.tailblame.sources.support.Refusal;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -23,7 +26,8 @@ final class Purity {
           RELABELTYPE COERCEVIAIO ARRAYCOERCEEXPR CONVERTROWTYPEEXPR COLLATEEXPR CASEEXPR CASEWHEN
           CASETESTEXPR ARRAYEXPR ROWEXPR ROWCOMPAREEXPR COALESCEEXPR MINMAXEXPR SQLVALUEFUNCTION
           XMLEXPR NULLTEST BOOLEANTEST COERCETODOMAIN COERCETODOMAINVALUE JSONCONSTRUCTOREXPR JSONVALUEEXPR JSONFORMAT
-          JSONRETURNING JSONISPREDICATE
+          JSONRETURNING JSONISPREDICATE JSONEXPR JSONBEHAVIOR TABLEFUNC JSONTABLEPATH
+          JSONTABLEPATHSCAN JSONTABLESIBLINGJOIN CTESEARCHCLAUSE CTECYCLECLAUSE
           """
               .split("\\s"));
 
@@ -32,8 +36,8 @@ final class Purity {
       Pattern.compile(
           """
           to_jsonb? | (row|array)_to_json | jsonb?_build_(object|array) | concat(_ws)? | format
-          | jsonb?_(object_)?agg(_unique)?(_strict)?
-          | quote_(literal|nullable) | array_to_string | textanycat | anytextcat | convert_(to|from)
+          | jsonb?_(object_)?agg(_unique)?(_strict)? | jsonb?_to_record(set)? | timezone
+          | quote_(literal|nullable) | array_to_string | textanycat | anytextcat | convert(_to|_from)?
           | to_(char|date|timestamp|number) | money | numeric | enum_(first|last|range)
           | date | time | timestamp(tz)? | make_timestamptz | extract | date_(part|trunc|add|subtract)
           | timestamptz_(pl|mi)_interval | interval_pl_timestamptz | generate_series | overlaps
@@ -64,13 +68,21 @@ final class Purity {
   /** The numbers of CURRENT_ROLE, CURRENT_USER and USER. Lower ones read the clock. */
   private static final Set<Long> CURRENT_USER = Set.of(9L, 10L, 11L);
 
+  /** In a compiled JSON path, the codes of {@code .datetime()}, {@code .time()} and its kin. */
+  private static final Pattern TIME_OF_DAY_METHODS = Pattern.compile(" (37|50|51) 0 0 0 ");
+
+  private static final Map<String, String> CLAUSES =
+      Map.of("TABLESAMPLECLAUSE", "TABLESAMPLE", "ROWMARKCLAUSE", "FOR UPDATE or FOR SHARE");
+
   static final String CLOCK_ADVICE =
       ", so its result changes with no write; return the times, and compare them in the app";
 
   private Purity() {}
 
-  static void require(Node query, Catalog catalog) throws Refusal {
+  /** Takes the text that the tree's locations refer to. */
+  static void require(Node query, String text, Catalog catalog) throws Refusal {
     for (Node node : query.all()) {
+      requireKnown(node, text);
       requirePure(node, catalog);
     }
     for (Catalog.Function function : catalog.functions().values()) {
@@ -100,12 +112,24 @@ final class Purity {
                     && catalog.typeHolds(node.number("consttype"), TIME_TYPES));
   }
 
-  private static void requirePure(Node node, Catalog catalog) throws Refusal {
+  private static void requireKnown(Node node, String text) throws Refusal {
     if (!PURE_NODES.contains(node.type())) {
+      byte[] bytes = text.getBytes(UTF_8);
+      int at = node.has("location") ? (int) node.number("location") : -1;
+      String place =
+          at < 0 || at >= bytes.length
+              ? "in a view, policy or function"
+              : "at '" + new String(bytes, at, Math.min(40, bytes.length - at), UTF_8) + "'";
+      String feature =
+          CLAUSES.getOrDefault(node.type(), "a feature (" + node.type() + ") " + place);
       throw new Refusal(
-          "the query uses a feature (%s) whose inputs cannot be followed; write it without"
-              .formatted(node.type()));
+          "the query uses %s, whose inputs cannot be followed; write it without"
+              .formatted(feature.replaceAll("\\s+", " ")));
     }
+  }
+
+  private static void requirePure(Node node, Catalog catalog) throws Refusal {
+    requireKnown(node, "");
     if (node.is("VAR") && node.number("varattno") < 0) {
       throw new Refusal("the query reads a system column, which can change with no write");
     }
@@ -115,11 +139,27 @@ final class Purity {
               ? "the query uses CURRENT_DATE or the like" + CLOCK_ADVICE
               : "the query reads the session, as with SESSION_USER; only CURRENT_USER is followed");
     }
-    if (node.is("COERCEVIAIO") && catalog.typeHolds(node.number("resulttype"), TIME_TYPES)) {
+    if (mayPutATimeInAZone(node, catalog)) {
+      throw new Refusal(
+          "the query may put a time of day in a zone, whose offset changes with the date; use"
+              + " timestamps, and constant JSON paths with no .datetime(), .time() or .time_tz()");
+    }
+    if (Catalog.typesParsedBy(node).stream()
+        .anyMatch(type -> catalog.typeHolds(type, TIME_TYPES))) {
       throw new Refusal(
           "the query casts text to a date or time, which reads the clock if the text is 'today';"
               + " use to_date or to_timestamp");
     }
+  }
+
+  private static boolean mayPutATimeInAZone(Node node, Catalog catalog) {
+    if (node.is("JSONEXPR") || node.is("JSONTABLEPATH")) {
+      Node path = node.child(node.is("JSONEXPR") ? "path_spec" : "value");
+      return !path.is("CONST") || TIME_OF_DAY_METHODS.matcher(path.words("constvalue")).find();
+    }
+    return node.is("FUNCEXPR")
+        && !catalog.function(node.number("funcid")).immutable()
+        && catalog.type(node.number("funcresulttype")).name().equals("timetz");
   }
 
   private static void requirePure(Catalog.Function function, Catalog catalog) throws Refusal {

@@ -1,12 +1,15 @@
 package io.tailblame.sources.postgres;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.FeedReader;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.ScratchPostgres;
+import java.sql.Connection;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
@@ -37,6 +40,29 @@ class ProofTest extends EachVersion {
   void aQueryThatCanChangeUnseenIsRefused(String watched, String query, String words) {
     try (OpenFeed feed = Store.backend(db, query, watched).openFeed()) {
       assertThat(FeedReader.verdict(feed)).contains(words);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "newer-sql.txt", delimiterString = " # ", quoteCharacter = '`')
+  void newerSqlIsFollowedJustIfItIsPure(int since, String value, String verdict) {
+    assumeTrue(version() >= since);
+    String query = "SELECT id, (" + value + ") FROM p WHERE id = ANY(?)";
+    if (verdict.startsWith("= ")) {
+      anOrdinaryQueryIsFollowedAndServed("p:id", query, verdict.substring(2));
+    } else {
+      aQueryThatCanChangeUnseenIsRefused("p:id", query, verdict);
+    }
+  }
+
+  @Test
+  void aFeatureOfALaterVersionIsRefusedWithItsText() throws Exception {
+    Node tree = Node.parse("{FUTUREEXPR :location 13}").get(0);
+    try (Connection connection = db.connect()) {
+      Catalog catalog = Catalog.usedBy(tree, connection);
+
+      assertThatThrownBy(() -> Purity.require(tree, "SELECT 'é', NOVEL(v)\n FROM p", catalog))
+          .hasMessageContaining("at 'NOVEL(v) FROM p'");
     }
   }
 
