@@ -2,6 +2,8 @@ package io.tailblame.sources.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.util.Collection;
 import java.util.Locale;
 import java.util.regex.MatchResult;
@@ -16,6 +18,10 @@ import java.util.stream.Stream;
  *
  * <p>A server has no {@link Proof} to say what the query uses, so this goes by the words in it.
  * Operators and casts can be used with no word, so all of the user's count.
+ *
+ * <p>A grant or a name can also come and go between a fetch's two sums. The query can have seen it
+ * only if its session read that part of the catalog again, which a session with warm caches never
+ * does otherwise. So each sum comes with the session's own count of such reads.
  */
 final class CatalogSum {
   /** For a backend that has no feed. */
@@ -55,7 +61,39 @@ final class CatalogSum {
         UNION ALL SELECT hashtext((oid, rolsuper, rolinherit, rolbypassrls)::text) FROM pg_roles
           WHERE oid = ANY(ARRAY(TABLE role))) parts(part))""";
 
+  /** A change to a table or its policies needs no count, since the fetch holds the table's lock. */
+  private static final String READS =
+      Stream.of(
+              """
+              auth_members_member_role authid_oid database_oid namespace_nspname namespace_oid
+              class_relname_nsp proc_proname_args_nsp type_typname_nsp operator_oprname_l_r_n
+              cast_source_target collation_name_enc_nsp opclass_am_name_nsp
+              """
+                  .split("\\s"))
+          .map(name -> "pg_stat_get_xact_numscans('pg_catalog.pg_" + name + "_index'::regclass)")
+          .collect(joining(" + "));
+
+  /** One sum, and how often its session had read the catalog just before it and just after it. */
+  record Taken(long readsBefore, String sum, long readsAfter) {
+    /** Reads the row of a {@link #statement}. */
+    static Taken from(ResultSet row) throws SQLException {
+      return new Taken(row.getLong(1), row.getString(2), row.getLong(3));
+    }
+
+    /** Returns whether all that ran between an earlier sum and this one saw this catalog. */
+    boolean holdsSince(Taken earlier) {
+      return sum.equals(earlier.sum)
+          && readsBefore == earlier.readsAfter
+          && readsAfter - readsBefore == earlier.readsAfter - earlier.readsBefore;
+    }
+  }
+
   private CatalogSum() {}
+
+  /** Returns the statement that takes a sum. */
+  static String statement(String sum) {
+    return "SELECT %1$s, %2$s, %1$s;".formatted(sum.equals(NONE) ? "0" : READS, sum);
+  }
 
   /** Returns an SQL expression, which no spelling of the query or the tables can make fail. */
   static String of(String query, Collection<String> watchedTables) {

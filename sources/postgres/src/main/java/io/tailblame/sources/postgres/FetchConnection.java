@@ -88,8 +88,8 @@ final class FetchConnection {
   private final String wholeState;
   private final String sumStatement;
 
-  /** The {@link CatalogSum} that the last transaction ended with, if it also began with it. */
-  private @Nullable String steadySum;
+  /** The {@link CatalogSum} that the last transaction ended with, if it held throughout. */
+  private CatalogSum.@Nullable Taken lastSum;
 
   private long summedNanos;
   private String loadTime;
@@ -100,7 +100,7 @@ final class FetchConnection {
     this.connection = connection;
     this.appSettings = appSettings;
     pooled = !Database.isDirect(connection);
-    String sum = "SELECT " + session.catalogSum() + ";";
+    String sum = CatalogSum.statement(session.catalogSum());
     sumStatement = pooled ? sum : "EXECUTE tailblame_sum;";
     List<String> first =
         Database.rows(connection, "SELECT pg_conf_load_time(), version(), " + Session.ROLE_DEFAULTS)
@@ -157,7 +157,7 @@ final class FetchConnection {
     List<Object> all = new ArrayList<>(local.parameters());
     all.addAll(parameters);
     long nowNanos = Clock.SYSTEM.nanos();
-    String before = nowNanos - summedNanos < SUM_LASTS_NANOS ? steadySum : null;
+    CatalogSum.Taken before = nowNanos - summedNanos < SUM_LASTS_NANOS ? lastSum : null;
     Results results;
     try {
       results =
@@ -183,15 +183,15 @@ final class FetchConnection {
     }
     results.next();
     List<Slot> slots = activeSlots(results.nextRow());
-    before = before == null ? results.nextRow().getString(1) : before;
+    before = before == null ? CatalogSum.Taken.from(results.nextRow()) : before;
     if (pooled) {
       results.next();
     }
-    String after = results.lastRow().getString(1);
-    steadySum = after.equals(before) ? after : null;
+    CatalogSum.Taken after = CatalogSum.Taken.from(results.lastRow());
+    boolean steady = after.holdsSince(before);
+    lastSum = steady ? after : null;
     summedNanos = nowNanos;
-    // If the catalog changed meanwhile, there is no telling what the statements saw.
-    var server = new Server(state + " " + after, steadySum == null ? List.of() : slots);
+    var server = new Server(state + " " + after.sum(), steady, slots);
     return new Transaction(server, results);
   }
 

@@ -26,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 final class FetchStatement {
   private static final long CHECK_EVERY_NANOS = MILLISECONDS.toNanos(250);
 
+  /** A quick query takes less than its lifetime divided by this. */
+  private static final int QUICK_PART = 40;
+
+  private static final int MAX_RUNS = 3;
+
   private static final String SEVERAL_ROWS = "the query returned several rows for this key";
 
   /** One row too many shows that the query is wrong, and a whole table could fill the heap. */
@@ -129,7 +134,25 @@ final class FetchStatement {
     return shape.binaryValues() ? 2 : 1;
   }
 
+  /**
+   * A session that had to fill its caches of the catalog gives values that cannot be renewed. If
+   * the query was quick, running it again is cheaper than fetching them again later.
+   */
   Result run(Set<String> keys, int maxValueBytes, TimeLimit limit)
+      throws SQLException, Refusal, Unanswered {
+    long quickNanos =
+        Clock.SYSTEM.nanos() + MILLISECONDS.toNanos(limit.remainingMillis()) / QUICK_PART;
+    Result result = runOnce(keys, maxValueBytes, limit);
+    for (int runs = 1;
+        runs < MAX_RUNS && !result.server().steady() && Clock.SYSTEM.nanos() < quickNanos;
+        runs++) {
+      result.rows().clear(); // There is room for one result only.
+      result = runOnce(keys, maxValueBytes, limit);
+    }
+    return result;
+  }
+
+  private Result runOnce(Set<String> keys, int maxValueBytes, TimeLimit limit)
       throws SQLException, Refusal, Unanswered {
     List<Object> parameters = new ArrayList<>(List.of(maxValueBytes));
     String rows;

@@ -157,6 +157,9 @@ final class Replication implements Follower.Session {
         || connection.getMetaData().getDatabaseMajorVersion() < 14) {
       throw new Refusal("a feed needs PostgreSQL 14 or later, with wal_level = logical");
     }
+    if (!Database.ask(connection, "SHOW track_counts").equals("on")) {
+      throw new Refusal("a feed needs track_counts = on, which is PostgreSQL's default");
+    }
     Optional<Slots.State> last = awaitRelease(slots);
     if (progress.loss != null) {
       slots.drop(last.stream().toList());

@@ -30,10 +30,14 @@ final class Transactions implements AutoCloseable {
     int remainingMillis() throws Refusal;
   }
 
-  /** Where a transaction ran: its {@link Session#view}, and our slots that were being read. */
-  record Server(String view, List<Slot> activeSlots) {
+  /**
+   * Where a transaction ran: its {@link Session#view}, and our slots that were being read.
+   *
+   * @param steady whether all its statements are known to have had that view
+   */
+  record Server(String view, boolean steady, List<Slot> activeSlots) {
     boolean isFollowedAt(Position feed) {
-      return activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, view));
+      return steady && activeSlots.stream().anyMatch(slot -> slot.vouchesFor(feed, view));
     }
   }
 

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the catalog may be made and undone between two of a relay's rounds. */
 class UndoneChangeTest extends EachVersion {
@@ -90,25 +89,36 @@ class UndoneChangeTest extends EachVersion {
     }
   }
 
-  @Test
-  @ExpectedToFail("a change that comes and goes within one fetch is in neither of its sums")
-  void norIsItWhenTheChangeCameAndWentWithinTheFetch() throws Exception {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ONLY p     # GRANT staff TO owner       # REVOKE staff FROM owner
+          ONLY p     # ALTER ROLE owner BYPASSRLS # ALTER ROLE owner NOBYPASSRLS
+          gate       # CREATE FUNCTION early.upper(text) RETURNS text RETURN 'x' # ALTER FUNCTION early.upper RENAME TO gone
+          """)
+  void whatWasReadUnderAChangeThatCameAndWentWithinTheFetchIsNotRenewed(
+      String locked, String change, String undoing) throws Exception {
     String waitsFor = "SELECT relation::regclass FROM pg_locks WHERE NOT granted";
-    try (SteppedRelay relay = relay(QUERY).connect();
-        OpenSource source = source(QUERY);
+    db.sql("CREATE VIEW gate AS SELECT; GRANT SELECT ON gate TO reader");
+    String query = QUERY.replace("FROM", "FROM gate,");
+    try (SteppedRelay relay = relay(query).connect();
+        OpenSource source = source(query);
         Connection first = db.connect();
         Connection second = db.connect()) {
       fetch(source, relay);
-      Database.execute(first, "BEGIN; GRANT staff TO owner; LOCK ONLY p");
+      Database.execute(first, "BEGIN; " + change + "; LOCK " + locked);
       Database.execute(second, "BEGIN; LOCK first");
       Outcomes waiting = Outcomes.of("1").after(relay.log.head());
       source.fetch(waiting);
-      eventually().until(() -> db.sql(waitsFor).equals("p"));
+      eventually().until(() -> db.sql(waitsFor).matches("p|gate"));
       Database.execute(first, "COMMIT");
       eventually().until(() -> db.sql(waitsFor).equals("first"));
-      Database.execute(second, "REVOKE staff FROM owner; COMMIT");
+      Database.execute(second, undoing + "; COMMIT");
 
-      assertThat(waiting.await()).singleElement().asString().matches("OLD1|expiring: SECRET2");
+      assertThat(waiting.await()).singleElement().asString().matches("OLD1|expiring: .*");
     }
   }
 
