@@ -25,6 +25,10 @@
       <artifactId>netty-codec-http</artifactId>
     </dependency>
     <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-core</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.tailblame</groupId>
       <artifactId>tailblame-source-testkit</artifactId>
       <version>${project.version}</version>

@@ -1,6 +1,7 @@
 /** HTTP services as backends. */
 module tailblame.source.http {
   requires transitive tailblame.source.support;
+  requires com.fasterxml.jackson.core;
   requires io.netty.buffer;
   requires io.netty.codec;
   requires io.netty.codec.http;

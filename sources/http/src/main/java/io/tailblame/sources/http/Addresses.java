@@ -29,6 +29,9 @@ final class Addresses {
 
     long usedNanos;
 
+    /** Whether the first response on its newest connection showed a proxy. */
+    volatile boolean isProxy;
+
     /** Those being dialled count too. */
     private volatile int connections;
 

@@ -5,8 +5,8 @@ import io.tailblame.data.Value;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -31,12 +31,13 @@ final class BatchReader {
   private final Map<String, Item> unanswered;
   private final Body body;
   private final StringBuilder line = new StringBuilder();
-  private BitSet unrenewable = new BitSet(0);
+  private final BiConsumer<Item, Value> answers;
   private boolean formatSeen;
   private @Nullable Head head;
   private long valueBytesLeft;
 
-  BatchReader(Map<String, Item> items, Body body) {
+  BatchReader(Map<String, Item> items, Body body, BiConsumer<Item, Value> answers) {
+    this.answers = answers;
     this.body = body;
     this.unanswered = items;
   }
@@ -96,22 +97,16 @@ final class BatchReader {
     }
   }
 
-  /** Takes the indexes, in their batch, of the keys whose values no feed may keep alive. */
-  void setUnrenewable(BitSet indexes) {
-    unrenewable = indexes;
-  }
-
   private void answer(Head head) {
     Item item = head.item();
     if (item == null) {
       return;
     }
-    boolean renewable = !unrenewable.get(item.index());
     if (head.kept()) {
-      item.answer(Value.wrap(body.bytes()), renewable);
+      answers.accept(item, Value.wrap(body.bytes()));
       body.clear();
     } else if (head.status() == 404) {
-      item.answer(Value.NOT_FOUND, renewable);
+      answers.accept(item, Value.NOT_FOUND);
     } else {
       item.fail(Exchange.unexpected(head.status()));
     }

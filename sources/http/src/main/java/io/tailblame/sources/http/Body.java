@@ -90,6 +90,15 @@ final class Body {
     return length == bytes.length ? bytes : Arrays.copyOf(bytes, length);
   }
 
+  /** Returns the array whose first {@link #length} bytes were gathered, with no copy. */
+  byte[] array() {
+    return bytes;
+  }
+
+  int length() {
+    return length;
+  }
+
   void clear() {
     giveBack(bytes.length);
     giveBackSmall(headBytes);

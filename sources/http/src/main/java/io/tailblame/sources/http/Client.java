@@ -2,76 +2,80 @@ package io.tailblame.sources.http;
 
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.Tally;
+import io.tailblame.sources.support.ClientTls;
+import io.tailblame.time.Clock;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** The connections and the memory of one source or feed. Any thread may call it. */
+/** The connections, credentials and memory of one source or feed. Any thread may call it. */
 final class Client implements AutoCloseable {
   private final Dialer dialer;
-  private final Map<String, String> headers;
-  private final int connections;
-  private final Pool.Lifetime lifetime;
+  private final ClientTls tls;
   private final Allowance allowance;
   private final Tally smallBuffers;
-  private final Map<Origin, Pool> pools = new ConcurrentHashMap<>();
-  private final List<Client> siblings = new CopyOnWriteArrayList<>();
+  private final List<Pool> pools = new CopyOnWriteArrayList<>();
+  private final @Nullable AccessTokens tokens;
 
-  Client(
-      Dialer dialer,
-      Map<String, String> headers,
-      int connections,
-      Pool.Lifetime lifetime,
-      Allowance allowance) {
-    this.lifetime = lifetime;
-    this.allowance = allowance;
-    this.smallBuffers = new Tally(allowance.another());
+  Client(Dialer dialer, Allowance allowance, ClientTls tls, @Nullable ClientCredentials oauth) {
+    this.tls = tls;
     this.dialer = dialer;
-    this.headers = Map.copyOf(headers);
-    this.connections = connections;
+    this.allowance = allowance;
+    // Small buffers are counted apart, or large ones could crowd them out.
+    this.smallBuffers = new Tally(allowance.another());
+    this.tokens = oauth == null ? null : new AccessTokens(oauth, this, Clock.SYSTEM);
   }
 
-  /** Returns the connections to a URL's origin. */
-  Pool poolFor(URI url) {
-    return pools.computeIfAbsent(
-        Origin.of(url), origin -> new Pool(dialer, origin, headers, connections, lifetime));
+  /** Returns new connections to a URL's origin, which are closed with this client. */
+  Pool newPool(
+      URI url, Map<String, Supplier<String>> headers, int connections, Pool.Lifetime lifetime) {
+    Origin origin = Origin.of(url);
+    Pool pool =
+        new Pool(dialer, origin, tls, new CommonHeaders(origin, headers), connections, lifetime);
+    pools.add(pool);
+    return pool;
+  }
+
+  /** Hands a request to {@code send} once it has any OAuth token that it needs, or fails it. */
+  void authorize(Exchange exchange, Consumer<Exchange> send) {
+    if (tokens == null) {
+      send.accept(exchange);
+      return;
+    }
+    var unused =
+        tokens
+            .current()
+            .whenComplete(
+                (token, failure) -> {
+                  if (failure == null) {
+                    exchange.authorize(token);
+                    send.accept(exchange);
+                  } else {
+                    exchange.fail(failure);
+                  }
+                });
   }
 
   /** See {@link Pool#retireConnections}. */
   void retireConnections() {
-    pools.values().forEach(Pool::retireConnections);
-  }
-
-  /** Returns the most connections to one origin. */
-  int connections() {
-    return connections;
+    pools.forEach(Pool::retireConnections);
   }
 
   Allowance allowance() {
     return allowance;
   }
 
-  /**
-   * Returns what counts small buffers, apart from large ones that could crowd them out. Lock it to
-   * use it.
-   */
-  Tally smallBuffers() {
-    return smallBuffers;
-  }
-
-  /** Returns a client with connections of its own, which is closed with this one. */
-  Client sibling(Map<String, String> itsHeaders, int itsConnections) {
-    Client sibling = new Client(dialer, itsHeaders, itsConnections, lifetime, allowance);
-    siblings.add(sibling);
-    return sibling;
+  Body newBody() {
+    return new Body(allowance, smallBuffers);
   }
 
   @Override
   public void close() {
-    pools.values().forEach(Pool::close);
-    siblings.forEach(Client::close);
+    pools.forEach(Pool::close);
     dialer.close();
   }
 }

@@ -28,6 +28,7 @@ import io.tailblame.sources.http.Addresses.Destination;
 import io.tailblame.sources.http.Dialer.Dialled;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
+import java.io.IOException;
 import java.net.ProtocolException;
 import java.nio.channels.ClosedChannelException;
 import java.util.List;
@@ -95,9 +96,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Whether any of the current exchange's response has come. */
   private boolean heard;
 
-  /** Whether its first response showed a proxy, or null before that. */
-  private @Nullable Boolean toProxy;
-
+  private boolean hasHadResponse;
   private long idleNanos = IDLE_NANOS;
   private boolean ended;
   private long deadlineNanos;
@@ -201,8 +200,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       boolean interim = head.status().codeClass() == HttpStatusClass.INFORMATIONAL;
       stage = interim ? Stage.INTERIM : Stage.BODY;
       reusable = HttpUtil.isKeepAlive(head);
-      if (toProxy == null) {
-        toProxy = Proxies.mayCache(head.headers());
+      if (!hasHadResponse) {
+        hasHadResponse = true;
+        destination().isProxy = Proxies.mayCache(head.headers());
       }
       String offer = head.headers().get("Keep-Alive");
       if (offer != null && ONE_SECOND_AT_MOST.matcher(offer).find()) {
@@ -265,16 +265,33 @@ final class Connection extends ChannelInboundHandlerAdapter {
    */
   private void onEndOfInput() {
     Exchange sent = exchange;
-    if (sent == null || heard || !hasIdled) {
-      end(new ClosedChannelException());
-      return;
+    if (sent == null || heard || !hasIdled || proxyClosedAtOnce()) {
+      onClose(new ClosedChannelException());
+    } else {
+      channel.eventLoop().schedule(this::lookForReset, RESET_NANOS - lateNanos(sent), NANOSECONDS);
     }
-    long lateNanos = Clock.SYSTEM.nanos() - sent.sentNanos() - 2 * openingNanos;
-    if (Boolean.TRUE.equals(toProxy) && lateNanos < CROSSING_NANOS) {
+  }
+
+  private void onClose(Throwable cause) {
+    if (cause instanceof IOException && proxyClosedAtOnce()) {
       sendAgain();
     } else {
-      channel.eventLoop().schedule(this::lookForReset, RESET_NANOS - lateNanos, NANOSECONDS);
+      end(cause);
     }
+  }
+
+  private boolean proxyClosedAtOnce() {
+    Exchange sent = exchange;
+    return sent != null
+        && !heard
+        && hasIdled
+        && destination().isProxy
+        && lateNanos(sent) < CROSSING_NANOS;
+  }
+
+  /** Returns how long a request has been out, beyond two round trips. */
+  private long lateNanos(Exchange sent) {
+    return Clock.SYSTEM.nanos() - sent.sentNanos() - 2 * openingNanos;
   }
 
   private void lookForReset() {
@@ -306,12 +323,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void channelInactive(ChannelHandlerContext unused) {
-    end(new ClosedChannelException());
+    onClose(new ClosedChannelException());
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext unused, Throwable cause) {
-    end(cause);
+    onClose(cause);
   }
 
   private void expireAt(long nanos) {

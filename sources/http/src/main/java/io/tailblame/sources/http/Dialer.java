@@ -22,19 +22,17 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
 import io.tailblame.sources.http.Addresses.Destination;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch.Resolver;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.net.InetAddress;
-import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadPoolExecutor;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
-import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -128,10 +126,10 @@ final class Dialer implements AutoCloseable {
   }
 
   /** Opens a socket on the caller's loop, or on any. It tries each of the host's addresses. */
-  Promise<Dialled> dial(Origin origin, Addresses addresses) {
+  Promise<Dialled> dial(Origin origin, ClientTls trust, Addresses addresses) {
     EventLoop current = currentLoop();
     Dial dial = new Dial(current == null ? loops.next() : current, origin, addresses);
-    helper.execute(dial::begin);
+    helper.execute(() -> dial.begin(trust));
     return dial.opened;
   }
 
@@ -142,15 +140,6 @@ final class Dialer implements AutoCloseable {
     }
     order.forEach(to -> attempts.add(new Attempt(to, CONNECT_MILLIS)));
     return attempts;
-  }
-
-  private static SSLEngine tls(Origin origin) throws NoSuchAlgorithmException {
-    SSLEngine engine = SSLContext.getDefault().createSSLEngine(origin.host(), origin.port());
-    engine.setUseClientMode(true);
-    SSLParameters parameters = engine.getSSLParameters();
-    parameters.setEndpointIdentificationAlgorithm("HTTPS");
-    engine.setSSLParameters(parameters);
-    return engine;
   }
 
   @Override
@@ -172,11 +161,13 @@ final class Dialer implements AutoCloseable {
       this.opened = loop.newPromise();
     }
 
-    void begin() {
+    void begin(ClientTls trust) {
       try {
         List<Destination> order = addresses.inOrder(List.of(resolver.resolve(origin.host())));
-        connect(attemptsAt(order).iterator(), origin.secure() ? tls(origin) : null);
-      } catch (IOException | NoSuchAlgorithmException | RuntimeException e) {
+        connect(
+            attemptsAt(order).iterator(),
+            origin.secure() ? trust.engine(origin.host(), origin.port()) : null);
+      } catch (IOException | RuntimeException e) {
         opened.setFailure(e);
       }
     }

@@ -1,7 +1,6 @@
 package io.tailblame.sources.http;
 
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import io.netty.buffer.ByteBuf;
@@ -40,17 +39,15 @@ abstract class Exchange {
   /** When it is abandoned, however far it has got. */
   final long deadlineNanos;
 
-  private final String target;
-  private final @Nullable String posted;
+  private final Outgoing request;
   private @Nullable Connection carrier;
+  private AccessTokens.@Nullable Token token;
   private long sentNanos;
   private boolean gatewayGaveUp;
   private boolean ended;
 
-  /** Takes the text to post, or null for a GET. */
-  Exchange(String target, @Nullable String posted, long deadlineNanos) {
-    this.target = target;
-    this.posted = posted;
+  Exchange(Outgoing request, long deadlineNanos) {
+    this.request = request;
     this.deadlineNanos = deadlineNanos;
   }
 
@@ -72,22 +69,38 @@ abstract class Exchange {
   abstract void release();
 
   /** Returns the request, which the caller must then write. */
-  final HttpRequest begin(Connection on, HttpHeaders common) throws Refusal {
-    HttpHeaders headers = UNCHECKED.newHeaders().add(common);
+  final HttpRequest begin(Connection on, CommonHeaders common) throws Refusal {
+    HttpHeaders headers = UNCHECKED.newHeaders();
+    common.addTo(headers);
+    request.headers().forEach(headers::set);
+    if (token != null) {
+      headers.add(HttpHeaderNames.AUTHORIZATION, token.header());
+    }
     onTurn(headers);
     ByteBuf content = Unpooled.EMPTY_BUFFER;
+    Outgoing.Posted posted = request.posted();
     if (posted != null) {
-      content = Unpooled.wrappedBuffer(posted.getBytes(US_ASCII));
+      content = Unpooled.wrappedBuffer(posted.bytes());
       headers.addInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
       if (!headers.contains(HttpHeaderNames.CONTENT_TYPE)) {
-        headers.add(HttpHeaderNames.CONTENT_TYPE, "text/plain;charset=UTF-8");
+        headers.add(HttpHeaderNames.CONTENT_TYPE, posted.type());
       }
     }
     carrier = on;
     sentNanos = Clock.SYSTEM.nanos();
     HttpMethod method = posted == null ? HttpMethod.GET : HttpMethod.POST;
     return new DefaultFullHttpRequest(
-        HTTP_1_1, method, target, content, headers, EmptyHttpHeaders.INSTANCE);
+        HTTP_1_1, method, request.target(), content, headers, EmptyHttpHeaders.INSTANCE);
+  }
+
+  /** Sets the OAuth token with which the request goes. */
+  final void authorize(AccessTokens.Token given) {
+    token = given;
+  }
+
+  /** Gives up the request's OAuth token after a 401. Returns whether another may do better. */
+  final boolean rejectToken() {
+    return token != null && token.reject();
   }
 
   /** Says that the request was written, but not taken. */

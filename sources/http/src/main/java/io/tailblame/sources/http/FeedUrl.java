@@ -1,5 +1,6 @@
 package io.tailblame.sources.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.netty.handler.codec.http.HttpHeaders;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Asks a service's feed endpoint, once for each call. Any thread may call it. */
 final class FeedUrl {
   private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final int CONNECTIONS = 64;
 
   /** A reply, and the connection that brought it, which is left open. */
   record Polled(Changes changes, Connection connection) {}
@@ -26,9 +28,10 @@ final class FeedUrl {
   private final String target;
   private final String sinceParameter;
 
-  FeedUrl(Client client, URI url) {
+  FeedUrl(Client client, HttpSettings settings) {
+    URI url = requireNonNull(settings.feedUrl());
     this.client = client;
-    this.pool = client.poolFor(url);
+    this.pool = client.newPool(url, settings.feedHeaders(), CONNECTIONS, Pool.Lifetime.UNLIMITED);
     this.target = Origin.target(url);
     this.sinceParameter = url.getRawQuery() == null ? "?since=" : "&since=";
   }
@@ -36,7 +39,7 @@ final class FeedUrl {
   /** Asks the process that a new connection reaches. Cancelling the result cancels the request. */
   CompletableFuture<Polled> poll(@Nullable Position since) {
     Poll poll = new Poll(since);
-    pool.sendOnNew(poll);
+    client.authorize(poll, pool::sendOnNew);
     return poll.answer;
   }
 
@@ -53,12 +56,16 @@ final class FeedUrl {
   /** Asks the process that answered an earlier poll for its log's head. */
   CompletableFuture<Polled> askForHead(Connection earlier) {
     Poll poll = new Poll(null);
+    client.authorize(poll, ready -> sendOn(earlier, ready));
+    return poll.answer;
+  }
+
+  private void sendOn(Connection earlier, Exchange poll) {
     if (pool.take(earlier)) {
       earlier.start(poll);
     } else {
       poll.fail(new Refusal("the connection is closed or in use"));
     }
-    return poll.answer;
   }
 
   /** Closes the connection of an earlier poll. One that is in use closes once it has been idle. */
@@ -69,9 +76,9 @@ final class FeedUrl {
   }
 
   /** A cache on the way must never repeat an old "no changes", so no two URLs are alike. */
-  private String targetFor(@Nullable Position since) {
+  private Outgoing requestFor(@Nullable Position since) {
     String asked = since == null ? target : target + sinceParameter + Protocol.print(since);
-    return Proxies.withNonce(asked, "nonce");
+    return Outgoing.get(asked).withNonce("nonce");
   }
 
   private final class Poll extends Exchange {
@@ -79,7 +86,7 @@ final class FeedUrl {
     private final CompletableFuture<Polled> answer = new CompletableFuture<>();
 
     Poll(@Nullable Position since) {
-      super(targetFor(since), null, Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
+      super(requestFor(since), Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
       reply = new FeedReply(since, client.allowance());
     }
 
@@ -91,6 +98,9 @@ final class FeedUrl {
     @Override
     void onHeaders(HttpResponse response) throws Refusal {
       checkWanted();
+      if (response.status().code() == 401) {
+        rejectToken(); // The next poll has a new one.
+      }
       if (response.status().code() != 200) {
         throw unexpected(response.status().code());
       }

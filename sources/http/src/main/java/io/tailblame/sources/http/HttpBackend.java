@@ -1,65 +1,173 @@
 package io.tailblame.sources.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.core.JsonPointer;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.tailblame.internal.memory.Allowance;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.time.Clock;
 import java.net.URI;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An HTTP service with one resource for each key. For one thread at a time.
+ * An HTTP service as a backend. For one thread at a time.
  *
  * <pre>{@code
+ * // One request for each key, with a feed.
  * HttpBackend reviews =
  *     HttpBackend.at("http://reviews.internal/reviews/{key}")
- *         .feedUrl("http://reviews.internal/changes")
- *         .header("Authorization", "Bearer " + token);
+ *         .feedUrl("http://reviews.internal/changes");
  * OpenSource source = reviews.openSource();
  * OpenFeed feed = reviews.openFeed();
+ *
+ * // Keys such as "kettle:de", many to a request. The reply is {"prices": [{"sku": ...}, ...]}.
+ * HttpBackend prices =
+ *     HttpBackend.at("http://prices.internal/prices?skus={sku...}&locale={locale}")
+ *         .key("{sku}:{locale}")
+ *         .items("prices")
+ *         .keyField("sku");
  * }</pre>
  *
- * <p>A Java service can serve its side of the feed with {@link ChangeEndpoint}.
+ * <p>{@code {key}} stands for the key, and {@code {name}} for one of its {@linkplain #key parts}.
+ * With three dots, as in {@code {key...}}, either stands for a list, with an entry for each key of
+ * a batch. The JSON reply is then cut into items, and a key with no item is "not found".
+ *
+ * <p>Each method throws {@link IllegalArgumentException} for a wrong argument. Opening throws it
+ * for settings that do not fit together. A Java service can serve its side of the feed with {@link
+ * ChangeEndpoint}.
  */
 public final class HttpBackend {
   private static final String AUTHORIZATION = "Authorization";
   private static final String ACCEPT_ENCODING = "Accept-Encoding";
-  private static final int FEED_CONNECTIONS = 64;
+  private static final int USUAL_MAX_KEYS = 50;
   private static final Set<String> FRAMING_HEADERS =
       Set.of("content-length", "transfer-encoding", "connection", "upgrade", "expect", "range");
 
   private final String url;
-  private final UrlTemplate template;
-  private final SortedMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  private final UrlTemplate urlTemplate;
+  private final @Nullable BodyTemplate body;
+
+  /** Each header's value, or the name that stands for a value that rotates. */
+  private final NavigableMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  private final Map<String, Supplier<String>> rotating =
+      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+
+  /** The other settings that decide the values, as they were written. */
+  private final NavigableMap<String, Object> shape = new TreeMap<>();
+
+  private KeyFormat key = KeyFormat.WHOLE;
+  private JsonPointer items = JsonPointer.empty();
+  private List<JsonPointer> keyFields = List.of();
+  private String separator = ",";
+  private @Nullable Integer maxKeys;
   private @Nullable URI batchUrl;
   private @Nullable URI feedUrl;
+  private @Nullable ClientCredentials oauth;
+  private ClientTls tls = ClientTls.JVM;
   private int connections = 64;
   private CacheBuster buster = CacheBuster.AUTO;
+  private Revalidation revalidation = Revalidation.STRONG;
 
-  private HttpBackend(String url) {
+  private HttpBackend(String url, @Nullable BodyTemplate body) {
     this.url = url;
-    this.template = new UrlTemplate(url);
+    this.urlTemplate = new UrlTemplate(url);
+    this.body = body;
   }
 
-  /** Takes a URL with {@code {key}} in its path or query. A 404 means "not found". */
+  /**
+   * Takes a URL to {@code GET}, with placeholders in its path or query. A 404 for a single key
+   * means "not found".
+   */
   public static HttpBackend at(String template) {
-    return new HttpBackend(template);
+    HttpBackend backend = new HttpBackend(template, null);
+    if (backend.urlTemplate.places().isEmpty()) {
+      throw new IllegalArgumentException(UrlTemplate.NO_PLACE);
+    }
+    return backend;
   }
 
-  /** Sends batches of several keys to this endpoint, in one request each. */
+  /**
+   * Takes a URL, and a JSON body to {@code POST} to it, such as {@code {"ids": ["{key...}"]}}. A
+   * placeholder there must be a whole value. With no quotes around it, it is sent as a number.
+   */
+  public static HttpBackend posting(String url, String body) {
+    HttpBackend backend = new HttpBackend(url, new BodyTemplate(body));
+    backend.shape.put("body", body);
+    return backend;
+  }
+
+  /**
+   * Names the parts of a key, as in {@code {sku}:{locale}}, for use in the URL, the body and
+   * headers. A part ends where its separator first appears. A key of another form fails its lookup.
+   */
+  public HttpBackend key(String format) {
+    key = new KeyFormat(format);
+    shape.put("key", format);
+    return this;
+  }
+
+  /**
+   * Says where a batch's reply has its items, as in {@code data.prices} or {@code /data/prices}. By
+   * default they are the whole reply.
+   */
+  public HttpBackend items(String path) {
+    items = JsonSplitter.path(path);
+    shape.put("items", path);
+    return this;
+  }
+
+  /**
+   * Says that the items are an array, and which field of each holds its key. If the request lists
+   * several parts of the key, give a field for each, in the key's order. By default the items are
+   * an object, whose members' names are the keys.
+   */
+  public HttpBackend keyField(String... paths) {
+    keyFields = Stream.of(paths).map(JsonSplitter::path).toList();
+    shape.put("key_field", keyFields);
+    return this;
+  }
+
+  /**
+   * Sets what goes between the keys of a list in the URL: a comma by default, or say {@code &id=}.
+   */
+  public HttpBackend separator(String text) {
+    if (!text.matches("([\\w.~!$&'()*+,;=:@/|\\[\\]-]|%\\p{XDigit}{2}){1,100}")) {
+      throw new IllegalArgumentException("write the separator as a URL has it, as in %20 or &id=");
+    }
+    separator = text;
+    shape.put("separator", text);
+    return this;
+  }
+
+  /**
+   * Sets the most keys in one request. The default is 50, or any number for a {@link #batchUrl}.
+   */
+  public HttpBackend maxKeys(int keys) {
+    if (keys < 1) {
+      throw new IllegalArgumentException("a request needs at least one key");
+    }
+    maxKeys = keys;
+    return this;
+  }
+
+  /** Sends batches of several keys to an endpoint that speaks tailblame's own batch format. */
   public HttpBackend batchUrl(String url) {
     batchUrl = UrlTemplate.parse(url);
     return this;
@@ -71,7 +179,7 @@ public final class HttpBackend {
     return this;
   }
 
-  /** Adds a header to every request, the feed's included. */
+  /** Adds a header to every request. One that holds a part of the key does not go to the feed. */
   public HttpBackend header(String name, String value) {
     if (!name.matches("[\\w!#$%&'*+.^`|~-]+")) {
       throw new IllegalArgumentException("a header's name cannot hold spaces or separators");
@@ -79,10 +187,37 @@ public final class HttpBackend {
     if (FRAMING_HEADERS.contains(name.toLowerCase(Locale.ROOT))) {
       throw new IllegalArgumentException("the " + name + " header cannot be set; remove it");
     }
-    if (!value.matches("[\\t\\x20-\\x7e]*")) {
+    if (!CommonHeaders.isPrintable(value)) {
       throw new IllegalArgumentException("a header's value must be printable ASCII, on one line");
     }
     headers.put(name, value);
+    rotating.remove(name);
+    return this;
+  }
+
+  /**
+   * Adds a header whose value changes, such as a token. Entries outlive each change.
+   *
+   * @param account whose token it is. A token may select a tenant, so servers share entries only if
+   *     this is the same.
+   * @param value called for each request, so it must not block
+   */
+  public HttpBackend rotatingHeader(String name, String account, Supplier<String> value) {
+    header(name, account);
+    rotating.put(name, value);
+    return this;
+  }
+
+  /** Sends an OAuth bearer token with every request, and renews it before it runs out. */
+  public HttpBackend oauth(ClientCredentials credentials) {
+    oauth = credentials;
+    shape.put("oauth", credentials.identity());
+    return this;
+  }
+
+  /** Sets whom to trust for {@code https} URLs, and which certificate to show. */
+  public HttpBackend tls(ClientTls tls) {
+    this.tls = tls;
     return this;
   }
 
@@ -101,9 +236,17 @@ public final class HttpBackend {
     return this;
   }
 
+  /**
+   * Sets which tags are used to revalidate a single key's {@code GET}, when there is no feed URL.
+   */
+  public HttpBackend etags(Revalidation revalidation) {
+    this.revalidation = revalidation;
+    return this;
+  }
+
   /** Returns a source that connects when it is first used. It has one thread of its own. */
   public OpenSource openSource() {
-    return openSource(Dialer.onItsOwnLoop(), new Allowance());
+    return openSource(Dialer::onItsOwnLoop, new Allowance());
   }
 
   /**
@@ -111,56 +254,12 @@ public final class HttpBackend {
    * lookup that is made on one of them is fetched and answered there.
    */
   public OpenSource openSource(EventLoopGroup loops, Class<? extends SocketChannel> channelType) {
-    return openSource(Dialer.on(loops, channelType), new Allowance());
+    return openSource(() -> Dialer.on(loops, channelType), new Allowance());
   }
 
-  OpenSource openSource(Dialer dialer, Allowance allowance) {
-    // A batch's values come plain, and a key must have the same bytes however it is fetched.
-    Map<String, String> sent = batchUrl == null ? headers : headersWithout(ACCEPT_ENCODING);
-    Client client = new Client(dialer, sent, connections, Pool.Lifetime.LIMITED, allowance);
-    return new HttpSource(
-        client,
-        feedUrl == null
-            ? null
-            : new FeedUrl(client.sibling(headersWithout(ACCEPT_ENCODING), 1), feedUrl)
-                ::pollAndClose,
-        new HttpSource.Settings(
-            template,
-            batchUrl,
-            buster,
-            Codings.listedIn(sent.getOrDefault(ACCEPT_ENCODING, Codings.IDENTITY)),
-            dataset(),
-            feedDataset()));
-  }
-
-  /** Returns every setting that decides the values. */
-  public String dataset() {
-    return Arrays.asList(request(), batchUrl, feedUrl, credential()).toString();
-  }
-
-  /** Returns the settings on which a server and the relay that it reads must agree. */
-  public String feedDataset() {
-    return Arrays.asList(request(), feedUrl, credential()).toString();
-  }
-
-  private List<Object> request() {
-    return List.of("http", url, headersWithout(AUTHORIZATION));
-  }
-
-  /**
-   * A credential can select a tenant, so its digest counts unless a {@code Tailblame-Dataset}
-   * header names the data instead.
-   */
-  private UUID credential() {
-    String credential =
-        headers.containsKey(Protocol.DATASET_HEADER) ? "" : headers.getOrDefault(AUTHORIZATION, "");
-    return UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
-  }
-
-  private Map<String, String> headersWithout(String name) {
-    SortedMap<String, String> others = new TreeMap<>(headers);
-    others.remove(name);
-    return others;
+  HttpSource openSource(Supplier<Dialer> dialer, Allowance allowance) {
+    HttpSettings settings = settings();
+    return new HttpSource(new Client(dialer.get(), allowance, tls, oauth), settings);
   }
 
   /** Returns the feed. It has its own connections, so it never waits behind slow fetches. */
@@ -177,13 +276,107 @@ public final class HttpBackend {
     if (feedUrl == null) {
       throw new IllegalStateException("this backend has no feed URL");
     }
-    Client client =
-        new Client(
-            dialer.get(),
-            headersWithout(ACCEPT_ENCODING),
-            FEED_CONNECTIONS,
-            Pool.Lifetime.UNLIMITED,
-            allowance);
-    return new HttpFeed(client, feedUrl, Clock.SYSTEM);
+    HttpSettings settings = settings();
+    Client client = new Client(dialer.get(), allowance, tls, oauth);
+    return new HttpFeed(client, new FeedUrl(client, settings), Clock.SYSTEM);
+  }
+
+  /** Returns every setting that decides the values. */
+  public String dataset() {
+    return Arrays.asList(request(), batchUrl, feedUrl, credential()).toString();
+  }
+
+  /** Returns the settings on which a server and the relay that it reads must agree. */
+  public String feedDataset() {
+    return Arrays.asList(request(), feedUrl, credential()).toString();
+  }
+
+  /** Its text must not change between releases, or their servers would not pool in an upgrade. */
+  private List<Object> request() {
+    NavigableMap<String, String> named = new TreeMap<>(headers);
+    named.remove(AUTHORIZATION);
+    return Stream.concat(Stream.of("http", url, named), shape.entrySet().stream()).toList();
+  }
+
+  /**
+   * A credential can select a tenant, so its digest counts unless a {@code Tailblame-Dataset}
+   * header names the data instead.
+   */
+  private UUID credential() {
+    String credential =
+        headers.containsKey(Protocol.DATASET_HEADER) ? "" : headers.getOrDefault(AUTHORIZATION, "");
+    return UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
+  }
+
+  /** Checks that the settings fit together. */
+  HttpSettings settings() {
+    Map<String, TextTemplate> keyed = new HashMap<>();
+    NavigableMap<String, Supplier<String>> common = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    headers.forEach(
+        (name, value) -> {
+          if (!rotating.containsKey(name) && holdsPartOfKey(value)) {
+            keyed.put(name, TextTemplate.of(value));
+          } else {
+            common.put(name, rotating.getOrDefault(name, () -> value));
+          }
+        });
+    NavigableMap<String, Supplier<String>> plain = new TreeMap<>(common);
+    plain.remove(ACCEPT_ENCODING);
+
+    RequestTemplate requests = new RequestTemplate(key, urlTemplate, body, keyed, separator);
+    checkBatching(requests.listed());
+    if (oauth != null && headers.containsKey(AUTHORIZATION)) {
+      throw new IllegalArgumentException("oauth sets the Authorization header; remove one of them");
+    }
+    if (!tls.equals(ClientTls.JVM) && !usesTls()) {
+      throw new IllegalArgumentException(
+          "tls is set, but no URL uses it; start them with https://");
+    }
+    boolean lists = !requests.listed().isEmpty();
+    // A batch's values come plain, and a key must have the same bytes however it is fetched.
+    boolean single = !lists && batchUrl == null;
+    return new HttpSettings(
+        requests,
+        lists ? new JsonSplitter(items, keyFields) : null,
+        batchUrl,
+        feedUrl,
+        single ? common : plain,
+        plain,
+        connections,
+        single ? 1 : requireNonNullElse(maxKeys, lists ? USUAL_MAX_KEYS : Integer.MAX_VALUE),
+        buster,
+        lists || body != null || feedUrl != null ? Revalidation.NONE : revalidation,
+        single
+            ? Codings.listedIn(headers.getOrDefault(ACCEPT_ENCODING, Codings.IDENTITY))
+            : Codings.NONE,
+        dataset(),
+        feedDataset());
+  }
+
+  private boolean usesTls() {
+    return Stream.of(urlTemplate.example(), batchUrl, feedUrl, oauth == null ? null : oauth.url())
+        .anyMatch(each -> each != null && Origin.of(each).secure());
+  }
+
+  private boolean holdsPartOfKey(String value) {
+    return Placeholder.allIn(value).stream()
+        .anyMatch(place -> !key.isWhole() || place.name().equals(Placeholder.KEY));
+  }
+
+  private void checkBatching(List<String> listed) {
+    if (listed.isEmpty()) {
+      if (Stream.of("items", "key_field", "separator").anyMatch(shape::containsKey)
+          || (maxKeys != null && batchUrl == null)) {
+        throw new IllegalArgumentException(
+            "items, key_field, separator and max_keys are for batches; list the keys in the URL or"
+                + " the body with three dots, as in {key...}");
+      }
+    } else if (batchUrl != null) {
+      throw new IllegalArgumentException("the request already lists its keys; remove batch_url");
+    } else if (Math.max(1, keyFields.size()) != listed.size()) {
+      throw new IllegalArgumentException(
+          "give one key_field for each part that the request lists, in this order: "
+              + String.join(", ", listed));
+    }
   }
 }

@@ -10,7 +10,6 @@ import io.tailblame.sources.http.FeedUrl.Polled;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
-import java.net.URI;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -43,9 +42,9 @@ final class HttpFeed implements OpenFeed {
   private final RivalLogs rivals = new RivalLogs();
   private @Nullable Followed followed;
 
-  HttpFeed(Client client, URI url, Clock clock) {
+  HttpFeed(Client client, FeedUrl url, Clock clock) {
     this.client = client;
-    this.url = new FeedUrl(client, url);
+    this.url = url;
     this.clock = clock;
   }
 

@@ -18,7 +18,8 @@ public final class HttpFeedPlugin implements FeedPlugin {
   public ConfiguredFeed configure(Setting feed) {
     HttpBackend backend = HttpBackend.at(NO_SOURCE);
     feed.get("url").parseSecret(backend::feedUrl, "http://host/");
-    HttpPlugin.readHeaders(feed, backend);
+    HttpPlugin.readCredentials(feed, backend);
+    HttpPlugin.check(feed, backend);
     return HttpPlugin.feedOf(backend);
   }
 }

@@ -4,6 +4,7 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import java.util.List;
 import java.util.Optional;
 
 /** {@code type: http}. */
@@ -15,15 +16,18 @@ public final class HttpPlugin implements SourcePlugin {
 
   @Override
   public ConfiguredSource configure(Setting source) {
-    HttpBackend backend = source.get("url").parseSecret(HttpBackend::at, "http://host/{key}");
+    HttpBackend backend = readRequest(source);
+    readBatching(source, backend);
     source.find("batch_url").ifPresent(url -> url.parseSecret(backend::batchUrl, "http://host/"));
     Optional<Setting> feedUrl = source.find("feed_url");
     feedUrl.ifPresent(url -> url.parseSecret(backend::feedUrl, "http://host/"));
-    readHeaders(source, backend);
+    readCredentials(source, backend);
     source
         .find("connections")
         .ifPresent(count -> backend.connections((int) count.integer(1, 1024)));
     backend.cacheBuster(source.get("cache_buster").or("auto").choice(CacheBuster.class));
+    backend.etags(source.get("etags").or("strong").choice(Revalidation.class));
+    check(source, backend);
     return new ConfiguredSource(
         context ->
             context.own(
@@ -46,7 +50,51 @@ public final class HttpPlugin implements SourcePlugin {
                     .orElseGet(backend::openFeed)));
   }
 
-  static void readHeaders(Setting section, HttpBackend backend) {
+  /** Reports settings that do not fit together, at the URL. */
+  static void check(Setting section, HttpBackend backend) {
+    section.get("url").parseSecret(url -> backend.settings());
+  }
+
+  private static HttpBackend readRequest(Setting source) {
+    Setting url = source.get("url");
+    Setting body = source.get("body");
+    if (!body.present()) {
+      return url.parseSecret(HttpBackend::at, "http://host/{key}");
+    }
+    // Each mistake is reported at its own field.
+    body.parseSecret(BodyTemplate::new);
+    return url.parseSecret(text -> HttpBackend.posting(text, body.text().strip()), "http://host/");
+  }
+
+  private static void readBatching(Setting source, HttpBackend backend) {
+    source.find("key").ifPresent(format -> format.parse(backend::key));
+    source.find("items").ifPresent(path -> path.parse(backend::items));
+    source
+        .find("key_field")
+        .ifPresent(paths -> paths.parse(text -> backend.keyField(text.split("\\s*,\\s*", -1))));
+    source.find("separator").ifPresent(text -> text.parse(backend::separator));
+    source.find("max_keys").ifPresent(count -> backend.maxKeys((int) count.integer(1, 10_000)));
+  }
+
+  private static ClientCredentials readOauth(Setting oauth) {
+    String clientId = oauth.get("client_id").text();
+    String secret = oauth.get("client_secret").text();
+    ClientCredentials credentials =
+        oauth
+            .get("token_url")
+            .parseSecret(url -> ClientCredentials.of(url, clientId, () -> secret), "http://host/");
+    for (String name : List.of("scope", "audience", "resource")) {
+      if (oauth.get(name).present()) {
+        credentials = credentials.withParameter(name, oauth.get(name).text());
+      }
+    }
+    return oauth.get("secret_in_body").or("false").flag()
+        ? credentials.withSecretInBody()
+        : credentials;
+  }
+
+  static void readCredentials(Setting section, HttpBackend backend) {
+    section.find("oauth").ifPresent(oauth -> backend.oauth(readOauth(oauth)));
     section
         .get("headers")
         .entries()

@@ -3,14 +3,10 @@ package io.tailblame.sources.http;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.netty.handler.codec.http.DefaultHttpHeaders;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
-import io.netty.util.AsciiString;
 import io.netty.util.concurrent.Future;
 import io.tailblame.source.Fault;
 import io.tailblame.sources.http.Dialer.Dialled;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.NameWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
@@ -21,7 +17,6 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -61,9 +56,10 @@ final class Pool implements AutoCloseable {
 
   private final Dialer dialer;
   private final Origin origin;
+  private final ClientTls tls;
   private final NameWatch name;
   private final Addresses addresses = new Addresses(Clock.SYSTEM);
-  private final HttpHeaders headers = new DefaultHttpHeaders();
+  private final CommonHeaders headers;
   private final int maxConnections;
   private final Lifetime lifetime;
   private final Set<Connection> open = new HashSet<>();
@@ -84,23 +80,20 @@ final class Pool implements AutoCloseable {
   Pool(
       Dialer dialer,
       Origin origin,
-      Map<String, String> extraHeaders,
+      ClientTls tls,
+      CommonHeaders headers,
       int maxConnections,
       Lifetime lifetime) {
     this.lifetime = lifetime;
     this.dialer = dialer;
     this.origin = origin;
+    this.tls = tls;
     this.name = new NameWatch(dialer.resolver, origin.host());
     this.maxConnections = maxConnections;
-    headers.set("Host", AsciiString.of(origin.authority()));
-    headers.set(HttpHeaderNames.USER_AGENT, AsciiString.of("tailblame"));
-    headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_CACHE);
-    headers.set(HttpHeaderNames.ACCEPT_ENCODING, HttpHeaderValues.IDENTITY);
-    extraHeaders.forEach((name, value) -> headers.set(AsciiString.of(name), AsciiString.of(value)));
+    this.headers = headers;
   }
 
-  /** Returns the headers of every request, which nobody may change. */
-  HttpHeaders headers() {
+  CommonHeaders headers() {
     return headers;
   }
 
@@ -231,7 +224,7 @@ final class Pool implements AutoCloseable {
       }
       dials++;
     }
-    Future<Dialled> dial = dialer.dial(origin, addresses);
+    Future<Dialled> dial = dialer.dial(origin, tls, addresses);
     dial.addListener(
         done -> {
           if (dial.isSuccess()) {

@@ -2,10 +2,13 @@ package io.tailblame.sources.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.codec.DateFormatter;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
+import java.util.Date;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +31,9 @@ final class Protocol {
 
   private static final Pattern POSITION = Pattern.compile("(\\d{1,18}):(\\d{1,18})");
 
+  /** Netty throws for a longer date. */
+  private static final int MAX_DATE_CHARS = 64;
+
   private Protocol() {}
 
   static String escape(String key) {
@@ -46,6 +52,15 @@ final class Protocol {
       // Refused below.
     }
     throw new Refusal("the service sent a key that is not percent-encoded; + must be %2B or %20");
+  }
+
+  /**
+   * Returns a header's date in milliseconds, or {@code otherwise} if it has none that can be read.
+   */
+  static long millisIn(HttpHeaders headers, CharSequence name, long otherwise) {
+    String text = headers.get(name, "");
+    Date date = text.length() > MAX_DATE_CHARS ? null : DateFormatter.parseHttpDate(text);
+    return date == null ? otherwise : date.toInstant().toEpochMilli();
   }
 
   static String print(Position position) {

@@ -7,7 +7,6 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.util.AsciiString;
 import io.tailblame.sources.support.Refusal;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -80,12 +79,5 @@ final class Proxies {
               + " make the query part of its key. If nothing caches, the service's clock is behind"
               + " its proxy's");
     }
-  }
-
-  /** Returns the path and query with one more parameter, whose value is never repeated. */
-  static String withNonce(String target, String parameter) {
-    char separator = target.indexOf('?') < 0 ? '?' : '&';
-    long nonce = ThreadLocalRandom.current().nextLong();
-    return target + separator + parameter + '=' + Long.toHexString(nonce);
   }
 }

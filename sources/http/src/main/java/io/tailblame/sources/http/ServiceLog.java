@@ -1,5 +1,7 @@
 package io.tailblame.sources.http;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Key;
@@ -11,8 +13,9 @@ import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +40,12 @@ final class ServiceLog {
   private final Heads heads = new Heads();
   private final RivalLogs rivals = new RivalLogs();
   private final SettlingKeys settling;
-  private final AtomicBoolean askingForHead = new AtomicBoolean();
+
+  /** The last request for the head that was sent, and the one that waits for it to end. */
+  private volatile CompletableFuture<Boolean> lastHead = completedFuture(false);
+
+  private final AtomicReference<@Nullable CompletableFuture<Boolean>> nextHead =
+      new AtomicReference<>();
 
   /** When the feed last vouched, and when that or the service last gave the head. */
   private final AtomicLong vouchedNanos = new AtomicLong(NOT_YET);
@@ -65,7 +73,7 @@ final class ServiceLog {
     return since -> {
       long sentNanos = clock.nanos();
       if (direct != null && sentNanos - vouchedNanos.get() > SILENT_NANOS) {
-        askForHead(direct, sentNanos);
+        var unused = learnHead();
       }
       return ChangeFeed.askThen(
           provisionalNanos.get() == NOT_YET ? feed : watched,
@@ -74,13 +82,37 @@ final class ServiceLog {
     };
   }
 
-  private void askForHead(ChangeFeed service, long sentNanos) {
-    if (askingForHead.compareAndSet(false, true)) {
-      var unused =
-          ChangeFeed.ask(service, null)
-              .thenAccept(start -> noteHead(start.to(), sentNanos))
-              .whenComplete((done, failure) -> askingForHead.set(false));
+  /** Returns whether a fetch that begins now may be dated further back than this. */
+  boolean lagsBeyond(long maxAgeNanos) {
+    if (!lags) {
+      return false;
     }
+    long nowNanos = clock.nanos();
+    return nowNanos - asOfNanos(nowNanos) > maxAgeNanos;
+  }
+
+  /**
+   * Asks the service for its head, in a request that is sent after this call. Returns whether it
+   * answered. The calls that come while one request is out share the next.
+   */
+  CompletableFuture<Boolean> learnHead() {
+    CompletableFuture<Boolean> mine = new CompletableFuture<>();
+    CompletableFuture<Boolean> shared = nextHead.compareAndExchange(null, mine);
+    if (shared != null) {
+      return shared;
+    }
+    var unused = lastHead.thenRun(() -> askForHead(mine));
+    return mine;
+  }
+
+  private void askForHead(CompletableFuture<Boolean> learned) {
+    lastHead = learned;
+    nextHead.set(null);
+    long sentNanos = clock.nanos();
+    var unused =
+        ChangeFeed.ask(requireNonNull(direct), null)
+            .thenAccept(start -> noteHead(start.to(), sentNanos))
+            .whenComplete((done, failure) -> learned.complete(failure == null));
   }
 
   /** Every later fetch must reach the head, and so misses no write from before that instant. */
@@ -111,6 +143,10 @@ final class ServiceLog {
   void peerIsIn(long epoch) {
     long nowNanos = clock.nanos();
     rivals.note(epoch, nowNanos - BOUND_NANOS, nowNanos);
+  }
+
+  boolean hasFeed() {
+    return direct != null;
   }
 
   boolean hasRivals() {

@@ -1,17 +1,15 @@
 package io.tailblame.sources.http;
 
-import io.tailblame.data.Key;
-import io.tailblame.sources.support.KeyText;
 import io.tailblame.sources.support.Refusal;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.List;
 import java.util.UUID;
 import java.util.regex.Pattern;
 
-/** A URL with a place for the key, which no key can break out of. Safe to share among threads. */
+/** A URL with placeholders, which no key can break out of. Safe to share among threads. */
 final class UrlTemplate {
-  private static final String PLACE = "{key}";
-  private static final String NO_PLACE = "put " + PLACE + " in the URL's path or query";
+  static final String NO_PLACE = "put {key} in the URL's path or query";
 
   /** Proxies decode a path and then tidy it, so escaping does not protect an empty or dot part. */
   private static final Pattern MOVES_THE_PATH =
@@ -19,23 +17,22 @@ final class UrlTemplate {
 
   private final URI example;
 
-  /** The path and query, cut at each place for the key. */
-  private final String[] pieces;
+  /** The path and query. */
+  private final TextTemplate target;
 
-  private final boolean inPath;
+  private final List<Placeholder> inPath;
 
   UrlTemplate(String template) {
-    if (!template.contains(PLACE)) {
-      throw new IllegalArgumentException(NO_PLACE);
-    }
-    example = parse(template.replace(PLACE, "1"));
-    URI other = parse(template.replace(PLACE, "2"));
+    String mark = UUID.randomUUID().toString();
+    example = parse(Placeholder.FORM.matcher(template).replaceAll("1"));
+    URI other = parse(Placeholder.FORM.matcher(template).replaceAll("2"));
     if (!example.getRawAuthority().equals(other.getRawAuthority())) {
       throw new IllegalArgumentException(NO_PLACE);
     }
-    String mark = UUID.randomUUID().toString();
-    pieces = Origin.target(parse(template.replace(PLACE, mark))).split(mark, -1);
-    inPath = !example.getRawPath().equals(other.getRawPath());
+    URI marked = parse(Placeholder.FORM.matcher(template).replaceAll(mark));
+    List<Placeholder> places = Placeholder.allIn(template);
+    target = new TextTemplate(List.of(Origin.target(marked).split(mark, -1)), places);
+    inPath = places.subList(0, marked.getRawPath().split(mark, -1).length - 1);
   }
 
   /** Returns the URL of some key. */
@@ -43,18 +40,22 @@ final class UrlTemplate {
     return example;
   }
 
-  /** Returns the key as text, if this template can carry it. */
-  String check(Key key) throws Refusal {
-    String text = KeyText.of(key);
-    if (inPath && MOVES_THE_PATH.matcher(text).find()) {
-      throw new Refusal("a key in a URL's path cannot have a part that is empty, . or ..");
-    }
-    return text;
+  List<Placeholder> places() {
+    return target.places();
   }
 
-  /** Returns the path and query for a key that has passed {@link #check}. */
-  String target(String key) {
-    return String.join(Protocol.escape(key), pieces);
+  /** Refuses a key that this template cannot carry. */
+  void check(WantedKey key) throws Refusal {
+    for (Placeholder place : inPath) {
+      if (MOVES_THE_PATH.matcher(key.part(place.name())).find()) {
+        throw new Refusal("a key in a URL's path cannot have a part that is empty, . or ..");
+      }
+    }
+  }
+
+  /** Returns the path and query for keys that have passed {@link #check}. */
+  String target(List<WantedKey> keys, String separator) {
+    return target.fill(keys, Protocol::escape, separator);
   }
 
   /** Its messages never repeat the URL, which may hold a token. */

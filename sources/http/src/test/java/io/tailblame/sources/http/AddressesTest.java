@@ -62,7 +62,7 @@ class AddressesTest {
         Service third = new Service(new InetSocketAddress(all[2], first.port()), null);
         OpenSource source =
             HttpBackend.at("http://shop:" + first.port() + "/k/{key}")
-                .openSource(Dialer.resolvingWith(host -> all), new Allowance())) {
+                .openSource(() -> Dialer.resolvingWith(host -> all), new Allowance())) {
       List<Service> instances = List.of(first, second, third);
       instances.forEach(each -> each.on("/k/", exchange -> reply(exchange, 200, "")));
       String[] keys = IntStream.range(0, keysAtOnce).mapToObj(i -> "k" + i).toArray(String[]::new);
@@ -86,7 +86,7 @@ class AddressesTest {
           Socket second = new Socket(both[0], port);
           OpenSource source =
               HttpBackend.at(url + "{key}")
-                  .openSource(Dialer.resolvingWith(host -> both), new Allowance())) {
+                  .openSource(() -> Dialer.resolvingWith(host -> both), new Allowance())) {
         assertThat(Outcomes.of("a").lasting(Duration.ofMillis(1990)).from(source))
             .containsExactly("v");
       }

@@ -12,6 +12,8 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.EventExecutor;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import io.tailblame.sources.testkit.SelfSigned;
@@ -21,6 +23,7 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -28,6 +31,9 @@ import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ConnectionsTest {
   private static final String OK = "HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n";
@@ -176,6 +182,24 @@ class ConnectionsTest {
       assertThat(secure.requests).hasSize(1);
     } finally {
       SSLContext.setDefault(usual);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"shop_stock, shop_stock", "stock.shop., stock.shop"})
+  void aNameWithAnUnderscoreOrAFinalDotWorksWithTls(
+      String host, String certified, @TempDir Path folder) throws Exception {
+    SelfSigned identity = new SelfSigned("DNS:" + certified);
+    identity.writePem(folder.resolve("ca.pem"), folder.resolve("key.pem"));
+    InetAddress[] loopback = {InetAddress.getLoopbackAddress()};
+    try (Service secure = new Service(identity.context());
+        OpenSource source =
+            HttpBackend.at("https://" + host + ":" + secure.port() + "/k/{key}")
+                .tls(ClientTls.of(folder.resolve("ca.pem"), null, null))
+                .openSource(() -> Dialer.resolvingWith(name -> loopback), new Allowance())) {
+      secure.on("/k/", x -> reply(x, 200, key(x)));
+
+      assertThat(Outcomes.of("a").from(source)).containsExactly("a");
     }
   }
 

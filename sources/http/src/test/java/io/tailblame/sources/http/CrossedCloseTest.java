@@ -20,6 +20,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A server closes a connection that it has kept, and a request on it gets no answer. */
 @Isolated("A proxy's close counts only if it comes at once.")
@@ -73,9 +75,11 @@ class CrossedCloseTest {
     assertThat(second.await()).containsExactly(LOST);
   }
 
-  @Test
-  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRequestOnWhichAProxyClosesAtOnceIsSentAgainButOnlyOnce(boolean resets) throws IOException {
     try (Socket kept = keptConnection("nginx")) {
+      kept.setSoLinger(resets, 0);
       source.fetch(second);
       readRequest(kept); // As a TCP balancer in front of the proxy would.
     }

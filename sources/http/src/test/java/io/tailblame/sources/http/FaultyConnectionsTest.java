@@ -68,7 +68,7 @@ class FaultyConnectionsTest {
               return new InetAddress[] {address.get()};
             });
     HttpBackend backend = HttpBackend.at("http://shop:" + server.getLocalPort() + "/{key}");
-    try (OpenSource source = backend.openSource(dialer, new Allowance())) {
+    try (OpenSource source = backend.openSource(() -> dialer, new Allowance())) {
       Outcomes first = Outcomes.of("a");
       source.fetch(first);
       eventually().until(() -> looks.get() > 1);

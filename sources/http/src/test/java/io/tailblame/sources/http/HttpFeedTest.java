@@ -10,6 +10,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.Changes;
@@ -24,6 +27,7 @@ import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -153,6 +157,27 @@ class HttpFeedTest {
     lagging = behind;
     assertThat(Outcomes.of("7").from(source)).singleElement().asString().startsWith("failed: ");
     assertThat(source.asOfNanos(secondAgoNanos)).isLessThan(secondAgoNanos - 1_000_000_000);
+  }
+
+  @Test
+  void afterACopyHasLaggedAFreshReadIsServedByThePrimaryAndNeverByACopyThatIsBehind() {
+    try (Tailblame tailblame = Tailblame.builder().capacityBytes(1 << 23).build()) {
+      BackendCache<String> cache = tailblame.backend("b", Codec.utf8()).feed(feed).buildOn(source);
+      Replica behind = new Replica(changes.headersFor("7"), "old");
+      write("7", "second");
+      Outcomes.of("7").from(source);
+      lagging = behind;
+      assertThat(Outcomes.of("7").from(source).get(0)).contains("does not cover");
+
+      lagging = null;
+      TestCache.eventually()
+          .ignoreExceptions()
+          .until(() -> cache.getFresh("7"), Optional.of("second")::equals);
+
+      lagging = new Replica(changes.headersFor("7"), "second");
+      write("7", "third");
+      assertThatThrownBy(() -> cache.getFresh("7")).hasMessageContaining("backend b");
+    }
   }
 
   @Test

@@ -93,7 +93,7 @@ class HttpFuzzTest {
     Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
     MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
     Body body = new Body(new Allowance(budget), new Tally(new Allowance(budget)));
-    BatchReader reader = new BatchReader(items, body);
+    BatchReader reader = new BatchReader(items, body, Job.Item::answer);
     try {
       for (int at = 0; at < reply.length; at += pieceBytes) {
         reader.read(ByteBuffer.wrap(reply, at, pieceBytes));
@@ -128,14 +128,16 @@ class HttpFuzzTest {
 
   @Test
   void noKeyLeavesItsPlaceInTheUrl() {
-    UrlTemplate template = new UrlTemplate("http://localhost/v/{key}/details?full=1");
+    RequestTemplate template =
+        HttpBackend.at("http://localhost/v/{key}/details?full=1").settings().requests();
     Fuzzer.ofText("tea pot", "a/b", "7")
         .splicing(WORDS)
         .refusingWith(Refusal.class)
         .run(
             input -> {
-              URI url =
-                  URI.create("http://localhost" + template.target(template.check(Key.wrap(input))));
+              WantedKey key =
+                  template.read(new Job.Item(new Outcomes(List.of(Key.wrap(input))), 0));
+              URI url = URI.create("http://localhost" + template.fill(List.of(key)).target());
               assertThat(url.getPath()).isEqualTo("/v/" + Key.wrap(input) + "/details");
               assertThat(url.getRawQuery()).isEqualTo("full=1");
               assertThat(url.normalize()).isEqualTo(url);

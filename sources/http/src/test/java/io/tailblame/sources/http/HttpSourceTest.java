@@ -170,7 +170,7 @@ class HttpSourceTest {
             });
     MemoryBudget budget = new MemoryBudget(256 << 20, 0);
     try (OpenSource source =
-        HttpBackend.at(url + "{key}").openSource(Dialer.onItsOwnLoop(), new Allowance(budget))) {
+        HttpBackend.at(url + "{key}").openSource(Dialer::onItsOwnLoop, new Allowance(budget))) {
       Outcomes stalled = Outcomes.of("0123456789".split("", 10)).lasting(Duration.ofSeconds(5));
       assertThat(stalled.from(source))
           .filteredOn("failed: too many large values are arriving at once"::equals)
@@ -213,7 +213,7 @@ class HttpSourceTest {
     String body = "tailblame-batch/1\n200 100000 a\n" + "x".repeat(100_000) + "\n200 1 b\ny\n";
     HttpBackend backend = HttpBackend.at(echo).batchUrl(service.on("/b", x -> reply(x, 200, body)));
     try (OpenSource source =
-        backend.openSource(Dialer.onItsOwnLoop(), new Allowance(new MemoryBudget(0, 0)))) {
+        backend.openSource(Dialer::onItsOwnLoop, new Allowance(new MemoryBudget(0, 0)))) {
       assertThat(Outcomes.of("a", "b").from(source))
           .containsExactly("failed: " + Allowance.NO_ROOM, "y");
     }
@@ -240,7 +240,8 @@ class HttpSourceTest {
       Map<String, Job.Item> items = new HashMap<>();
       Job.of(batch).items().forEach(item -> items.put(item.key().toString(), item));
       BatchReader reader =
-          new BatchReader(items, new Body(new Allowance(), new Tally(new Allowance())));
+          new BatchReader(
+              items, new Body(new Allowance(), new Tally(new Allowance())), Job.Item::answer);
       for (int at = 0; at < body.length; at += size) {
         reader.read(ByteBuffer.wrap(body, at, Math.min(size, body.length - at)));
       }

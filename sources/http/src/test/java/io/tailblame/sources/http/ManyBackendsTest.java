@@ -12,6 +12,7 @@ import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.testkit.Outcomes;
@@ -20,7 +21,6 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -41,7 +41,7 @@ class ManyBackendsTest {
             });
     Allowance allowance = new Allowance(new MemoryBudget(1 << 20, 0));
     try (OpenSource source =
-        HttpBackend.at(url + "{key}").openSource(Dialer.onItsOwnLoop(), allowance)) {
+        HttpBackend.at(url + "{key}").openSource(Dialer::onItsOwnLoop, allowance)) {
       List<Outcomes> fetches = Stream.generate(() -> Outcomes.of("a")).limit(32).toList();
       fetches.forEach(source::fetch);
       eventually().until(() -> fetches.stream().filter(fetch -> !fetch.ended()).count() < 16);
@@ -53,12 +53,11 @@ class ManyBackendsTest {
   @Test
   void aBackendsLargeValuesLeaveRoomForItsSmallOnes() throws Refusal {
     Allowance allowance = new Allowance(new MemoryBudget(8 << 20, 0));
-    try (Client client =
-        new Client(Dialer.onItsOwnLoop(), Map.of(), 1, Pool.Lifetime.LIMITED, allowance)) {
-      new Body(client.allowance(), client.smallBuffers()).expect(4 << 20);
+    try (Client client = new Client(Dialer.onItsOwnLoop(), allowance, ClientTls.JVM, null)) {
+      client.newBody().expect(4 << 20);
 
       for (int i = 0; i < 16; i++) {
-        Body small = new Body(client.allowance(), client.smallBuffers());
+        Body small = client.newBody();
         assertThatCode(() -> small.expect(30_000)).doesNotThrowAnyException();
       }
     }
@@ -71,7 +70,7 @@ class ManyBackendsTest {
     try (ServerSocket stalling = new ServerSocket(0, 8, InetAddress.getLoopbackAddress());
         OpenSource source =
             HttpBackend.at("http://127.0.0.1:" + stalling.getLocalPort() + "/{key}")
-                .openSource(Dialer.onItsOwnLoop(), allowance)) {
+                .openSource(Dialer::onItsOwnLoop, allowance)) {
       List<Outcomes> fetches = List.of(Outcomes.of("a"), Outcomes.of("b"));
       fetches.forEach(source::fetch);
       try (Socket one = stalling.accept();

@@ -16,7 +16,6 @@ import io.tailblame.sources.testkit.Outcomes;
 import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -27,7 +26,10 @@ class ResponseFuzzTest {
   private static final String CHUNKED = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
 
   private final Dialer closed = Dialer.onItsOwnLoop();
-  private final UrlTemplate template = new UrlTemplate("http://127.0.0.1/{key}");
+  private final HttpBackend backend =
+      HttpBackend.at("http://127.0.0.1/{key}")
+          .cacheBuster(CacheBuster.ALWAYS)
+          .etags(Revalidation.NONE);
 
   @BeforeEach
   void allowNoSockets() {
@@ -95,17 +97,11 @@ class ResponseFuzzTest {
   /** Returns the first fetch's outcome, and checks the second's if the connection is reused. */
   private String twoFetches(byte[] response, int pieceBytes) {
     MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, 0);
-    Client client = new Client(closed, Map.of(), 1, Pool.Lifetime.LIMITED, new Allowance(budget));
-    HttpSource source =
-        new HttpSource(
-            client,
-            null,
-            new HttpSource.Settings(template, null, CacheBuster.ALWAYS, Codings.NONE, "", ""));
+    HttpSource source = backend.openSource(() -> closed, new Allowance(budget));
     EmbeddedChannel channel = new EmbeddedChannel();
     channel.config().setAllocator(new UnpooledByteBufAllocator(false));
     var to = new Addresses.Destination(InetAddress.getLoopbackAddress());
-    new Connection(client.poolFor(template.example()), new Dialer.Dialled(channel, to, 0))
-        .serve(null);
+    new Connection(source.url.pool, new Dialer.Dialled(channel, to, 0)).serve(null);
 
     Outcomes first = Outcomes.of("first");
     source.fetch(first);

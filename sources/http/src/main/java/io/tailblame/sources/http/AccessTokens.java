@@ -1,0 +1,210 @@
+package io.tailblame.sources.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.util.AsciiString;
+import io.tailblame.source.Fault;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps an OAuth access token at hand. Any thread may call it.
+ *
+ * <p>The first request in the second half of a token's life starts to get the next token, and goes
+ * with the old one. So requests wait only for the first token, and after one has run out or been
+ * rejected. The token server gets one request at a time, and at most one a second.
+ */
+final class AccessTokens {
+  private static final Logger LOG = LoggerFactory.getLogger(AccessTokens.class);
+  private static final JsonFactory JSON = new JsonFactory();
+  private static final long TIMEOUT_NANOS = SECONDS.toNanos(5);
+  private static final long ASK_EVERY_NANOS = SECONDS.toNanos(1);
+
+  /** The life of a token whose server does not say. */
+  private static final long USUAL_SECONDS = 600;
+
+  /** RFC 6749's error codes have this form. Anything else that a server says may hold a secret. */
+  private static final Pattern ERROR_CODE = Pattern.compile("[a-z]{1,20}(_[a-z]{1,20}){1,3}");
+
+  /** One access token. */
+  final class Token {
+    private final AsciiString header;
+    private final long renewNanos;
+    private final long endsNanos;
+
+    private Token(String text, long askedNanos, long lifeNanos) {
+      header = AsciiString.of("Bearer " + text);
+      renewNanos = askedNanos + lifeNanos / 2;
+      endsNanos = askedNanos + lifeNanos;
+    }
+
+    AsciiString header() {
+      return header;
+    }
+
+    /** Gives it up, unless it is too soon to ask for another. Returns whether it is given up. */
+    boolean reject() {
+      synchronized (AccessTokens.this) {
+        if (equals(token) && (mayAsk() || !latest.isDone())) {
+          token = null;
+        }
+        return !equals(token);
+      }
+    }
+  }
+
+  private final ClientCredentials credentials;
+  private final Client client;
+  private final Pool pool;
+  private final Clock clock;
+  private @Nullable Token token;
+  private CompletableFuture<Token> latest =
+      failedFuture(new Refusal("no token has been asked for"));
+  private long askedNanos = Long.MIN_VALUE / 2;
+  private boolean failing;
+
+  AccessTokens(ClientCredentials credentials, Client client, Clock clock) {
+    this.credentials = credentials;
+    this.client = client;
+    this.clock = clock;
+    this.pool = client.newPool(credentials.url(), Map.of(), 1, Pool.Lifetime.LIMITED);
+  }
+
+  /** Returns a token to use now, or a {@link Refusal}. */
+  CompletableFuture<Token> current() {
+    CompletableFuture<Token> asking = null;
+    CompletableFuture<Token> result;
+    synchronized (this) {
+      long nowNanos = clock.nanos();
+      if ((token == null || nowNanos >= token.renewNanos) && mayAsk()) {
+        asking = new CompletableFuture<>();
+        latest = asking;
+        askedNanos = nowNanos;
+      }
+      result = token != null && nowNanos < token.endsNanos ? completedFuture(token) : latest;
+    }
+    if (asking != null) {
+      ask(asking);
+    }
+    return result;
+  }
+
+  private boolean mayAsk() {
+    return latest.isDone() && clock.nanos() - askedNanos >= ASK_EVERY_NANOS;
+  }
+
+  private void ask(CompletableFuture<Token> answer) {
+    try {
+      pool.sendOnNew(new TokenRequest(answer));
+    } catch (RuntimeException e) {
+      failed(answer, "the supplier of the secret failed with " + e.getClass().getSimpleName());
+    }
+  }
+
+  private void failed(CompletableFuture<Token> answer, String cause) {
+    boolean first;
+    synchronized (this) {
+      first = !failing;
+      failing = true;
+    }
+    if (first) {
+      LOG.warn("Cannot get an OAuth token from {}: {}", credentials.url().getRawAuthority(), cause);
+    }
+    answer.completeExceptionally(
+        new Refusal(Fault.UNREACHED, "cannot get an OAuth token from token_url: " + cause));
+  }
+
+  private final class TokenRequest extends Exchange {
+    private final CompletableFuture<Token> answer;
+    private final Body body = client.newBody();
+    private final long beganNanos = clock.nanos();
+    private int status;
+
+    TokenRequest(CompletableFuture<Token> answer) {
+      super(credentials.tokenRequest(), Clock.SYSTEM.nanos() + TIMEOUT_NANOS);
+      this.answer = answer;
+    }
+
+    @Override
+    void onTurn(HttpHeaders headers) {}
+
+    @Override
+    void onHeaders(HttpResponse response) {
+      status = response.status().code();
+    }
+
+    @Override
+    void onContent(ByteBuffer content) throws Refusal {
+      body.add(content);
+    }
+
+    @Override
+    void onEnd() throws Refusal {
+      Map<String, String> members = members();
+      if (status != 200) {
+        String code = members.getOrDefault("error", "");
+        throw new Refusal(
+            "it answered with status "
+                + status
+                + (ERROR_CODE.matcher(code).matches() ? ", " + code : ""));
+      }
+      String text = members.getOrDefault("access_token", "");
+      if (text.isEmpty()
+          || !CommonHeaders.isPrintable(text)
+          || !members.getOrDefault("token_type", "bearer").equalsIgnoreCase("bearer")) {
+        throw new Refusal("its reply is not JSON with a bearer access_token");
+      }
+      Token got = new Token(text, beganNanos, lifeNanos(members.getOrDefault("expires_in", "")));
+      synchronized (AccessTokens.this) {
+        token = got;
+        failing = false;
+      }
+      answer.complete(got);
+    }
+
+    private static long lifeNanos(String seconds) {
+      return SECONDS.toNanos(
+          seconds.matches("[1-9]\\d{0,8}") ? Long.parseLong(seconds) : USUAL_SECONDS);
+    }
+
+    /** Returns the reply's strings and numbers by name, or none if it is no JSON object. */
+    private Map<String, String> members() {
+      Map<String, String> members = new HashMap<>();
+      try (JsonParser in = JSON.createParser(body.bytes())) {
+        in.nextToken();
+        for (String name; (name = in.nextFieldName()) != null; in.skipChildren()) {
+          in.nextToken();
+          members.put(name, in.getValueAsString(""));
+        }
+        return members;
+      } catch (IOException e) {
+        return Map.of();
+      }
+    }
+
+    @Override
+    void onFailure(Refusal refusal, boolean lost) {
+      failed(answer, Refusal.reasonFor(refusal));
+    }
+
+    @Override
+    void release() {
+      body.clear();
+    }
+  }
+}

@@ -1,0 +1,30 @@
+package io.tailblame.sources.http;
+
+import java.net.URI;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an {@link HttpBackend} was told, once it has been checked.
+ *
+ * @param splitter how to cut up a reply, if the requests list their keys
+ * @param batchUrl an endpoint in tailblame's own batch format
+ * @param maxKeys the most keys in one request
+ * @param codings those that a fetch asks for
+ * @param feedDataset what a relay must agree on
+ */
+record HttpSettings(
+    RequestTemplate requests,
+    @Nullable JsonSplitter splitter,
+    @Nullable URI batchUrl,
+    @Nullable URI feedUrl,
+    Map<String, Supplier<String>> fetchHeaders,
+    Map<String, Supplier<String>> feedHeaders,
+    int connections,
+    int maxKeys,
+    CacheBuster buster,
+    Revalidation revalidation,
+    Codings codings,
+    String dataset,
+    String feedDataset) {}

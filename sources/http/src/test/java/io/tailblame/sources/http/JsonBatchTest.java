@@ -1,0 +1,338 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.key;
+import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.Outcomes.NOT_FOUND;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import java.net.URLDecoder;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Batches in a service's own shape. */
+class JsonBatchTest {
+  private final List<String> asked = new CopyOnWriteArrayList<>();
+  @AutoClose private final Service service = new Service();
+
+  /** Notes each request's query and body, and replies with what the function makes of them. */
+  private String serve(UnaryOperator<String> replies) {
+    return service.on(
+        "/prices",
+        exchange -> {
+          String request =
+              requireNonNullElse(exchange.getRequestURI().getRawQuery(), "")
+                  + new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+          asked.add(request);
+          reply(exchange, 200, replies.apply(request));
+        });
+  }
+
+  private HttpBackend listing(UnaryOperator<String> replies) {
+    return HttpBackend.at(serve(replies) + "?ids={key...}");
+  }
+
+  /** Takes JSON with single quotes. */
+  private HttpBackend replying(String reply) {
+    return listing(request -> json(reply));
+  }
+
+  private static String json(String withSingleQuotes) {
+    return withSingleQuotes.replace('\'', '"');
+  }
+
+  private static Stream<String> idsIn(String query) {
+    return Stream.of(URLDecoder.decode(query, UTF_8).substring("ids=".length()).split(",", -1));
+  }
+
+  private static String itemsFor(Stream<String> ids) {
+    return ids.map(JsonBatchTest::item).collect(joining(",", "[", "]"));
+  }
+
+  private static String item(String id) {
+    return json("{'id':'" + id + "'}");
+  }
+
+  private static String[] numbered(int count) {
+    return IntStream.rangeClosed(1, count).mapToObj(String::valueOf).toArray(String[]::new);
+  }
+
+  private static List<String> fetch(HttpBackend backend, String... keys) {
+    try (OpenSource source = backend.openSource()) {
+      return Outcomes.of(keys).from(source);
+    }
+  }
+
+  @Test
+  void aBatchIsOneRequestAndEachItemKeepsItsExactBytes() {
+    String first = "{'price': 1.10, 'parts': [{'id': 3}], 'maker': {'id': 2},\n 'id': 1}";
+    String large = "{'id':12345678901234567890123,'name':'é\\u00e9😀'}";
+    HttpBackend backend =
+        replying(
+                "{'n': 2, 'data': {'prices': [ "
+                    + large
+                    + " , null, "
+                    + first
+                    + "]}, 'errors': []}")
+            .items("data.prices")
+            .keyField("id");
+
+    assertThat(fetch(backend, "1", "2", "12345678901234567890123"))
+        .containsExactly(json(first), NOT_FOUND, json(large));
+    assertThat(asked).containsExactly("ids=1,2,12345678901234567890123");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "\ufeff", "\r\n "})
+  void membersNamesAreKeysAndNullIsNotFound(String start) {
+    HttpBackend backend =
+        replying(start + "{'a':1.50,'b':null,'c':'x\\'y' ,'\\u00e9':[1], 'f':true,'g':7}\n");
+
+    assertThat(fetch(backend, "a", "b", "c", "d", "é", "f", "g"))
+        .containsExactly("1.50", NOT_FOUND, "\"x\\\"y\"", NOT_FOUND, "[1]", "true", "7");
+  }
+
+  @Test
+  void keysStayTextInAJsonBody() {
+    String url = serve(request -> "{\"a\\\",\\\"b\":1,\"007\":2,\"{key}\":3}");
+    HttpBackend backend =
+        HttpBackend.posting(url, json("{'query': '{items{key}}', 'ids': ['{key...}'], 'n': 1.0}"));
+
+    assertThat(fetch(backend, "a\",\"b", "007", "{key}", "\\\n"))
+        .containsExactly("1", "2", "3", NOT_FOUND);
+    assertThat(asked)
+        .containsExactly(
+            json("{'query':'{items{key}}','ids':['a\\',\\'b','007','{key}','\\\\\\n'],'n':1.0}"));
+    assertThat(service.requests.get(0).getRequestHeaders().getFirst("Content-Type"))
+        .isEqualTo("application/json");
+  }
+
+  @Test
+  void onlyAPlainWholeNumberIsSentWithNoQuotes() {
+    HttpBackend backend = HttpBackend.posting(serve(request -> "{\"7\":1}"), "[{key...}]");
+
+    List<String> outcomes = fetch(backend, "7", "-8", "007", "1,2", "1e3", "");
+
+    assertThat(asked).containsExactly("[7,-8]");
+    assertThat(outcomes).startsWith("1", NOT_FOUND);
+    assertThat(outcomes.subList(2, 6)).allMatch(each -> each.contains("must be a whole number"));
+  }
+
+  @Test
+  void keysThatShareTheirOtherPartsShareARequest() {
+    String url = serve(query -> json("{'a':'%1$s','b':'%1$s'}".formatted(query.substring(7, 9))));
+    HttpBackend backend =
+        HttpBackend.at(url + "?locale={locale}&id={sku...}")
+            .key("{sku}:{locale}")
+            .separator("&id=");
+
+    assertThat(fetch(backend, "a:de", "a:fr", "b:de", "c"))
+        .containsExactly(
+            "\"de\"",
+            "\"fr\"",
+            "\"de\"",
+            "failed: the key must have the form {sku}:{locale}, with no part empty");
+    assertThat(asked).containsExactlyInAnyOrder("locale=de&id=a&id=b", "locale=fr&id=a");
+  }
+
+  @Test
+  void aBodyMayListSeveralPartsOfEachKey() {
+    HttpBackend backend =
+        HttpBackend.posting(
+                serve(body -> body), json("[{'in': {'lang': '{locale...}'}, 'sku': {sku...}}]"))
+            .key("{{sku}}:{locale}")
+            .keyField("sku", "in.lang");
+
+    assertThat(fetch(backend, "{1}:de", "{1}:fr:CH"))
+        .containsExactly(
+            json("{'in':{'lang':'de'},'sku':1}"), json("{'in':{'lang':'fr:CH'},'sku':1}"));
+    assertThat(asked).hasSize(1);
+  }
+
+  @Test
+  void aPartOfTheKeyMayGoInAHeaderButCannotAddAnother() {
+    String url =
+        service.on(
+            "/v/", x -> reply(x, 200, key(x) + x.getRequestHeaders().get("Accept-Language")));
+    HttpBackend backend =
+        HttpBackend.at(url + "{sku}").header("Accept-Language", "{locale}").key("{sku}:{locale}");
+
+    List<String> outcomes = fetch(backend, "a:de", "a:de\r\nX: y", "a: de", "a:é");
+
+    assertThat(outcomes.get(0)).isEqualTo("a[de]");
+    assertThat(outcomes.subList(1, 4))
+        .allMatch(each -> each.startsWith("failed: {locale} goes in a header"));
+  }
+
+  @Test
+  void aLongListIsCutByCountAndByTheLengthOfItsUrl() {
+    HttpBackend backend = listing(query -> itemsFor(idsIn(query))).keyField("id").maxKeys(3);
+    String[] keys = {"a", "b", "c", "d".repeat(1000), "e".repeat(1000), "f"};
+
+    assertThat(fetch(backend, keys)).isEqualTo(Stream.of(keys).map(JsonBatchTest::item).toList());
+    assertThat(asked)
+        .extracting(query -> idsIn(query).count())
+        .containsExactlyInAnyOrder(3L, 1L, 2L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"007, 7", "KETTLE, kettle"})
+  void anotherSpellingOfAKeyIsNeitherServedNorNotFound(String ours, String theirs) {
+    HttpBackend backend = listing(query -> itemsFor(Stream.of(theirs))).keyField("id");
+
+    assertThat(fetch(backend, ours).get(0)).startsWith("failed: ").contains("spell keys as");
+    List<String> together = fetch(backend, ours, theirs);
+    assertThat(together.get(0)).startsWith("failed: ").contains("spell keys as");
+    assertThat(together.get(1)).isEqualTo(item(theirs));
+  }
+
+  @Test
+  void aKeyWithACommaGoesAloneAndIsNeverNotFound() {
+    HttpBackend backend = listing(query -> query.equals("ids=a%2Cb") ? "{\"a,b\":1}" : "{}");
+
+    assertThat(fetch(backend, "a,b", "c,d", "e&f=g"))
+        .containsExactly(
+            "1",
+            "failed: the key holds the list's separator, so the service may have cut it up",
+            NOT_FOUND);
+    assertThat(asked).containsExactlyInAnyOrder("ids=a%2Cb", "ids=c%2Cd", "ids=e%26f%3Dg");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, ''", "2, ',\"next_page\":2'"})
+  void keysBeyondTheEndOfAPageAreAskedForAgain(int pageSize, String paging) {
+    HttpBackend backend =
+        listing(query -> "{\"rows\":" + itemsFor(idsIn(query).limit(pageSize)) + paging + "}")
+            .items("rows")
+            .keyField("id");
+
+    assertThat(fetch(backend, numbered(25)))
+        .isEqualTo(Stream.of(numbered(25)).map(JsonBatchTest::item).toList());
+  }
+
+  @Test
+  void onceALongerReplyHasBeenSeenAnAbsentKeyCostsNoSecondRequest() {
+    HttpBackend backend =
+        listing(query -> itemsFor(idsIn(query).filter(id -> !id.equals("1")))).keyField("id");
+    try (OpenSource source = backend.openSource()) {
+      assertThat(Outcomes.of(numbered(20)).from(source)).startsWith(NOT_FOUND);
+      assertThat(asked).hasSize(2);
+      assertThat(Outcomes.of(numbered(19)).from(source)).startsWith(NOT_FOUND);
+      assertThat(asked).hasSize(3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          <html>hunter2                          |      | id | not one whole JSON value
+          ``                                     |      | id | not one whole JSON value
+          [{'id':'b'}                            |      | id | not one whole JSON value
+          [] []                                  |      | id | not one whole JSON value
+          null                                   |      |    | no array or object at its top
+          {'prices':[]}                          |      | id | set items to where the array is
+          {'prices':{}}                          |      |    | not asked for
+          {'error':'hunter2'}                    |      |    | not asked for
+          []                                     |      |    | set key_field
+          {'prices':[]}                          | rows | id | no array or object at /rows
+          {'rows':null}                          | rows | id | no array or object at /rows
+          {'errors':['hunter2']}                 | rows | id | reports an error
+          {'rows':[],'error':{'why':'hunter2'}}  | rows | id | reports an error
+          {'success':false,'rows':[]}            | rows | id | reports an error
+          {'rows':{'a':null},'errors':[1]}       | rows |    | reports an error
+          [{'sku':'a'}]                          |      | id | no string or number at /id
+          [{'id':{'id':'a'}}]                    |      | id | no string or number at /id
+          ['a']                                  |      | id | no string or number at /id
+          [{'id':'b','id':'a'}]                  |      | id | key field twice
+          [{'id':'a','n':1},{'id':'a','n':2}]    |      | id | different items for this key
+          """)
+  void anUnexpectedReplyFailsWithItsCauseAndIsNotQuoted(
+      String reply, String items, String keyField, String cause) {
+    HttpBackend backend = replying(reply);
+    if (items != null) {
+      backend.items(items);
+    }
+    if (keyField != null) {
+      backend.keyField(keyField);
+    }
+
+    assertThat(fetch(backend, "a").get(0))
+        .startsWith("failed: ")
+        .contains(cause)
+        .doesNotContain("hunter2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {204, 206, 404})
+  void noStatusMakesAWholeBatchNotFound(int status) {
+    String url = service.on("/prices", exchange -> reply(exchange, status, ""));
+
+    assertThat(fetch(HttpBackend.at(url + "?ids={key...}"), "a", "b"))
+        .allMatch(each -> each.startsWith("failed: the service answered with status " + status));
+  }
+
+  @Test
+  void aServiceThatTakesTheNonceForAFilterIsNamed() {
+    String url =
+        service.on(
+            "/prices",
+            exchange -> {
+              exchange.getResponseHeaders().set("Via", "1.1 edge");
+              reply(
+                  exchange,
+                  200,
+                  exchange.getRequestURI().getQuery().equals("ids=a") ? "{\"a\":1}" : "{}");
+            });
+
+    assertThat(fetch(HttpBackend.at(url + "?ids={key...}"), "a").get(0))
+        .startsWith("failed: ")
+        .contains("cache_buster");
+  }
+
+  @Test
+  void settingsThatDoNotFitAreRefusedWithTheFix() {
+    String url = "http://localhost/prices";
+    Map<String, Supplier<HttpBackend>> wrong = new LinkedHashMap<>();
+    wrong.put("name the key's parts with key", () -> HttpBackend.at(url + "/{sku}"));
+    wrong.put(
+        "{lang} is no part of the key",
+        () -> HttpBackend.at(url + "/{sku}/{lang}").key("{sku}:{locale}"));
+    wrong.put(
+        "put {locale} in the URL", () -> HttpBackend.at(url + "/{sku}").key("{sku}:{locale}"));
+    wrong.put("put a separator between", () -> HttpBackend.at(url + "/{key}").key("{sku}{locale}"));
+    wrong.put("with three dots", () -> HttpBackend.at(url + "?ids={key}").keyField("id"));
+    wrong.put("cannot also have {key}", () -> HttpBackend.at(url + "/{key}?ids={key...}"));
+    wrong.put("remove batch_url", () -> HttpBackend.at(url + "?ids={key...}").batchUrl(url));
+    wrong.put(
+        "in this order: a, b", () -> HttpBackend.at(url + "?b={b...}&a={a...}").key("{a}:{b}"));
+    wrong.put("as in data.prices", () -> HttpBackend.at(url + "?ids={key...}").items("$.data[*]"));
+    wrong.put("as a whole value", () -> HttpBackend.posting(url, json("{'sql': 'id = {key}'}")));
+    wrong.put("in an array", () -> HttpBackend.posting(url, json("{'ids': '{key...}'}")));
+    wrong.put("the body is not JSON", () -> HttpBackend.posting(url, "ids={key...}"));
+
+    wrong.forEach(
+        (fix, backend) ->
+            assertThatThrownBy(() -> backend.get().openSource())
+                .isInstanceOf(IllegalArgumentException.class)
+                .hasMessageContaining(fix));
+  }
+}

@@ -1,0 +1,74 @@
+package io.tailblame.sources.http;
+
+import static io.tailblame.sources.http.Service.key;
+import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Fault;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.Outcomes;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RetryAfterTest {
+  private static final String PAUSED =
+      "failed: the service has asked for a pause, with Retry-After";
+
+  private volatile String retryAfter = "20";
+  @AutoClose private final Service service = new Service();
+  private final String url =
+      service.on(
+          "/k/",
+          exchange -> {
+            exchange.getResponseHeaders().set("Retry-After", retryAfter);
+            reply(exchange, Integer.parseInt(key(exchange).substring(0, 3)), "v");
+          });
+  @AutoClose private final OpenSource source = HttpBackend.at(url + "{key}").openSource();
+
+  private String fetch(String key) {
+    return Outcomes.of(key).from(source).get(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, 20", "503, 'Fri, 01 Jan 2100 00:00:00 GMT'"})
+  void oneKeyThatIsTurnedAwayWaitsAlone(String status, String header) {
+    retryAfter = header;
+    assertThat(fetch(status)).isEqualTo("failed: the service answered with status " + status);
+
+    assertThat(fetch(status)).isEqualTo(PAUSED);
+    assertThat(fetch("200")).isEqualTo("v");
+    assertThat(Outcomes.of(status).faultsFrom(source)).containsExactly(Fault.OVERLOAD);
+    assertThat(service.requests).hasSize(2);
+  }
+
+  @Test
+  void aServiceThatTurnsEveryKeyAwayGetsNoRequestUntilItsTime() {
+    retryAfter = "5";
+    Outcomes.of("429a", "429b", "429c", "429d", "429e").from(source);
+
+    assertThat(fetch("200")).isEqualTo(PAUSED);
+    eventually().until(() -> fetch("200"), "v"::equals);
+    assertThat(service.requests).hasSize(6);
+  }
+
+  @Test
+  void aServiceThatShedsSomeRequestsGetsTheRest() {
+    for (int i = 0; i < 20; i++) {
+      fetch("503-" + i);
+      assertThat(fetch("200-" + i)).isEqualTo("v");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"soon", "-1", "0", "Wed, 01 Jan 2020 00:00:00 GMT"})
+  void aTimeThatIsPastOrUnreadableHoldsNothingBack(String header) {
+    retryAfter = header;
+    fetch("429");
+
+    assertThat(fetch("429")).isEqualTo("failed: the service answered with status 429");
+  }
+}
