@@ -42,6 +42,7 @@
     <google-java-format.version>1.28.0</google-java-format.version>
     <!-- The libraries must also run on 4.1, which scripts/test-spring-boot checks. -->
     <netty.version>4.2.21.Final</netty.version>
+    <assertj.version>3.27.7</assertj.version>
     <spring-boot.version>4.2.0</spring-boot.version>
     <spring.version>7.1.0</spring.version>
     <errorprone>-Xplugin:ErrorProne -XepExcludedPaths:.*/target/.* -XepDisableWarningsInGeneratedCode</errorprone>
@@ -148,7 +149,7 @@
     <dependency>
       <groupId>org.assertj</groupId>
       <artifactId>assertj-core</artifactId>
-      <version>3.27.7</version>
+      <version>${assertj.version}</version>
       <scope>test</scope>
     </dependency>
     <dependency>

@@ -12,7 +12,7 @@
   </parent>
 
   <artifactId>tailblame-source-testkit</artifactId>
-  <description>Throwaway servers, and a cache to put in front of them, for tests and examples.</description>
+  <description>The contract tests for sources and feeds, throwaway servers, and a cache to put in front of them.</description>
 
   <dependencies>
     <dependency>
@@ -29,6 +29,18 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
+    </dependency>
+    <!-- For the contract tests, whose users have both. -->
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter</artifactId>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.assertj</groupId>
+      <artifactId>assertj-core</artifactId>
+      <version>${assertj.version}</version>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>

@@ -3,6 +3,7 @@ package io.tailblame;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import io.tailblame.data.Value;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.source.ChangeFeed;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,7 @@ public final class BackendBuilder<V> {
   private final Codec<V> codec;
   private BackendSettings settings;
   private String version = "";
+  private ToLongFunction<? super V> versionOf = value -> Value.NO_VERSION;
 
   BackendBuilder(Tailblame cache, String name, Codec<V> codec) {
     this.cache = cache;
@@ -101,6 +104,16 @@ public final class BackendBuilder<V> {
     return this;
   }
 
+  /**
+   * Says how to read the {@linkplain Value#withVersion version} of a value that the loader gives,
+   * such as its row's. The feed can then {@linkplain io.tailblame.source.CarriedValue carry} later
+   * values, which saves loading them.
+   */
+  public BackendBuilder<V> valueVersion(ToLongFunction<? super V> versionOf) {
+    this.versionOf = versionOf;
+    return this;
+  }
+
   /** Adds the backend, read through a source such as those for HTTP, PostgreSQL and Redis. */
   public BackendCache<V> buildOn(Source source) {
     settings = settings.withSource(source);
@@ -132,7 +145,7 @@ public final class BackendBuilder<V> {
   }
 
   private BackendCache<V> addLoader(LoaderSource.Load<V> load, Concurrency concurrency) {
-    return add(calls -> new LoaderSource<>(calls, load, codec, concurrency));
+    return add(calls -> new LoaderSource<>(calls, load, codec, versionOf, concurrency));
   }
 
   private BackendCache<V> add(@Nullable Function<AppCalls, Source> loader) {

@@ -19,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
 import javax.net.ssl.SSLHandshakeException;
 
 /** Fetches through an app's own loader and codec. */
@@ -38,12 +39,19 @@ final class LoaderSource<V> implements Source {
   private final AppCalls calls;
   private final Load<V> load;
   private final Codec<V> codec;
+  private final ToLongFunction<? super V> versionOf;
   private final Concurrency concurrency;
 
-  LoaderSource(AppCalls calls, Load<V> load, Codec<V> codec, Concurrency concurrency) {
+  LoaderSource(
+      AppCalls calls,
+      Load<V> load,
+      Codec<V> codec,
+      ToLongFunction<? super V> versionOf,
+      Concurrency concurrency) {
     this.calls = calls;
     this.load = load;
     this.codec = codec;
+    this.versionOf = versionOf;
     this.concurrency = concurrency;
   }
 
@@ -81,7 +89,10 @@ final class LoaderSource<V> implements Source {
     Value encoded;
     try {
       V value = values.get(item.text());
-      encoded = value == null ? Value.NOT_FOUND : Value.wrap(codec.encode(value));
+      encoded =
+          value == null
+              ? Value.NOT_FOUND
+              : Value.wrap(codec.encode(value)).withVersion(versionOf.applyAsLong(value));
       AppCalls.failIfLookedUp();
     } catch (Throwable cause) {
       var unused = LoaderThread.takeRefusal();

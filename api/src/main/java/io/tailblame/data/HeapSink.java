@@ -14,6 +14,11 @@ public final class HeapSink implements ValueSink {
   }
 
   @Override
+  public void tag(int encoding, long version) {
+    value = value.withEncoding(encoding).withVersion(version);
+  }
+
+  @Override
   public void append(ByteBuffer source, int offset, int length) {
     source.get(offset, value.bytes(), filledBytes, length);
     filledBytes += length;

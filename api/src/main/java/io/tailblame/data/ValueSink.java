@@ -31,6 +31,9 @@ public interface ValueSink {
    */
   void begin(int lengthBytes, int sizeBytes);
 
+  /** Follows {@link #begin} for a value that has a version, or is not {@link Value#PLAIN}. */
+  default void tag(int encoding, long version) {}
+
   /** Copies the next part of the value. It must not keep {@code source} or move its position. */
   void append(ByteBuffer source, int offset, int length);
 

@@ -1,10 +1,12 @@
 package io.tailblame.source;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.internal.fleet.FleetPresence;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.MemoryBudget;
 import io.tailblame.internal.memory.PackedKeys;
+import io.tailblame.internal.memory.RecentValues;
 import io.tailblame.time.Clock;
 import java.security.SecureRandom;
 import java.util.ArrayList;
@@ -78,6 +80,9 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** The latest entry for each hash. A collision only lets a repeat through. */
   private final @Nullable One[] recent = new One[RECENT_SLOTS];
 
+  /** By the offset of the change that carried each. */
+  private final RecentValues<CarriedValue> values = new RecentValues<>(CarriedValue::weight);
+
   private final Repeats repeats;
 
   private long heldBytes;
@@ -142,6 +147,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     synchronized (lock) {
       lossReason = reason;
       entries.clear();
+      values.clear();
       Arrays.fill(recent, null);
       heldBytes = 0;
       head = position;
@@ -215,6 +221,21 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   /** Adds a change that reads already see, once. That saves fetches of its key. */
   public Position appendCommitted(Key key) {
     return addAtLeastAt(0, List.of(key));
+  }
+
+  /**
+   * Adds a change that reads already see, with the key's new value and its {@linkplain
+   * Value#withVersion version}. A server that holds the key then needs no fetch. If {@linkplain
+   * CarriedValue#canCarry no change can carry} that value, the key is named alone.
+   */
+  public Position appendCommitted(Key key, Value value) {
+    synchronized (lock) {
+      Position position = appendCommitted(key);
+      if (CarriedValue.canCarry(key, value)) {
+        values.put(position.offset(), List.of(new CarriedValue(key, value)));
+      }
+      return position;
+    }
   }
 
   /** Adds changes that may have yet to commit. */
@@ -347,8 +368,13 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   private Changes between(Position since, Position latest) {
     List<Key> keys = new ArrayList<>();
+    values.trim();
+    AnswerValues carried = new AnswerValues();
     for (int i = firstAfter(since.offset()); i < entries.size(); i++) {
       Entry entry = entries.get(i);
+      if (entry instanceof One one && !values.isEmpty()) {
+        carried.add(one.key(), values.get(one.offset()));
+      }
       if (entry instanceof Bulk bulk) {
         keys = PackedKeys.join(List.of(PackedKeys.of(keys), bulk.keys()));
       } else if (entry instanceof One one && one.earlierOffset() <= since.offset()) {
@@ -357,10 +383,10 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       boolean canStop = i + 1 < entries.size() && entries.get(i + 1).offset() > entry.offset();
       if ((keys.size() >= Changes.MAX_KEYS || entry instanceof Bulk) && canStop) {
         Position to = new Position(latest.epoch(), entry.offset());
-        return new Changes(since, to, keys, Changes.NO_EVIDENCE, true);
+        return new Changes(since, to, keys, Changes.NO_EVIDENCE, true).withValues(carried.list());
       }
     }
-    return new Changes(since, latest, keys, ageNanos(), false);
+    return new Changes(since, latest, keys, ageNanos(), false).withValues(carried.list());
   }
 
   private boolean othersMayWrite() {

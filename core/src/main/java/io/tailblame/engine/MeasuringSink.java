@@ -19,6 +19,11 @@ final class MeasuringSink implements ValueSink {
   }
 
   @Override
+  public void tag(int encoding, long version) {
+    target.tag(encoding, version);
+  }
+
+  @Override
   public void append(ByteBuffer source, int offset, int length) {
     target.append(source, offset, length);
   }

@@ -4,6 +4,7 @@ import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.Counter;
@@ -14,6 +15,7 @@ import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,9 +40,11 @@ class CellSimulationTest {
   private static final List<String> NAMES = List.of("a", "b", "c", "d");
   private static final long FAULTS_NANOS = 25 * SECOND;
   private static final int KEYS = 300;
+  private static final int GROUPS = 20;
 
   private final Map<Origin, ChangeLog> relay = new HashMap<>();
   private final Map<Server, PolicyVersion> applied = new HashMap<>();
+  private final Map<List<Object>, ChangeFeed> sharded = new HashMap<>();
   private Cell cell;
   private Time time;
   private Random random;
@@ -50,6 +55,9 @@ class CellSimulationTest {
   private long policies;
   private boolean ownEpochs;
   private boolean cleanStops;
+
+  /** Whether feeds have several logs, name groups and carry values, and bounds differ. */
+  private boolean richFeeds;
 
   static LongStream seeds() {
     long first = Long.getLong("seed.first", 1);
@@ -63,6 +71,7 @@ class CellSimulationTest {
     time = cell.time;
     random = cell.random;
     origins = List.of(cell.addOrigin("direct"), cell.addOrigin("relayed"), cell.addOrigin("bare"));
+    origins.forEach(origin -> origin.carriesValues = richFeeds);
     relayWire = cell.wire();
     maxFetches = any(List.of(4, 32, 256));
     longestDeadlineNanos = any(List.of(100, 500, 1200)) * MS;
@@ -97,6 +106,14 @@ class CellSimulationTest {
   void doesSoWhenServersKeepTheirMemory(long seed) {
     cleanStops = true;
     ownEpochs = seed % 2 == 0;
+    keepsThePromisesAndRecovers(seed);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void doesSoWithGroupsCarriedValuesSeveralLogsAndLongerBounds(long seed) {
+    richFeeds = true;
+    cleanStops = seed % 2 == 0;
     keepsThePromisesAndRecovers(seed);
   }
 
@@ -136,6 +153,7 @@ class CellSimulationTest {
     return defaults
         .withFeed(defaults.name().equals("bare") ? null : defaults.feed())
         .withDeadlineNanos(defaults.name().equals("direct") ? longestDeadlineNanos : 100 * MS)
+        .withMaxStalenessNanos(richFeeds && random.nextInt(3) == 0 ? 7 * SECOND : 2 * SECOND)
         .withMaxFetches(maxFetches)
         .withRefresh(random.nextBoolean());
   }
@@ -144,7 +162,10 @@ class CellSimulationTest {
     server.feeds = origin -> origin.equals(relayed) ? relay.get(origin) : direct(server, origin);
   }
 
-  private ChangeLog direct(Server server, Origin origin) {
+  private ChangeFeed direct(Server server, Origin origin) {
+    if (richFeeds) {
+      return sharded.computeIfAbsent(List.of(server, origin), unused -> origin.shardedLog());
+    }
     return ownEpochs ? origin.ownLog(server.name) : origin.log();
   }
 
@@ -174,7 +195,11 @@ class CellSimulationTest {
 
   private void write() {
     Origin origin = any(origins);
-    String key = "k" + random.nextInt(KEYS);
+    String key = key(random.nextInt(KEYS));
+    if (richFeeds && random.nextInt(3) == 0) {
+      writeOddly(origin, key);
+      return;
+    }
     if (random.nextInt(10) == 0) {
       origin.delete(key);
     } else {
@@ -183,6 +208,37 @@ class CellSimulationTest {
     if (random.nextInt(4) == 0) {
       anyServer().drop(origin, key);
     }
+  }
+
+  private void writeOddly(Origin origin, String key) {
+    int kind = random.nextInt(200);
+    if (kind == 0) {
+      writeAll(origin, "{}*", number -> true);
+    } else if (kind < 20) {
+      int group = random.nextInt(GROUPS);
+      writeAll(origin, "{g" + group + "}*", number -> number % (GROUPS + 1) == group);
+    } else if (kind < 100) {
+      origin.writeUnannounced(key);
+      origin.announce(key);
+    } else {
+      Value delivered = origin.value(key);
+      time.after(random.nextLong(3 * SECOND), () -> origin.announce(key, delivered));
+    }
+  }
+
+  private void writeAll(Origin origin, String wildcard, IntPredicate numbers) {
+    IntStream.range(0, KEYS)
+        .filter(numbers)
+        .forEach(number -> origin.writeUnannounced(key(number)));
+    origin.announce(wildcard);
+    if (random.nextBoolean()) {
+      anyServer().drop(origin, wildcard);
+    }
+  }
+
+  private String key(int number) {
+    int group = number % (GROUPS + 1);
+    return (richFeeds && group < GROUPS ? "{g" + group + "}" : "") + "k" + number;
   }
 
   private Read anyRead() {
@@ -308,7 +364,7 @@ class CellSimulationTest {
 
   /** Returns low numbers far more often than high ones. */
   private String anyKey() {
-    return "k" + random.nextInt(1 + random.nextInt(KEYS));
+    return key(random.nextInt(1 + random.nextInt(KEYS)));
   }
 
   private <T> T any(List<T> choices) {

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.NamedLogs;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +17,7 @@ final class Origin {
   static final String NOT_FOUND = "not found";
 
   private static final long LOG_BYTES = 1 << 20;
+  private static final int SHARDS = 3;
 
   /** The epochs of readers' own logs lie this far apart from one restart to the next. */
   private static final long EPOCHS_A_RUN = 1000;
@@ -25,6 +28,11 @@ final class Origin {
   private final Time time;
   private final Map<String, List<Write>> writes = new HashMap<>();
   private final Map<String, ChangeLog> ownLogs = new HashMap<>();
+
+  /** Whether its values have versions, and its changes carry them. */
+  boolean carriesValues;
+
+  private final List<ChangeLog> shards = new ArrayList<>();
   private long epoch;
   private ChangeLog log;
 
@@ -36,6 +44,11 @@ final class Origin {
 
   ChangeLog log() {
     return log;
+  }
+
+  /** Returns a new reader of its changes, which are split by key among several logs. */
+  ChangeFeed shardedLog() {
+    return new NamedLogs(() -> Map.of("x", shards.get(0), "y", shards.get(1), "z", shards.get(2)));
   }
 
   /** Returns a log in an epoch that is this reader's alone, as each connection to Redis has. */
@@ -53,6 +66,10 @@ final class Origin {
   void restart() {
     log = ChangeLog.origin(++epoch, LOG_BYTES);
     ownLogs.clear();
+    shards.clear();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      shards.add(ChangeLog.origin(epoch, LOG_BYTES));
+    }
   }
 
   void write(String key) {
@@ -73,7 +90,8 @@ final class Origin {
     String content = history.get(history.size() - 1).content();
     return content.equals(NOT_FOUND)
         ? Value.NOT_FOUND
-        : Value.wrap((label(key) + content).getBytes(UTF_8));
+        : Value.wrap((label(key) + content).getBytes(UTF_8))
+            .withVersion(carriesValues ? history.size() : Value.NO_VERSION);
   }
 
   /** Returns a value's version, or null if it belongs to another key or backend. */
@@ -101,8 +119,20 @@ final class Origin {
 
   private void put(String key, String content) {
     history(key).add(new Write(time.now(), content));
-    log.appendCommitted(Key.of(key));
-    ownLogs.values().forEach(own -> own.appendCommitted(Key.of(key)));
+    announce(key, value(key));
+  }
+
+  /** Names a key or a wildcard in every log, with no write. */
+  void announce(String change) {
+    announce(change, Value.NOT_FOUND);
+  }
+
+  /** Does the same with a value, which is carried if it has a version. */
+  void announce(String change, Value value) {
+    Key key = Key.of(change);
+    log.appendCommitted(key, value);
+    shards.get(Math.floorMod(key.hash(), SHARDS)).appendCommitted(key, value);
+    ownLogs.values().forEach(own -> own.appendCommitted(key, value));
   }
 
   private List<Write> history(String key) {

@@ -57,6 +57,8 @@ final class Server {
     /** It must reflect every write up to this instant, beyond the usual 2 s. */
     private long notBeforeNanos;
 
+    private long boundNanos;
+
     Read(Origin origin, String key) {
       this.origin = origin;
       this.key = key;
@@ -213,6 +215,14 @@ final class Server {
         });
   }
 
+  private long lastDropOf(Read read) {
+    String group = read.key.replaceFirst("^(\\{[^}]+}).*", "$1*");
+    return Stream.of(read.key, group, "{}*")
+        .mapToLong(drop -> droppedNanos.getOrDefault(slot(read.origin, drop), 0L))
+        .max()
+        .orElseThrow();
+  }
+
   private static String slot(Origin origin, String key) {
     return origin.name + ":" + key;
   }
@@ -223,7 +233,7 @@ final class Server {
 
   private void lookUp(List<Read> reads, long sentNanos, long deadlineNanos) {
     Page page = engine.openPage();
-    Round round = page.round();
+    Round round = page.round(deadlineNanos);
     List<Runnable> replies = new ArrayList<>();
     for (Read read : reads) {
       HeapSink sink = new HeapSink();
@@ -231,8 +241,8 @@ final class Server {
       Key key = Key.of(read.key);
       Miss miss =
           read.skipsCache ? round.lookupFresh(backend, key) : round.lookup(backend, key, sink);
-      read.notBeforeNanos =
-          read.skipsCache ? sentNanos : droppedNanos.getOrDefault(slot(read.origin, read.key), 0L);
+      read.notBeforeNanos = read.skipsCache ? sentNanos : lastDropOf(read);
+      read.boundNanos = backend.settings().maxStalenessNanos();
       read.hit = miss == null;
       replies.add(
           () -> reply(read, read.hit ? sink.value() : miss.value(), sentNanos, deadlineNanos));
@@ -253,8 +263,8 @@ final class Server {
       long servedNanos = read.tookNanos <= deadlineNanos ? sentNanos + deadlineNanos : sentNanos;
       cell.require(read.content != null, "the right key's value", read);
       cell.require(
-          read.origin.heldAfter(read.key, read.content, servedNanos - 2 * Time.SECOND),
-          "fresh within 2 s",
+          read.origin.heldAfter(read.key, read.content, servedNanos - read.boundNanos),
+          "fresh within its bound",
           name + " " + read);
       cell.require(
           read.origin.heldAfter(read.key, read.content, read.notBeforeNanos),

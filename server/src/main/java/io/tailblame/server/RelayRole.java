@@ -8,6 +8,7 @@ import io.tailblame.cluster.feed.Mirror;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Identity;
 import io.tailblame.server.OpenBackends.Plan;
+import io.tailblame.server.config.BackendConfig;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
 import io.tailblame.server.config.Wiring;
@@ -41,10 +42,12 @@ final class RelayRole implements Role {
   private final OpenBackends backends;
   private final Map<String, Mirror> mirrors = new ConcurrentHashMap<>();
   private final CompletableFuture<Void> ready = new CompletableFuture<>();
+  private volatile Fleet fleet;
 
   RelayRole(Node node, Address listen) {
     Map<String, Plan> plans = OpenBackends.plan(node, node.fleet());
     this.node = node;
+    this.fleet = node.fleet();
     node.network().identify(Identity.ofRelay(node.fleet().controllers()));
     this.server = node.own(new FeedServer(node.network(), listen));
     this.opener = node.own(new BackendOpener(node.scheduler()));
@@ -75,11 +78,14 @@ final class RelayRole implements Role {
   private void open(Plan plan, Wiring wiring) {
     if (plan.route() == FeedRoute.RELAY) {
       String name = wiring.backend();
-      ChangeFeed feed = opener.openFeed(plan.connector().openFeed(wiring));
+      ChangeFeed feed =
+          new PooledValuesOnly(
+              opener.openFeed(plan.connector().openFeed(wiring)), () -> pools(name));
       Mirror mirror = wiring.own(Mirror.follow(name, feed, node.scheduler()));
       mirrors.put(name, mirror);
       wiring.own(() -> mirrors.remove(name));
-      server.offer(name, plan.connector().dataset(), mirror);
+      server.offer(
+          name, plan.connector().dataset(), new PooledValuesOnly(mirror, () -> pools(name)));
       wiring.own(() -> server.withdraw(name));
       LOG.info("Relaying the feed of {}", name);
     }
@@ -93,6 +99,12 @@ final class RelayRole implements Role {
   @Override
   public void apply(Fleet fleet) {
     backends.match(OpenBackends.plan(node, fleet));
+    this.fleet = fleet;
+  }
+
+  private boolean pools(String backend) {
+    BackendConfig config = fleet.backends().get(backend);
+    return config != null && config.rule().pooled();
   }
 
   /** Asks as a server would: for a position, and then for the changes since. */

@@ -53,6 +53,13 @@ public final class Shelf implements Source, NonBlocking {
     values.put(key, Value.wrap(value));
   }
 
+  /** Writes a value whose change carries it. */
+  public void put(String key, String text, long version) {
+    Value value = Value.wrap(text.getBytes(UTF_8)).withVersion(version);
+    values.put(Key.of(key), value);
+    log.appendCommitted(Key.of(key), value);
+  }
+
   public void failWith(String reason) {
     failure = reason;
   }

@@ -8,9 +8,12 @@ import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.cluster.link.Wire;
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.internal.memory.PackedKeys;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,11 +28,17 @@ import org.jspecify.annotations.Nullable;
  * differs from its poll. A backend with no changes costs about 3 bytes one way and 5 the other. An
  * instance keeps that state for one end of one link, for one thread at a time.
  *
- * <p>Since format 2, an answer that is too large for a frame is sent as parts, which hold only
- * keys, and then an answer that moves the position. An answer also says if it is provisional.
+ * <p>An answer that is too large for a frame is sent as parts, which hold only keys, and then an
+ * answer that moves the position. An answer also says if it is provisional.
+ *
+ * <p>Format 2 has no positions in several logs, and no carried values. Its readers take a
+ * {@linkplain Wildcards wildcard} for a plain key, so they are reset instead.
  */
 final class FeedCodec {
-  static final Protocol PROTOCOL = new Protocol("changes", 2, 16 << 20);
+  /** That of release 0.6.0. */
+  static final int OLDEST_FORMAT = 2;
+
+  static final Protocol PROTOCOL = new Protocol("changes", 3, 16 << 20).since(OLDEST_FORMAT);
 
   /** The most polls or answers in a frame, and the most that may be unanswered on a link. */
   static final int MAX_POLLS = 4096;
@@ -46,7 +55,9 @@ final class FeedCodec {
   /** The most that an answer's keys may take, unless it is sent in parts. */
   static final int MAX_ANSWER_BYTES = PROTOCOL.maxFrameBytes() / 2;
 
-  private static final int FIRST_FORMAT = 1;
+  /** The most that an answer's values may weigh. Further ones are left out. */
+  private static final int MAX_VALUES_BYTES = PROTOCOL.maxFrameBytes() / 4;
+
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
   private static final int ANSWER_OVERHEAD_BYTES = 32;
 
@@ -55,6 +66,7 @@ final class FeedCodec {
   private static final int UNMOVED = 1;
   private static final int MOVED = 2;
   private static final int NEW_EPOCH = 3;
+  private static final int NEW_LOGS = 4;
 
   // The kinds of answer.
   private static final int FAILED = 0;
@@ -62,9 +74,13 @@ final class FeedCodec {
   private static final int CURRENT = 2;
   private static final int MORE = 3;
   private static final int PART = 4;
+  private static final int RESET_LOGS = 5;
 
   /** Added to {@link #CURRENT} or {@link #MORE}. */
   private static final int PROVISIONAL = 8;
+
+  /** Is added likewise. The values follow the keys. */
+  private static final int WITH_VALUES = 16;
 
   /** An age is sent in whole milliseconds, rounded up, and one this great as no evidence. */
   private static final int MAX_AGE_MILLIS = Integer.MAX_VALUE;
@@ -84,7 +100,35 @@ final class FeedCodec {
       if (since == null || !since.equals(changes.from()) || !to.covers(since)) {
         return whole(poll.id(), Changes.startAt(to, shorten(changes.reason())));
       }
-      return whole(poll.id(), changes.withKeys(PackedKeys.of(changes.keys())));
+      return whole(
+          poll.id(),
+          changes.withKeys(PackedKeys.of(changes.keys())).withValues(thatFit(changes.values())));
+    }
+
+    private static List<CarriedValue> thatFit(List<CarriedValue> values) {
+      int count = 0;
+      for (long bytes = 0; count < values.size() && bytes < MAX_VALUES_BYTES; count++) {
+        bytes += values.get(count).weight();
+      }
+      return values.subList(0, count);
+    }
+
+    /** Returns what a reader in the oldest format can safely be told instead. */
+    Answer inOldestFormat() {
+      if (changes == null) {
+        return this;
+      }
+      if (changes.to().logs() > 1) {
+        return failed(
+            id, "this feed has several logs, which this server's release cannot read; upgrade it");
+      }
+      return whole(
+          id,
+          changes.keys().stream().anyMatch(Wildcards::isWildcard)
+              ? Changes.startAt(
+                  changes.to(),
+                  "it named a group of keys, which this server's release cannot find; upgrade it")
+              : changes.withValues(List.of()));
     }
 
     static Answer failed(long id, String reason) {
@@ -99,18 +143,14 @@ final class FeedCodec {
       return new Answer(id, new Changes(since, since, keys, Changes.NO_EVIDENCE, true), "", true);
     }
 
-    /** Returns what to send for it, each of which fits a frame of this format. */
-    List<Answer> cutToFit(int format) {
+    /** Returns what to send for it, each of which fits a frame. */
+    List<Answer> cutToFit() {
       if (changes == null) {
         return List.of(this);
       }
       PackedKeys keys = PackedKeys.of(changes.keys());
       if (keys.size() <= MAX_KEYS && keys.bytes() <= MAX_ANSWER_BYTES) {
-        return List.of(format == FIRST_FORMAT ? whole(id, changes.withProvisional(false)) : this);
-      }
-      if (format == FIRST_FORMAT) {
-        String reason = "%d keys changed at once, too many for this server's release; upgrade it";
-        return List.of(whole(id, Changes.startAt(changes.to(), reason.formatted(keys.size()))));
+        return List.of(this);
       }
       List<Answer> pieces = new ArrayList<>();
       for (PackedKeys some : keys.split()) {
@@ -129,7 +169,9 @@ final class FeedCodec {
       return ANSWER_OVERHEAD_BYTES
           + (changes == null
               ? failure.length()
-              : changes.reason().length() + (int) PackedKeys.of(changes.keys()).bytes());
+              : changes.reason().length()
+                  + (int) PackedKeys.of(changes.keys()).bytes()
+                  + changes.values().stream().mapToInt(CarriedValue::weight).sum());
     }
   }
 
@@ -192,21 +234,22 @@ final class FeedCodec {
   private static void writeSince(ByteBuf out, @Nullable Position last, @Nullable Position since) {
     if (since == null) {
       out.writeByte(NO_POSITION);
-    } else if (last == null || last.epoch() != since.epoch()) {
-      Wire.writePosition(out.writeByte(NEW_EPOCH), since);
+    } else if (last == null || last.epoch() != since.epoch() || last.logs() != since.logs()) {
+      writePosition(out.writeByte(since.logs() == 1 ? NEW_EPOCH : NEW_LOGS), since);
     } else if (since.equals(last)) {
       out.writeByte(UNMOVED);
     } else {
-      writeDifference(out.writeByte(MOVED), since.offset() - last.offset());
+      writeMove(out.writeByte(MOVED), last, since);
     }
   }
 
   private static @Nullable Position readSince(ByteBuf in, @Nullable Position last) {
     return switch (in.readByte()) {
       case NO_POSITION -> null;
-      case UNMOVED -> moved(last, 0);
-      case MOVED -> moved(last, readDifference(in));
-      case NEW_EPOCH -> Wire.readPosition(in);
+      case UNMOVED -> known(last);
+      case MOVED -> readMove(in, last);
+      case NEW_EPOCH -> readPosition(in, 1);
+      case NEW_LOGS -> readPosition(in, Wire.readCount(in, Position.MAX_LOGS));
       default -> throw new IllegalArgumentException("a poll is of an unknown kind");
     };
   }
@@ -232,15 +275,33 @@ final class FeedCodec {
   private static void writeChanges(ByteBuf out, Changes changes) {
     Position from = changes.from();
     if (from == null) {
-      Wire.writePosition(out.writeByte(RESET), changes.to());
+      writePosition(out.writeByte(changes.to().logs() == 1 ? RESET : RESET_LOGS), changes.to());
       Wire.writeText(out, changes.reason());
       return;
     }
-    out.writeByte((changes.more() ? MORE : CURRENT) | (changes.provisional() ? PROVISIONAL : 0));
-    writeDifference(out, changes.to().offset() - from.offset());
+    out.writeByte(
+        (changes.more() ? MORE : CURRENT)
+            | (changes.provisional() ? PROVISIONAL : 0)
+            | (changes.values().isEmpty() ? 0 : WITH_VALUES));
+    writeMove(out, from, changes.to());
     long ageMillis = changes.ageNanos() == 0 ? 0 : NANOSECONDS.toMillis(changes.ageNanos() - 1) + 1;
     Wire.writeCount(out, (int) Math.min(ageMillis, MAX_AGE_MILLIS));
     writeKeys(out, changes.keys());
+    if (!changes.values().isEmpty()) {
+      Wire.writeList(out, changes.values(), FeedCodec::writeValue);
+    }
+  }
+
+  private static void writeValue(ByteBuf out, CarriedValue carried) {
+    Wire.writeKey(out, carried.key());
+    Wire.writeBytes(out, carried.value().bytes());
+    writeDifference(out, carried.value().version());
+  }
+
+  private static CarriedValue readValue(ByteBuf in) {
+    return new CarriedValue(
+        Wire.readKey(in),
+        Value.wrap(Wire.readBytes(in, CarriedValue.MAX_BYTES)).withVersion(readDifference(in)));
   }
 
   private static void writeKeys(ByteBuf out, List<Key> keys) {
@@ -263,7 +324,7 @@ final class FeedCodec {
       Answer answer =
           switch (kind) {
             case FAILED -> new Answer(id, null, Wire.readText(in), false);
-            case PART -> Answer.part(id, moved(asked.apply(id), 0), readKeys(in));
+            case PART -> Answer.part(id, known(asked.apply(id)), readKeys(in));
             default -> Answer.whole(id, readChanges(in, kind, asked.apply(id)));
           };
       keys += answer.changes() == null ? 0 : answer.changes().keys().size();
@@ -273,29 +334,60 @@ final class FeedCodec {
   }
 
   private static Changes readChanges(ByteBuf in, int marks, @Nullable Position since) {
-    int kind = marks & ~PROVISIONAL;
-    if (kind == RESET) {
-      return Changes.startAt(Wire.readPosition(in), Wire.readText(in));
+    int kind = marks & ~(PROVISIONAL | WITH_VALUES);
+    if (kind == RESET || kind == RESET_LOGS) {
+      int logs = kind == RESET ? 1 : Wire.readCount(in, Position.MAX_LOGS);
+      return Changes.startAt(readPosition(in, logs), Wire.readText(in));
     }
     if (kind != CURRENT && kind != MORE) {
       throw new IllegalArgumentException("an answer is of an unknown kind");
     }
-    Position to = moved(since, readDifference(in));
+    Position to = readMove(in, since);
     int ageMillis = Wire.readCount(in, MAX_AGE_MILLIS);
     long ageNanos =
         ageMillis == MAX_AGE_MILLIS ? Changes.NO_EVIDENCE : MILLISECONDS.toNanos(ageMillis);
-    return new Changes(since, to, readKeys(in), ageNanos, kind == MORE, "", kind != marks);
+    List<Key> keys = readKeys(in);
+    List<CarriedValue> values =
+        (marks & WITH_VALUES) == 0 ? List.of() : Wire.readList(in, MAX_KEYS, FeedCodec::readValue);
+    return new Changes(
+        since, to, keys, ageNanos, kind == MORE, "", (marks & PROVISIONAL) != 0, values);
   }
 
   private static List<Key> readKeys(ByteBuf in) {
     return Wire.readList(in, MAX_KEYS, Wire::readKey);
   }
 
-  private static Position moved(@Nullable Position from, long by) {
-    if (from == null || from.offset() + by < 0) {
-      throw new IllegalArgumentException("a position is given from one that cannot lead to it");
+  /** Writes the count of logs only if there are several, which the kind before it says. */
+  private static void writePosition(ByteBuf out, Position position) {
+    if (position.logs() > 1) {
+      Wire.writeCount(out, position.logs());
     }
-    return by == 0 ? from : new Position(from.epoch(), from.offset() + by);
+    out.writeLong(position.epoch());
+    for (int log = 0; log < position.logs(); log++) {
+      out.writeLong(position.offsetIn(log));
+    }
+  }
+
+  private static Position readPosition(ByteBuf in, int logs) {
+    return Position.of(in.readLong(), logs, log -> in.readLong());
+  }
+
+  private static void writeMove(ByteBuf out, Position from, Position to) {
+    for (int log = 0; log < to.logs(); log++) {
+      writeDifference(out, to.offsetIn(log) - from.offsetIn(log));
+    }
+  }
+
+  private static Position readMove(ByteBuf in, @Nullable Position start) {
+    Position from = known(start);
+    return Position.of(from.epoch(), from.logs(), log -> from.offsetIn(log) + readDifference(in));
+  }
+
+  private static Position known(@Nullable Position from) {
+    if (from == null) {
+      throw new IllegalArgumentException("a position is given from one that is not known");
+    }
+    return from;
   }
 
   /** Writes a number seven bits to a byte. A negative one, which is rare, takes ten bytes. */

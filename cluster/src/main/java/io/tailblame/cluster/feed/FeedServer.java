@@ -183,7 +183,8 @@ public final class FeedServer implements AutoCloseable {
     }
 
     private void reply(Answer answer) {
-      unsent.addAll(answer.cutToFit(link.format()));
+      unsent.addAll(
+          (link.format() == FeedCodec.OLDEST_FORMAT ? answer.inOldestFormat() : answer).cutToFit());
     }
 
     private void ask(Poll poll) {

@@ -135,7 +135,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
       log.markProvisional();
     }
     if (!to.equals(since)) {
-      log.append(to, PackedKeys.of(changes.keys()));
+      log.append(to, PackedKeys.of(changes.keys()), changes.values());
     }
     if (changes.ageNanos() != Changes.NO_EVIDENCE) {
       log.confirm(sentNanos - Math.min(changes.ageNanos(), Long.MAX_VALUE / 2));

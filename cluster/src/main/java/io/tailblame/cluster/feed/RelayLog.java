@@ -2,14 +2,13 @@ package io.tailblame.cluster.feed;
 
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.PackedKeys;
+import io.tailblame.internal.memory.RecentValues;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,10 +16,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change takes its key's length and a byte, so the log reaches back far enough for a server
  * that restarts with its memory. All of a process's logs share one window, and keep the latest
- * changes that fit it.
+ * changes that fit it. The values that changes carry have a window of their own, so they never
+ * shorten the log. A reader that is further behind gets the keys alone.
  */
 final class RelayLog {
   private static final int SEGMENT_OVERHEAD_BYTES = 160;
+  private static final int BYTES_A_LOG = 32;
   private static final long NEVER = Long.MIN_VALUE;
 
   /**
@@ -28,15 +29,18 @@ final class RelayLog {
    *
    * @param stamp their place in the window
    */
-  private record Segment(PackedKeys keys, long stamp) {}
+  private record Segment(Position to, PackedKeys keys, long stamp) {}
 
   private final LogWindow window;
 
-  /** By the offset at which each ends. */
-  private final NavigableMap<Long, Segment> segments = new TreeMap<>();
+  /** Oldest first. Each ends at a position that covers those before it. */
+  private final List<Segment> segments = new ArrayList<>();
+
+  /** By their segment's stamp. */
+  private final RecentValues<CarriedValue> values = new RecentValues<>(CarriedValue::weight);
 
   private @Nullable Position head;
-  private long oldestOffset;
+  private @Nullable Position oldest;
   private long confirmedNanos = NEVER;
   private boolean provisional;
 
@@ -52,8 +56,9 @@ final class RelayLog {
   /** Forgets everything, and goes on from a position. */
   synchronized void restartAt(Position position) {
     segments.clear();
+    values.clear();
     head = position;
-    oldestOffset = position.offset();
+    oldest = position;
     confirmedNanos = NEVER;
     provisional = false;
   }
@@ -63,11 +68,13 @@ final class RelayLog {
     provisional = true;
   }
 
-  /** Adds the keys that changed after the head, up to a later position in its epoch. */
-  synchronized void append(Position to, PackedKeys keys) {
+  /** Adds the changes after the head, up to a later position in its epoch. */
+  synchronized void append(Position to, PackedKeys keys, List<CarriedValue> carried) {
     if (!keys.isEmpty()) {
-      long stamp = window.add(keys.bytes() + SEGMENT_OVERHEAD_BYTES);
-      segments.put(to.offset(), new Segment(keys, stamp));
+      long stamp =
+          window.add(keys.bytes() + SEGMENT_OVERHEAD_BYTES + (long) BYTES_A_LOG * (to.logs() - 1));
+      segments.add(new Segment(to, keys, stamp));
+      values.put(stamp, carried);
     }
     head = to;
   }
@@ -77,11 +84,14 @@ final class RelayLog {
     confirmedNanos = Math.max(confirmedNanos, asOfNanos);
   }
 
-  /** Drops what later changes, to any backend, have pushed out of the window. */
+  /** Drops what later changes, to any backend, have pushed out of the windows. */
   synchronized void trim() {
-    while (!segments.isEmpty() && window.hasPassed(segments.firstEntry().getValue().stamp())) {
-      oldestOffset = segments.pollFirstEntry().getKey();
+    int passed = 0;
+    while (passed < segments.size() && window.hasPassed(segments.get(passed).stamp())) {
+      oldest = segments.get(passed++).to();
     }
+    segments.subList(0, passed).clear();
+    values.trim();
   }
 
   /**
@@ -89,45 +99,55 @@ final class RelayLog {
    * is ahead stays where it is, and the evidence holds only if its position is in this history.
    */
   synchronized @Nullable Changes read(@Nullable Position since, Clock clock) {
-    if (head == null) {
+    if (head == null || oldest == null) {
       return null;
     }
     if (since == null) {
       return Changes.startAt(head);
     }
-    if (since.epoch() != head.epoch() || since.offset() < oldestOffset) {
-      return null;
-    }
-    return between(since, head, clock).withProvisional(provisional);
+    return since.covers(oldest) ? between(since, head, clock).withProvisional(provisional) : null;
   }
 
   private Changes between(Position since, Position head, Clock clock) {
-    long ageNanos =
-        confirmedNanos == NEVER || confirmedNanos < clock.wokeNanos()
-            ? Changes.NO_EVIDENCE
-            : Math.max(0, clock.nanos() - confirmedNanos);
-    Position to = since.covers(head) ? since : head;
-    if (segments.isEmpty() || segments.lastKey() <= since.offset()) {
-      return new Changes(since, to, PackedKeys.NONE, ageNanos, false);
-    }
     List<PackedKeys> parts = new ArrayList<>();
+    List<CarriedValue> carried = new ArrayList<>();
     int count = 0;
     long bytes = 0;
-    long reachedOffset = since.offset();
-    for (Map.Entry<Long, Segment> next : segments.tailMap(since.offset(), false).entrySet()) {
-      PackedKeys keys = next.getValue().keys();
-      boolean fits =
-          count + keys.size() <= Changes.MAX_KEYS
-              && bytes + keys.bytes() <= FeedCodec.MAX_ANSWER_BYTES;
-      if (count > 0 && !fits) {
-        Position reached = new Position(head.epoch(), reachedOffset);
-        return new Changes(since, reached, PackedKeys.join(parts), Changes.NO_EVIDENCE, true);
+    int next = firstNotCoveredBy(since);
+    for (; next < segments.size(); next++) {
+      Segment segment = segments.get(next);
+      count += segment.keys().size();
+      bytes += segment.keys().bytes();
+      if (!parts.isEmpty() && (count > Changes.MAX_KEYS || bytes > FeedCodec.MAX_ANSWER_BYTES)) {
+        break;
       }
-      parts.add(keys);
-      count += keys.size();
-      bytes += keys.bytes();
-      reachedOffset = next.getKey();
+      parts.add(segment.keys());
+      carried.addAll(values.get(segment.stamp()));
     }
-    return new Changes(since, to, PackedKeys.join(parts), ageNanos, false);
+    boolean more = next < segments.size();
+    Position to = since.furthest(more ? segments.get(next - 1).to() : head);
+    PackedKeys keys = parts.isEmpty() ? PackedKeys.NONE : PackedKeys.join(parts);
+    return new Changes(since, to, keys, more ? Changes.NO_EVIDENCE : ageNanos(clock), more)
+        .withValues(carried);
+  }
+
+  private long ageNanos(Clock clock) {
+    return confirmedNanos == NEVER || confirmedNanos < clock.wokeNanos()
+        ? Changes.NO_EVIDENCE
+        : Math.max(0, clock.nanos() - confirmedNanos);
+  }
+
+  private int firstNotCoveredBy(Position since) {
+    int low = 0;
+    int high = segments.size();
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (since.covers(segments.get(middle).to())) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
   }
 }

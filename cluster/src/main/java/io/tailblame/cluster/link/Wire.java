@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.tailblame.data.Key;
-import io.tailblame.source.Position;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -84,14 +83,6 @@ public final class Wire {
 
   public static Key readKey(ByteBuf in) {
     return Key.wrap(readBytes(in, Key.MAX_BYTES));
-  }
-
-  public static void writePosition(ByteBuf out, Position position) {
-    out.writeLong(position.epoch()).writeLong(position.offset());
-  }
-
-  public static Position readPosition(ByteBuf in) {
-    return new Position(in.readLong(), readNonNegative(in));
   }
 
   /** Reads what {@link ByteBuf#writeLong} wrote, and refuses it if it is negative. */

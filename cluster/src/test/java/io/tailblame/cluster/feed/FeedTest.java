@@ -116,20 +116,6 @@ class FeedTest {
   }
 
   @Test
-  void anAnswerTooLargeForAFrameIsAFreshStartForAReaderThatKnowsNoParts() {
-    Changes large = changesOf(20_000, Key.MAX_BYTES);
-    Answer answer = Answer.of(new Poll(1, Topic.of("reviews", ""), START), large);
-
-    assertThat(answer.cutToFit(1))
-        .singleElement()
-        .extracting(Answer::changes)
-        .isEqualTo(
-            Changes.startAt(
-                large.to(),
-                "20000 keys changed at once, too many for this server's release; upgrade it"));
-  }
-
-  @Test
   void anAnswerInPartsThatDoesNotFitInMemoryIsAFreshStart() {
     MemoryBudget budget = new MemoryBudget(1 << 20, 0);
     Changes large = changesOf(1000, Key.MAX_BYTES);

@@ -143,10 +143,10 @@ class MirrorTest {
     PackedKeys keys = PackedKeys.of(List.of(Key.of("k".repeat(800))));
     quiet.restartAt(START);
     busy.restartAt(START);
-    quiet.append(new Position(1, 5), keys);
+    quiet.append(new Position(1, 5), keys, List.of());
     assertThat(quiet.read(new Position(1, 3), time).keys()).hasSize(1);
     for (int offset = 1; offset <= 20; offset++) {
-      busy.append(new Position(1, offset), keys);
+      busy.append(new Position(1, offset), keys, List.of());
     }
     quiet.trim();
     busy.trim();
@@ -232,7 +232,7 @@ class MirrorTest {
     log.restartAt(START);
     PackedKeys keys = PackedKeys.of(Collections.nCopies(1024, Key.of("k".repeat(Key.MAX_BYTES))));
     for (int offset = 1; offset <= 8; offset++) {
-      log.append(new Position(1, offset), keys);
+      log.append(new Position(1, offset), keys, List.of());
     }
 
     assertThat(log.read(START, time).to()).isEqualTo(new Position(1, 7));

@@ -9,8 +9,6 @@ import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Tailblame;
 import io.tailblame.cluster.Await;
-import io.tailblame.cluster.feed.FeedCodec.Answer;
-import io.tailblame.cluster.feed.FeedCodec.Poll;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
@@ -71,14 +69,6 @@ class ProvisionalTest {
   void aRelaySaysWhetherItsKeysMayHaveYetToCommit() {
     assertThat(relayedUpTo(log.appendCommitted(KEY)).provisional()).isFalse();
     assertThat(relayedUpTo(log.append(KEY)).provisional()).isTrue();
-  }
-
-  @Test
-  void butNotToAReaderOfTheFirstFormat() {
-    log.append(KEY);
-    Answer answer = Answer.of(new Poll(1, Topic.of("rows", ""), START), log.read(START));
-
-    assertThat(answer.cutToFit(1)).singleElement().matches(it -> !it.changes().provisional());
   }
 
   @Test

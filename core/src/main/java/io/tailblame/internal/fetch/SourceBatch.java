@@ -142,6 +142,10 @@ final class SourceBatch implements Batch {
       fail(index, "the value is over the limit of " + Value.MAX_BYTES + " bytes");
       return;
     }
+    if (value.encoding() != Value.PLAIN) {
+      fail(index, "a source must give its backend's own bytes");
+      return;
+    }
     Flight flight = takeUnlessExpired(index);
     if (flight == null) {
       return;

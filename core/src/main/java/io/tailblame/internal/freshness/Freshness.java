@@ -4,18 +4,22 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import io.tailblame.internal.freshness.GroupChanges.GroupChange;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Dating;
 import io.tailblame.source.Position;
 import io.tailblame.source.Source;
+import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -30,6 +34,10 @@ import org.jspecify.annotations.Nullable;
  * the position at which it was good. One lock orders the two: a value is stored either before a
  * batch of changes is noted, and is then found by it, or after, and is then checked against it. The
  * slow part of a batch runs outside that lock, or a write storm would hold up every arriving value.
+ *
+ * <p>A change to a group touches no entry. It is published in {@link GroupChanges} instead, and
+ * every stamp that is read from the store passes through {@link #underGroups}. A change that
+ * carries its value may leave its entry renewed, by putting that value in place.
  *
  * <p>Of two values for a key, the one that was fetched later stays, whichever arrives last. That
  * and drops are judged without the feed's word, since they are the cure for a change that it omits.
@@ -64,6 +72,10 @@ public final class Freshness {
 
   private volatile FeedState feed = FeedState.NONE;
   private volatile long leaseNanos = Lease.NANOS;
+
+  /** Is made at the first change to a group, so that a backend with none pays nothing. */
+  private volatile @Nullable GroupChanges groups;
+
   private volatile boolean lostEntries;
   private volatile boolean tookPeersValue;
 
@@ -134,7 +146,7 @@ public final class Freshness {
   /** Reads the key's entry, and copies its value, however old, into {@code sink}. */
   public Reading read(Key key, ValueSink sink) {
     FeedState before = feed;
-    Reading entry = reading(before, partition.read(key, sink));
+    Reading entry = reading(key, before, partition.read(key, sink));
     if (checks.picker.wants(key) && entry.renewed()) {
       checks.picker.offer(key);
     }
@@ -196,7 +208,7 @@ public final class Freshness {
         !mayHaveEnded && !peersDrops.bars(key, arrival) && missedNoChange(key, arrival, before);
     long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
     Evidenced best = arrival.with(new Reading(before, stamp).vouchFor(arrival.value()));
-    Reading held = new Reading(before, partition.stamp(key));
+    Reading held = new Reading(before, underGroups(key, before, partition.stamp(key)));
     if (held.present() && outranks(key, held, arrival, best)) {
       return best;
     }
@@ -218,12 +230,21 @@ public final class Freshness {
   private boolean outranks(Key key, Reading held, Evidenced arrival, Evidenced best) {
     boolean vouchedForLonger = held.evidenceNanos() > best.evidenceNanos();
     if (Lease.evidenceNanos(held.stamp()) <= arrival.evidenceNanos()) {
-      return vouchedForLonger && arrival.isFromCache();
+      return vouchedForLonger
+          && (arrival.isFromCache() || holdsHigherVersion(key, arrival.value()));
     }
     HeapSink sink = new HeapSink();
     return vouchedForLonger
         || (partition.peek(key, sink) != Partition.ABSENT
             && !SpotChecks.same(sink.value(), arrival.value()));
+  }
+
+  /** A carried value may have overtaken a fetch. */
+  private boolean holdsHigherVersion(Key key, Value arrival) {
+    HeapSink held = new HeapSink();
+    return arrival.version() != Value.NO_VERSION
+        && partition.peek(key, held) != Partition.ABSENT
+        && held.value().version() > arrival.version();
   }
 
   /**
@@ -255,9 +276,7 @@ public final class Freshness {
   /** Returns false only if the feed has not named the key after this position. */
   private boolean changedAfter(Key key, Position position) {
     Position first = feed.first();
-    return first == null
-        || !position.covers(first)
-        || changes.changedAfterOffset(key, position.offset());
+    return first == null || !position.covers(first) || changes.changedAfter(key, position);
   }
 
   private void spotCheck(Key key, Evidenced arrival, Reading held) {
@@ -279,10 +298,35 @@ public final class Freshness {
   /** Reads for the pool's own upkeep, which is no use of the key. */
   public Reading peek(Key key, ValueSink sink) {
     FeedState before = feed;
-    return reading(before, partition.peek(key, sink));
+    return reading(key, before, partition.peek(key, sink));
   }
 
-  private Reading reading(FeedState before, long stamp) {
+  /** Returns the stamp that an entry would have, had each change to its group named it. */
+  private long underGroups(Key key, FeedState before, long stamp) {
+    GroupChanges changed = groups;
+    if (changed == null || stamp == Partition.ABSENT || !Lease.renewable(stamp)) {
+      return stamp;
+    }
+    long limitNanos = changed.limitNanos(key, Lease.evidenceNanos(stamp));
+    return limitNanos == Lease.FOREVER
+        ? stamp
+        : Lease.stamp(Math.min(limitNanos, before.evidenceFor(stamp)), 0);
+  }
+
+  /** Writes the changes to groups into their entries, for a process that will not know of them. */
+  void settleGroups(FeedState state) {
+    if (groups != null) {
+      partition.restampAll((key, stamp) -> underGroups(key, state, stamp));
+    }
+  }
+
+  private Reading reading(Key key, FeedState before, long stored) {
+    if (groups != null
+        && stored != Partition.ABSENT
+        && drops.lateWildcardBars(key, Lease.evidenceNanos(stored))) {
+      return new Reading(before, Partition.ABSENT);
+    }
+    long stamp = underGroups(key, before, stored);
     long ownNanos = Lease.evidenceNanos(stamp);
     boolean unvouched = stamp != Partition.ABSENT && before.evidenceFor(stamp) == ownNanos;
     if (unvouched && source.doubts(ownNanos)) {
@@ -334,23 +378,64 @@ public final class Freshness {
         return Outcome.RESTARTED;
       }
       if (!answer.keys().isEmpty()) {
-        note(new RecentChanges.KeySet(answer.keys()), answer.to());
-        endRenewal(answer.keys(), before);
+        RecentChanges.KeySet named = new RecentChanges.KeySet(answer.keys());
+        List<Key> wildcards =
+            named.hasWildcards()
+                ? answer.keys().stream().filter(Wildcards::isWildcard).toList()
+                : List.of();
+        if (wildcards.contains(Wildcards.EVERYTHING)) {
+          restartAt(answer.to());
+          return Outcome.RESTARTED;
+        }
+        note(named, wildcards, answer.to());
+        change(answer.keys(), CarriedValues.latestIn(answer), before);
       }
       feed = before.advancedTo(answer.to(), sentNanos - answer.ageNanos());
       return Outcome.APPLIED;
     }
   }
 
-  private void endRenewal(List<Key> keys, FeedState before) {
+  private void change(List<Key> keys, Map<Key, Value> carried, FeedState before) {
     for (int from = 0; from < keys.size(); from += KEYS_A_STEP) {
       Key[] step =
           keys.subList(from, Math.min(from + KEYS_A_STEP, keys.size())).toArray(Key[]::new);
       warm.accept(step);
       for (Key key : step) {
-        endRenewal(key, before);
+        Value value = carried.get(key);
+        if (value == null || !takeInPlace(key, value, before)) {
+          endRenewal(key, before);
+        }
       }
     }
+  }
+
+  /**
+   * Puts a carried value in the place of a renewed entry, and returns whether that may stay
+   * renewed.
+   *
+   * <p>The entry misses no earlier change, and no drop. A higher version misses none either, so it
+   * takes the same stamp.
+   */
+  private boolean takeInPlace(Key key, Value value, FeedState before) {
+    if (before.trust() != Trust.BELIEVED || !peek(key, ValueSink.DISCARD).renewed()) {
+      return false; // Most keys are not held, and need not wait for the lock.
+    }
+    HeapSink sink = new HeapSink();
+    synchronized (this) {
+      Reading held = peek(key, sink);
+      long heldVersion = sink.value().version();
+      if (!held.renewed()
+          || Lease.renewalLimitNanos(held.stamp()) != Lease.FOREVER
+          || heldVersion == Value.NO_VERSION) {
+        return false;
+      }
+      if (value.version() <= heldVersion) {
+        return value.version() == heldVersion && SpotChecks.same(value, sink.value());
+      }
+      partition.write(key, value, held.stamp(), partition.holdsCopy(key) ? Tier.COPY : Tier.HOME);
+    }
+    recorder.count(Counter.CARRIED_VALUES);
+    return true;
   }
 
   private void endRenewal(Key key, FeedState before) {
@@ -358,7 +443,7 @@ public final class Freshness {
         key,
         stamp -> {
           listener.changed(key);
-          return Lease.stamp(before.evidenceFor(stamp), 0);
+          return Lease.stamp(before.evidenceFor(underGroups(key, before, stamp)), 0);
         });
     listener.named(key);
     recorder.changed(key.hash());
@@ -366,7 +451,7 @@ public final class Freshness {
 
   private synchronized void restartAt(Position first) {
     long nowNanos = clock.nanos();
-    changes.restartAt(first.offset(), nowNanos);
+    changes.restartAt(first, nowNanos);
     feed = feed.restartedAt(first, nowNanos);
   }
 
@@ -384,8 +469,21 @@ public final class Freshness {
     }
   }
 
-  private synchronized void note(RecentChanges.KeySet keys, Position to) {
-    changes.add(keys, to.offset(), clock.nanos());
+  private synchronized void note(RecentChanges.KeySet keys, List<Key> wildcards, Position to) {
+    changes.add(keys, to, clock.nanos());
+    if (!wildcards.isEmpty()) {
+      changeGroups(wildcards, feed.evidenceNanos());
+    }
+  }
+
+  private synchronized void changeGroups(List<Key> wildcards, long evidenceNanos) {
+    GroupChanges changed = Objects.requireNonNullElseGet(groups, GroupChanges::new);
+    GroupChange change = new GroupChange(clock.nanos(), evidenceNanos);
+    wildcards.forEach(wildcard -> changed.add(wildcard, change));
+    groups = changed;
+    if (wildcards.contains(Wildcards.EVERYTHING)) {
+      wasReset("every key was dropped");
+    }
   }
 
   /** Notes why the feed has just been reset. */
@@ -419,6 +517,9 @@ public final class Freshness {
   /** Removes the key's entry, and bars any value that was fetched before now. */
   public synchronized void drop(Key key) {
     drops.add(key, clock.nanos());
+    if (Wildcards.isWildcard(key)) {
+      changeGroups(List.of(key), Lease.NO_EVIDENCE);
+    }
     partition.remove(key);
     listener.settled(key);
   }
@@ -434,12 +535,16 @@ public final class Freshness {
 
   /** Does the same for the key's entry alone, and bars no value that arrives later. */
   public synchronized void droppedLongAgo(Key key, long droppedNanos) {
+    if (Wildcards.isWildcard(key)) {
+      changeGroups(List.of(key), droppedNanos);
+    }
     FeedState before = feed;
     partition.restamp(
         key,
         stamp -> {
           listener.changed(key);
-          return Lease.stamp(Math.min(before.evidenceFor(stamp), droppedNanos), 0);
+          return Lease.stamp(
+              Math.min(before.evidenceFor(underGroups(key, before, stamp)), droppedNanos), 0);
         });
   }
 

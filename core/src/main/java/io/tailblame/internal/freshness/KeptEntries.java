@@ -32,12 +32,13 @@ public final class KeptEntries {
   private static final long SPENT = Lease.stamp(Lease.NO_EVIDENCE, 0);
 
   /**
-   * A hash of the dataset, the feed's epoch and offset, the count of good entries, and the {@link
-   * Verdict} on the feed. The length and bytes of its drops follow, and then samples.
+   * A hash of the dataset, the feed's epoch, count of logs and their offsets, the count of good
+   * entries, and the {@link Verdict} on the feed. The length and bytes of its drops follow, and
+   * then samples.
    */
-  private static final int NOTE_BYTES = 6 * Long.BYTES + Integer.BYTES;
+  private static final int NOTE_BYTES = 5 * Long.BYTES + 2 * Integer.BYTES;
 
-  private static final int NOTE_FORMAT = 5;
+  private static final int NOTE_FORMAT = 6;
 
   /** A feed that takes longer than this to replay is not waited for. */
   private static final long REPLAY_WAIT_NANOS = SECONDS.toNanos(5);
@@ -78,7 +79,7 @@ public final class KeptEntries {
     resumed = note.hasRemaining();
     if (resumed) {
       note.position(Long.BYTES);
-      freshness.resumeAt(new Position(note.getLong(), note.getLong()));
+      freshness.resumeAt(Position.of(note.getLong(), note.getInt(), log -> note.getLong()));
       recorder.add(Counter.REATTACHED, note.getLong());
       freshness.checks().resume(new Verdict(note.getLong(), note.getLong()), nowNanos);
       drops = new byte[note.getInt()];
@@ -112,6 +113,7 @@ public final class KeptEntries {
             return;
           }
           boolean believed = feed.trust() == Trust.BELIEVED && verdict.leftNanos() <= 0;
+          freshness.settleGroups(feed);
           LongAdder good = new LongAdder();
           partition.keep(
               stamp -> {
@@ -134,11 +136,16 @@ public final class KeptEntries {
 
   private byte[] note(Position position, long entries, Verdict verdict, byte[] savedDrops) {
     ByteBuffer samples = recorder.saveSamples();
-    return ByteBuffer.allocate(NOTE_BYTES + savedDrops.length + samples.remaining())
-        .putLong(hash(dataset))
-        .putLong(position.epoch())
-        .putLong(position.offset())
-        .putLong(entries)
+    ByteBuffer note =
+        ByteBuffer.allocate(
+                NOTE_BYTES + Long.BYTES * position.logs() + savedDrops.length + samples.remaining())
+            .putLong(hash(dataset))
+            .putLong(position.epoch())
+            .putInt(position.logs());
+    for (int log = 0; log < position.logs(); log++) {
+      note.putLong(position.offsetIn(log));
+    }
+    return note.putLong(entries)
         .putLong(verdict.mark())
         .putLong(verdict.leftNanos())
         .putInt(savedDrops.length)

@@ -2,10 +2,12 @@ package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.source.Position;
+import io.tailblame.source.Wildcards;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 
 /**
  * The last few seconds of a feed, to tell whether a change overtook a value on its way here. It may
@@ -30,16 +32,29 @@ final class RecentChanges {
     private static final int SMALLEST = 16;
 
     private final int[] slots;
+    private final boolean hasWildcards;
 
     KeySet(List<Key> keys) {
       slots = new int[Math.max(SMALLEST, Integer.highestOneBit(4 * keys.size() - 1))];
+      boolean wild = false;
       for (Key key : keys) {
         slots[find(key)] = fingerprint(key);
+        wild |= Wildcards.isWildcard(key);
       }
+      hasWildcards = wild;
     }
 
+    boolean hasWildcards() {
+      return hasWildcards;
+    }
+
+    /** Returns whether it may name the key, by itself or by a wildcard. */
     boolean mayContain(Key key) {
-      return slots[find(key)] != 0;
+      return hasWildcards ? Wildcards.anyNames(key, this::has) : has(key);
+    }
+
+    private boolean has(Key change) {
+      return slots[find(change)] != 0;
     }
 
     /** Returns the slot that has the key's fingerprint, or else the empty one where it would go. */
@@ -57,30 +72,31 @@ final class RecentChanges {
     }
   }
 
-  private record Answer(KeySet keys, long offset, long notedNanos, long windowStamp) {}
+  private record Answer(KeySet keys, Position to, long notedNanos, long windowStamp) {}
 
   private final LogWindow window;
   private final Deque<Answer> newestFirst = new ArrayDeque<>();
   private int heldSlots;
 
   /** Any key may have changed up to here. */
-  private Answer forgotten = new Answer(new KeySet(List.of()), Long.MAX_VALUE, Long.MAX_VALUE, 0);
+  private Answer forgotten =
+      new Answer(new KeySet(List.of()), new Position(0, Long.MAX_VALUE), Long.MAX_VALUE, 0);
 
   RecentChanges(LogWindow window) {
     this.window = window;
   }
 
   /** Forgets everything up to a position. */
-  void restartAt(long offset, long nowNanos) {
+  void restartAt(Position position, long nowNanos) {
     newestFirst.clear();
     heldSlots = 0;
-    forgotten = new Answer(forgotten.keys(), offset, nowNanos, 0);
+    forgotten = new Answer(forgotten.keys(), position, nowNanos, 0);
   }
 
-  /** Notes the keys that changed after the last offset, up to this one. */
-  void add(KeySet keys, long offset, long nowNanos) {
+  /** Notes the keys that changed after the last position, up to this one. */
+  void add(KeySet keys, Position to, long nowNanos) {
     long windowStamp = window.add((long) Integer.BYTES * keys.slots.length);
-    newestFirst.addFirst(new Answer(keys, offset, nowNanos, windowStamp));
+    newestFirst.addFirst(new Answer(keys, to, nowNanos, windowStamp));
     heldSlots += keys.slots.length;
     trim(nowNanos);
   }
@@ -91,7 +107,7 @@ final class RecentChanges {
         || (heldSlots > LEAST_SLOTS && isSpent(newestFirst.getLast(), nowNanos))) {
       Answer oldest = newestFirst.removeLast();
       heldSlots -= oldest.keys().slots.length;
-      forgotten = new Answer(forgotten.keys(), oldest.offset(), oldest.notedNanos(), 0);
+      forgotten = new Answer(forgotten.keys(), oldest.to(), oldest.notedNanos(), 0);
     }
   }
 
@@ -99,24 +115,24 @@ final class RecentChanges {
     return nowNanos - answer.notedNanos() > KEEP_NANOS || window.hasPassed(answer.windowStamp());
   }
 
-  boolean changedAfterOffset(Key key, long offset) {
-    return changedAfter(key, offset, Answer::offset);
+  boolean changedAfter(Key key, Position position) {
+    return changedIn(key, answer -> !position.covers(answer.to()));
   }
 
   /** Returns whether a change to the key was noted at this instant or later. */
   boolean changedSinceNanos(Key key, long nanos) {
-    return changedAfter(key, nanos - 1, Answer::notedNanos);
+    return changedIn(key, answer -> answer.notedNanos() >= nanos);
   }
 
-  private boolean changedAfter(Key key, long mark, ToLongFunction<Answer> markOf) {
+  private boolean changedIn(Key key, Predicate<Answer> isLater) {
     for (Answer answer : newestFirst) {
-      if (markOf.applyAsLong(answer) <= mark) {
+      if (!isLater.test(answer)) {
         return false;
       }
       if (answer.keys().mayContain(key)) {
         return true;
       }
     }
-    return markOf.applyAsLong(forgotten) > mark;
+    return isLater.test(forgotten);
   }
 }

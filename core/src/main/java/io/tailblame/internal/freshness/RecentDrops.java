@@ -1,6 +1,7 @@
 package io.tailblame.internal.freshness;
 
 import io.tailblame.data.Key;
+import io.tailblame.source.Wildcards;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -32,12 +33,18 @@ final class RecentDrops {
   private long forgottenNanos = Long.MIN_VALUE;
   private volatile long latestNanos = Long.MIN_VALUE;
 
+  /** When a {@linkplain Wildcards wildcard} was last dropped, until that is forgotten. */
+  private volatile long wildcardNanos = Long.MIN_VALUE;
+
   RecentDrops(LongSupplier leaseNanos) {
     this.leaseNanos = leaseNanos;
   }
 
   synchronized void add(Key key, long nowNanos) {
     latestNanos = nowNanos;
+    if (Wildcards.isWildcard(key)) {
+      wildcardNanos = nowNanos;
+    }
     droppedNanos.remove(key.hash());
     droppedNanos.put(key.hash(), nowNanos);
     trim(nowNanos);
@@ -55,6 +62,9 @@ final class RecentDrops {
       Map.Entry<Long, Long> drop = oldestFirst.next();
       if (nowNanos - drop.getValue() > keepNanos) {
         forgottenNanos = drop.getValue();
+        if (forgottenNanos >= wildcardNanos) {
+          wildcardNanos = Long.MIN_VALUE;
+        }
         crowdedOut = null; // All those came earlier still.
       } else if (droppedNanos.size() > MAX_KEYS) {
         crowdOut(drop.getKey(), drop.getValue());
@@ -95,12 +105,38 @@ final class RecentDrops {
       return nanos;
     }
     synchronized (this) {
-      long hash = key.hash();
-      long otherwiseNanos =
-          crowdedOut == null
-              ? forgottenNanos
-              : Math.min(crowdedOut[firstSlot(hash)], crowdedOut[secondSlot(hash)]);
-      return Math.max(nanos, droppedNanos.getOrDefault(hash, otherwiseNanos));
+      return Math.max(latestWildcard(key, nanos), latestOf(key.hash()));
     }
+  }
+
+  /**
+   * Returns whether a wildcard that is still remembered has dropped an entry with this evidence of
+   * its own.
+   */
+  boolean lateWildcardBars(Key key, long ownNanos) {
+    if (wildcardNanos <= ownNanos) {
+      return false;
+    }
+    synchronized (this) {
+      long sinceNanos = Math.max(ownNanos, forgottenNanos);
+      return latestWildcard(key, sinceNanos) > sinceNanos;
+    }
+  }
+
+  private long latestWildcard(Key key, long nanos) {
+    if (wildcardNanos <= nanos) {
+      return nanos;
+    }
+    Key group = Wildcards.groupOf(key);
+    long everythingNanos = Math.max(nanos, latestOf(Wildcards.EVERYTHING.hash()));
+    return group == null ? everythingNanos : Math.max(everythingNanos, latestOf(group.hash()));
+  }
+
+  private long latestOf(long hash) {
+    long otherwiseNanos =
+        crowdedOut == null
+            ? forgottenNanos
+            : Math.min(crowdedOut[firstSlot(hash)], crowdedOut[secondSlot(hash)]);
+    return droppedNanos.getOrDefault(hash, otherwiseNanos);
   }
 }

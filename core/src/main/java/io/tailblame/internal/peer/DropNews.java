@@ -8,6 +8,7 @@ import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.peer.DropLog.Cursor;
 import io.tailblame.internal.peer.DropLog.Drop;
 import io.tailblame.internal.peer.DropLog.Section;
+import io.tailblame.source.Wildcards;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -237,9 +238,7 @@ final class DropNews {
     long number = through - keys.size();
     for (Key key : keys) {
       number++;
-      if (members.self.phase.holds()
-          && freshness.peek(key, ValueSink.DISCARD).present()
-          && (!freshness.holdsCopy(key) || members.homeOf(key) == null)) {
+      if (members.self.phase.holds() && mayHaveHandedOut(freshness, key)) {
         handedOut.add(number);
       }
       if (longAgo) {
@@ -249,6 +248,12 @@ final class DropNews {
       }
     }
     return handedOut;
+  }
+
+  private boolean mayHaveHandedOut(Freshness freshness, Key key) {
+    return Wildcards.isWildcard(key)
+        || (freshness.peek(key, ValueSink.DISCARD).present()
+            && (!freshness.holdsCopy(key) || members.homeOf(key) == null));
   }
 
   void onHeard(String from, ByteBuffer in, BackendTable backends, long nowNanos) {

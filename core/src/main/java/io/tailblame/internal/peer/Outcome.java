@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.store.ValueTag;
 import io.tailblame.source.Position;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * or else:
  *
  * <pre>
- * length 4 | size 4 | bytes | age 8 | has a position 1 | epoch 8 | offset 8
+ * length 4 | size 4 | {@link ValueTag} | bytes | age 8 | kind of position 1 | epoch 8 | logs 2 | offsets 8 each
  * </pre>
+ *
+ * <p>The code says whether there is a tag, and the kind whether there is a position and a count of
+ * logs. Format 2 has no tag and no count.
  *
  * @param value null if the peer has none to give
  * @param ageNanos how old the value's evidence was when the ask arrived: negative if it came later
@@ -37,6 +41,14 @@ record Outcome(
   /** Failed, because the backend had no room or time. */
   private static final byte BUSY = 4;
 
+  /** Found, with a tag. */
+  private static final byte TAGGED = 32;
+
+  // The kinds of position.
+  private static final byte NO_POSITION = 0;
+  private static final byte ONE_LOG = 1;
+  private static final byte SEVERAL_LOGS = 2;
+
   private static final int FIELDS_BYTES = 36;
   private static final int MAX_REASON_CHARS = 1024;
 
@@ -53,23 +65,43 @@ record Outcome(
     }
     int length = in.getInt();
     int sizeBytes = in.getInt();
-    if ((code != FOUND && code != NOT_FOUND) || sizeBytes < 0 || sizeBytes > Value.MAX_BYTES) {
+    if ((code != FOUND && code != NOT_FOUND && code != TAGGED)
+        || sizeBytes < 0
+        || sizeBytes > Value.MAX_BYTES) {
       throw new IllegalArgumentException("a reply is damaged");
     }
-    byte[] bytes = Frame.readBytes(in, length, Value.MAX_BYTES);
-    Value value = code == FOUND ? Value.standIn(bytes, sizeBytes) : Value.NOT_FOUND;
+    Value value =
+        code == TAGGED
+            ? readTagged(in, length, sizeBytes)
+            : Value.standIn(Frame.readBytes(in, length, Value.MAX_BYTES), sizeBytes);
     long ageNanos = in.getLong();
-    Position goodAt = in.get() == 0 ? null : new Position(in.getLong(), in.getLong());
-    if (goodAt != null && goodAt.offset() < 0) {
-      throw new IllegalArgumentException("a reply has a negative position");
+    Position goodAt = readPosition(in);
+    if (value.encoding() != Value.PLAIN) {
+      return new Outcome(index, null, 0, null, null); // What cannot be unpacked is as if declined.
     }
-    return new Outcome(index, value, ageNanos, goodAt, null);
+    return new Outcome(index, code == NOT_FOUND ? Value.NOT_FOUND : value, ageNanos, goodAt, null);
+  }
+
+  private static Value readTagged(ByteBuffer in, int length, int sizeBytes) {
+    ValueTag tag = ValueTag.read(in);
+    return Value.standIn(Frame.readBytes(in, length, Value.MAX_BYTES), sizeBytes)
+        .withEncoding(tag.encoding())
+        .withVersion(tag.version());
+  }
+
+  private static @Nullable Position readPosition(ByteBuffer in) {
+    byte kind = in.get();
+    return kind == NO_POSITION
+        ? null
+        : Position.of(in.getLong(), kind == ONE_LOG ? 1 : in.getShort(), log -> in.getLong());
   }
 
   /** Writes outcomes. As a sink, it lets the store copy a value straight into the frame. */
   static final class Writer implements ValueSink {
     private final Frame frame;
 
+    private boolean unreadable;
+    private boolean formatThree;
     private int start;
     private int index;
     private int lengthBytes;
@@ -80,7 +112,8 @@ record Outcome(
     }
 
     /** Starts an outcome, which {@link #found}, {@link #declined} or {@link #failed} may end. */
-    void start(int place) {
+    void start(int place, Need need) {
+      formatThree = need.inFormatThree();
 
       start = frame.length();
       index = place;
@@ -92,11 +125,23 @@ record Outcome(
     }
 
     @Override
+    public void tag(int encoding, long version) {
+      if (formatThree) {
+        new ValueTag(encoding, version)
+            .write(frame.room(ValueTag.MAX_BYTES))
+            .put(start + Short.BYTES, TAGGED);
+      } else {
+        unreadable = encoding != Value.PLAIN;
+      }
+    }
+
+    @Override
     public void notFound() {
       beginValue(NOT_FOUND, 0, 0);
     }
 
     private void beginValue(byte code, int length, int size) {
+      unreadable = false;
       lengthBytes = length;
       sizeBytes = size;
       restart(code, length).putInt(length).putInt(size);
@@ -111,6 +156,9 @@ record Outcome(
 
     void put(Value value) {
       beginValue(value.found() ? FOUND : NOT_FOUND, value.bytes().length, value.sizeBytes());
+      if (ValueTag.lengthOf(value) > 0) {
+        tag(value.encoding(), value.version());
+      }
       frame.room(lengthBytes).put(value.bytes());
     }
 
@@ -120,12 +168,29 @@ record Outcome(
     }
 
     void found(long ageNanos, @Nullable Position goodAt) {
-      ByteBuffer out =
-          frame.room(FIELDS_BYTES).putLong(ageNanos).put((byte) (goodAt == null ? 0 : 1));
-      if (goodAt != null) {
-        out.putLong(goodAt.epoch()).putLong(goodAt.offset());
+      if (unreadable) {
+        declined();
+        return;
+      }
+      frame.room(FIELDS_BYTES).putLong(ageNanos);
+      if (goodAt == null || (goodAt.logs() > 1 && !formatThree)) {
+        frame.room(1).put(NO_POSITION);
+      } else {
+        putPosition(goodAt);
       }
       frame.addStandInBytes(sizeBytes - lengthBytes);
+    }
+
+    private void putPosition(Position position) {
+      int logs = position.logs();
+      ByteBuffer out = frame.room(FIELDS_BYTES + Long.BYTES * logs);
+      out.put(logs == 1 ? ONE_LOG : SEVERAL_LOGS).putLong(position.epoch());
+      if (logs > 1) {
+        out.putShort((short) logs);
+      }
+      for (int log = 0; log < logs; log++) {
+        out.putLong(position.offsetIn(log));
+      }
     }
 
     void declined() {

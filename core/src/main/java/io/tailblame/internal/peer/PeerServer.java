@@ -78,7 +78,7 @@ final class PeerServer {
       Key key = Frame.readKey(in);
       Need need = Need.read(in);
       long oldestNanos = nowNanos - Math.max(0, Math.min(need.maxAgeNanos(), mostAgeNanos));
-      out.start(index);
+      out.start(index, need);
       if (backend == null) {
         out.declined();
       } else if (kind == MessageKind.PULL) {
@@ -149,6 +149,7 @@ final class PeerServer {
   private final class PeerWaiter extends Waiter {
     private final Request request;
     private final int index;
+    private final Need need;
 
     private final long deadlineNanos;
 
@@ -159,6 +160,7 @@ final class PeerServer {
 
       this.request = request;
       this.index = index;
+      this.need = need;
     }
 
     @Override
@@ -211,7 +213,7 @@ final class PeerServer {
       long waitedNanos = clock.nanos() - request.arrivedNanos();
       frame.begin(MessageKind.FETCHED).putLong(request.id()).putLong(waitedNanos);
       frame.setLastChance(waitedNanos > deadlineNanos / 5);
-      out.start(index);
+      out.start(index, need);
     }
   }
 }

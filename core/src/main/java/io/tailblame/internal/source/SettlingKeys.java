@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.Wildcards;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,7 +28,8 @@ public final class SettlingKeys {
   @SuppressWarnings("ArrayRecordComponent") // Answers are never compared or changed.
   private record Named(long[] hashes, long nanos) {
     boolean has(Key key) {
-      return hashes.length == 0 || Arrays.binarySearch(hashes, key.hash()) >= 0;
+      return hashes.length == 0
+          || Wildcards.anyNames(key, change -> Arrays.binarySearch(hashes, change.hash()) >= 0);
     }
   }
 
@@ -94,7 +96,7 @@ public final class SettlingKeys {
         return changes;
       }
       named.addAll(changes.keys());
-      return changes.withKeys(named);
+      return changes.withKeys(named).withValues(changes.values());
     }
   }
 

@@ -87,7 +87,9 @@ public enum Counter {
   /** Those of {@link #FETCH_FAILURES} that say nothing about the backend's load. */
   FETCH_ERRORS,
   /** Those of {@link #FAILED_LOOKUPS} that say nothing about the backend's load. */
-  LOOKUP_ERRORS;
+  LOOKUP_ERRORS,
+  /** Entries that took the value that their change carried, and so needed no fetch. */
+  CARRIED_VALUES;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -105,6 +107,7 @@ public enum Counter {
     return switch (this) {
       case HOME_LOOKUPS,
           HOME_HITS,
+          CARRIED_VALUES,
           FETCHES,
           FETCH_FAILURES,
           FILLED_BYTES,

@@ -109,10 +109,11 @@ final class ArenaPartition implements Partition {
   }
 
   private void write(Key key, Value value, long stamp, Tier tier, boolean handedOver) {
-    if (standIns && key.length() + value.bytes().length > Slab.MAX_STAND_IN_BYTES) {
+    int keptBytes = key.length() + ValueTag.lengthOf(value) + value.bytes().length;
+    if (standIns && keptBytes > Slab.MAX_STAND_IN_BYTES) {
       throw new IllegalArgumentException(
           "a sizes-only store keeps at most %d bytes of key and token, not %d"
-              .formatted(Slab.MAX_STAND_IN_BYTES, key.length() + value.bytes().length));
+              .formatted(Slab.MAX_STAND_IN_BYTES, keptBytes));
     }
     Account account = accounts[number(tier)];
     int valueBytes = Slab.sizeBytes(value, standIns);
@@ -219,6 +220,15 @@ final class ArenaPartition implements Partition {
       long slot = index.get(position);
       Slab slab = slabs.of(slot);
       slab.setStamp(Slot.ordinal(slot), change.applyAsLong(slab.stamp(Slot.ordinal(slot))));
+    }
+  }
+
+  @Override
+  public synchronized void restampAll(Restamper restamper) {
+    if (!closed()) {
+      slabs.forEachEntry(
+          (slab, ordinal) ->
+              slab.setStamp(ordinal, restamper.next(slab.key(ordinal), slab.stamp(ordinal))));
     }
   }
 

@@ -63,6 +63,18 @@ public interface Partition {
   /** Replaces the stamp of the key's entry, if it has one. This is not a use of the key. */
   void restamp(Key key, LongUnaryOperator change);
 
+  /** Gives an entry its next stamp. */
+  @FunctionalInterface
+  interface Restamper {
+    long next(Key key, long stamp);
+  }
+
+  /**
+   * Replaces every entry's stamp, from several threads. A store that can {@link #keep} its entries
+   * must support it.
+   */
+  default void restampAll(Restamper restamper) {}
+
   /** Returns the stamp of the key's entry, or {@link #ABSENT}. This is not a use of the key. */
   default long stamp(Key key) {
     long[] found = {ABSENT};

@@ -3,6 +3,7 @@ package io.tailblame.internal.store;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import java.nio.ByteBuffer;
 import java.util.BitSet;
 
 /**
@@ -11,8 +12,10 @@ import java.util.BitSet;
  * garbage to collect. An entry may span segments. It is laid out as
  *
  * <pre>
- * stamp 8 B | key length 11 bits, value size 21 bits | key | value
+ * has a tag 1 bit, stamp 63 bits | key length 11 bits, size 21 bits | key | {@link ValueTag} | value
  * </pre>
+ *
+ * <p>The size is that of the tag and the value.
  *
  * <p>A slab of stand-ins is charged the same, but keeps a length byte and a token for the value.
  *
@@ -26,6 +29,7 @@ final class Slab extends Region {
   private static final int STAND_IN_STRIDE_BYTES = 48;
   static final int MAX_STAND_IN_BYTES = STAND_IN_STRIDE_BYTES - HEADER_BYTES - 1;
 
+  private static final long TAGGED = Long.MIN_VALUE;
   private static final int SIZE_BITS = 21;
   private static final int NOT_FOUND = (1 << SIZE_BITS) - 1;
 
@@ -46,7 +50,7 @@ final class Slab extends Region {
   }
 
   static int sizeBytes(Value value, boolean standIns) {
-    return standIns ? value.sizeBytes() : value.bytes().length;
+    return ValueTag.lengthOf(value) + (standIns ? value.sizeBytes() : value.bytes().length);
   }
 
   int count() {
@@ -59,11 +63,18 @@ final class Slab extends Region {
     setLength(start + strideBytes);
     byte[] bytes = value.bytes();
     int size = value.found() ? sizeBytes(value, standIns) : NOT_FOUND;
-    memory.setWord(address(start), stamp);
+    int tagBytes = ValueTag.lengthOf(value);
+    memory.setWord(address(start), tagBytes == 0 ? stamp : stamp | TAGGED);
     long lengths = address(start + Long.BYTES);
     memory.chunk(lengths).putInt(memory.offset(lengths), key.length() << SIZE_BITS | size);
     put(start + HEADER_BYTES, key.array(), key.offset(), key.length());
     long valueStart = start + HEADER_BYTES + key.length();
+    if (tagBytes > 0) {
+      ByteBuffer tag =
+          new ValueTag(value.encoding(), value.version()).write(ByteBuffer.allocate(tagBytes));
+      put(valueStart, tag.array(), 0, tagBytes);
+      valueStart += tagBytes;
+    }
     if (standIns) {
       long tokenLength = address(valueStart++);
       memory.chunk(tokenLength).put(memory.offset(tokenLength), (byte) bytes.length);
@@ -104,24 +115,43 @@ final class Slab extends Region {
     long valueStart = start + HEADER_BYTES + keyLength;
     if (size > entryBytes) { // NOT_FOUND, or a torn read that the caller will discard.
       sink.notFound();
+    } else if (memory.peek(address(start)) < 0) {
+      readTagged(valueStart, size, sink);
     } else {
-      int length = size;
-      if (standIns) {
-        long tokenLength = address(valueStart++);
-        length = Byte.toUnsignedInt(memory.chunk(tokenLength).get(memory.offset(tokenLength)));
-      }
-      sink.begin(length, size);
-      appendTo(sink, valueStart, length);
+      appendTo(sink, standIns ? valueStart + 1 : valueStart, begin(sink, valueStart, size));
     }
     return stamp(ordinal);
   }
 
+  private void readTagged(long tagStart, int size, ValueSink sink) {
+    byte[] tag = new byte[ValueTag.lengthFrom(byteAt(tagStart))];
+    get(tagStart, tag, tag.length);
+    long valueStart = tagStart + tag.length;
+    int length = begin(sink, valueStart, Math.max(0, size - tag.length));
+    ValueTag read = ValueTag.read(ByteBuffer.wrap(tag));
+    sink.tag(read.encoding(), read.version());
+    appendTo(sink, standIns ? valueStart + 1 : valueStart, length);
+  }
+
+  /** Starts the sink, and returns how many bytes it must be given. */
+  private int begin(ValueSink sink, long valueStart, int size) {
+    int length = standIns ? Byte.toUnsignedInt(byteAt(valueStart)) : size;
+    sink.begin(length, size);
+    return length;
+  }
+
+  private byte byteAt(long position) {
+    long address = address(position);
+    return memory.chunk(address).get(memory.offset(address));
+  }
+
   long stamp(int ordinal) {
-    return memory.word(address(start(ordinal)));
+    return memory.word(address(start(ordinal))) & ~TAGGED;
   }
 
   void setStamp(int ordinal, long stamp) {
-    memory.setWord(address(start(ordinal)), stamp);
+    long address = address(start(ordinal));
+    memory.setWord(address, stamp | (memory.peek(address) & TAGGED));
   }
 
   long keyHash(int ordinal, byte[] scratch) {

@@ -7,6 +7,7 @@ import java.util.BitSet;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.LongUnaryOperator;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,11 +101,17 @@ final class Slabs {
 
   /** Replaces the stamp of every entry. Several threads share the work. */
   void restampAll(LongUnaryOperator change) {
+    forEachEntry(
+        (slab, ordinal) -> slab.setStamp(ordinal, change.applyAsLong(slab.stamp(ordinal))));
+  }
+
+  /** Gives each entry's slab and ordinal, from several threads. */
+  void forEachEntry(ObjIntConsumer<Slab> action) {
     Stream.of(slabs).filter(Objects::nonNull).toList().parallelStream()
         .forEach(
             slab -> {
               for (int ordinal = 0; ordinal < slab.count(); ordinal++) {
-                slab.setStamp(ordinal, change.applyAsLong(slab.stamp(ordinal)));
+                action.accept(slab, ordinal);
               }
             });
   }

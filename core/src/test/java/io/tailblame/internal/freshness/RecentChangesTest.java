@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.source.Position;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +21,11 @@ class RecentChangesTest {
   void itIsExactOverTheLastSecondsAndNeverMissesAnOlderChange() {
     Random random = new Random(1);
     Map<Key, Integer> changedAt = new HashMap<>();
-    changes.restartAt(0, 0);
+    changes.restartAt(at(0), 0);
     for (int step = 1; step <= 200; step++) {
       List<Key> keys =
           random.ints(1 + random.nextInt(2000), 0, 20_000).mapToObj(i -> Key.of("k" + i)).toList();
-      changes.add(new RecentChanges.KeySet(keys), step, step * STEP_NANOS);
+      changes.add(new RecentChanges.KeySet(keys), at(step), step * STEP_NANOS);
       for (Key key : keys) {
         changedAt.put(key, step);
       }
@@ -33,7 +34,7 @@ class RecentChangesTest {
         int since = Math.max(0, step - random.nextInt(40));
         boolean changed = changedAt.getOrDefault(key, 0) > since;
         if (changed || step - since < 16) {
-          assertThat(changes.changedAfterOffset(key, since)).isEqualTo(changed);
+          assertThat(changes.changedAfter(key, at(since))).isEqualTo(changed);
           assertThat(changes.changedSinceNanos(key, since * STEP_NANOS + 1)).isEqualTo(changed);
         }
       }
@@ -43,36 +44,36 @@ class RecentChangesTest {
   @Test
   void whatAStormPushesOutCountsAsChanged() {
     var storm = bulkLoad();
-    changes.restartAt(0, 0);
-    IntStream.rangeClosed(1, 200).forEach(offset -> changes.add(storm, offset, offset));
+    changes.restartAt(at(0), 0);
+    IntStream.rangeClosed(1, 200).forEach(offset -> changes.add(storm, at(offset), offset));
 
-    assertThat(changes.changedAfterOffset(Key.of("other"), 1)).isTrue();
-    assertThat(changes.changedAfterOffset(Key.of("other"), 100)).isFalse();
+    assertThat(changes.changedAfter(Key.of("other"), at(1))).isTrue();
+    assertThat(changes.changedAfter(Key.of("other"), at(100))).isFalse();
   }
 
   @Test
   void aQuietFeedLetsGoOfABulkLoad() {
-    changes.restartAt(0, 0);
-    changes.add(bulkLoad(), 1, 0);
+    changes.restartAt(at(0), 0);
+    changes.add(bulkLoad(), at(1), 0);
     changes.trim(STEP_NANOS);
-    assertThat(changes.changedAfterOffset(Key.of("other"), 0)).isFalse();
+    assertThat(changes.changedAfter(Key.of("other"), at(0))).isFalse();
 
     changes.trim(20 * STEP_NANOS);
 
-    assertThat(changes.changedAfterOffset(Key.of("other"), 0)).isTrue();
+    assertThat(changes.changedAfter(Key.of("other"), at(0))).isTrue();
   }
 
   @Test
   void bulkLoadsInOtherBackendsPushItOut() {
     LogWindow window = new LogWindow(1 << 20);
     RecentChanges first = new RecentChanges(window);
-    first.restartAt(0, 0);
-    first.add(bulkLoad(), 1, 0);
+    first.restartAt(at(0), 0);
+    first.add(bulkLoad(), at(1), 0);
 
-    IntStream.range(0, 20).forEach(other -> new RecentChanges(window).add(bulkLoad(), 1, 0));
+    IntStream.range(0, 20).forEach(other -> new RecentChanges(window).add(bulkLoad(), at(1), 0));
     first.trim(0);
 
-    assertThat(first.changedAfterOffset(Key.of("other"), 0)).isTrue();
+    assertThat(first.changedAfter(Key.of("other"), at(0))).isTrue();
   }
 
   private static RecentChanges.KeySet bulkLoad() {
@@ -88,5 +89,9 @@ class RecentChangesTest {
     assertThat(drops.latest(Key.of("k10"), 0)).isGreaterThanOrEqualTo(10);
     assertThat(drops.latest(Key.of("k60000"), 0)).isEqualTo(60_000);
     assertThat(drops.latest(Key.of("other"), 10_000)).isEqualTo(10_000);
+  }
+
+  private static Position at(long offset) {
+    return new Position(1, offset);
   }
 }

@@ -1,0 +1,77 @@
+package io.tailblame.source;
+
+import io.tailblame.data.Key;
+import java.util.Arrays;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Changes that name many keys. A feed gives them among its keys, so they pass through any log,
+ * relay or text protocol.
+ *
+ * <ul>
+ *   <li><code>{sku17}*</code> names every key in the group {@code sku17}, such as <code>
+ *       {sku17}:de:EUR</code> and <code>price:{sku17}</code>.
+ *   <li><code>{}*</code> names every key of the backend.
+ * </ul>
+ *
+ * <p>A key's group is what lies between its first opening brace and the next closing one, if that
+ * is not empty. That is Redis Cluster's rule for hash tags.
+ */
+public final class Wildcards {
+  /** Names every key. */
+  public static final Key EVERYTHING = Key.of("{}*");
+
+  private Wildcards() {}
+
+  /** Returns the change that names every key of a group. */
+  public static Key group(String name) {
+    if (name.isEmpty() || name.contains("}")) {
+      throw new IllegalArgumentException("a group's name cannot be empty, or hold a closing brace");
+    }
+    return limited(Key.of("{" + name + "}*"));
+  }
+
+  /** Returns whether a change names a group or everything. */
+  public static boolean isWildcard(Key change) {
+    int last = change.length() - 1;
+    return last >= 2
+        && change.array()[change.offset() + last] == '*'
+        && change.array()[change.offset()] == '{'
+        && indexOf(change, '}', 1) == last - 1;
+  }
+
+  /** Returns the change that names this key's group, or null if the key is in none. */
+  public static @Nullable Key groupOf(Key key) {
+    int open = indexOf(key, '{', 0);
+    int close = open < 0 ? -1 : indexOf(key, '}', open + 1);
+    if (close <= open + 1) {
+      return null;
+    }
+    byte[] change = Arrays.copyOfRange(key.array(), key.offset() + open, key.offset() + close + 2);
+    change[change.length - 1] = '*';
+    return Key.wrap(change);
+  }
+
+  /**
+   * Returns whether a set of changes, given as its test of membership, names this key in any way.
+   */
+  public static boolean anyNames(Key key, Predicate<Key> changes) {
+    Key group = groupOf(key);
+    return changes.test(key) || changes.test(EVERYTHING) || (group != null && changes.test(group));
+  }
+
+  /** Logs leave out a change that is longer than any key. */
+  private static Key limited(Key change) {
+    return change.length() > Key.MAX_BYTES ? EVERYTHING : change;
+  }
+
+  private static int indexOf(Key key, char wanted, int from) {
+    for (int at = from; at < key.length(); at++) {
+      if (key.array()[key.offset() + at] == wanted) {
+        return at;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,83 @@
+package io.tailblame.internal.freshness;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.Wildcards;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When each group of keys last changed. A group's entries are not sought out: each is compared with
+ * this table when it is read. It may wrongly say that a group changed, but never that it did not.
+ * One thread at a time may add to it, and any thread may read it, with no lock.
+ *
+ * <p>Nothing is ever forgotten. Instead each group has two slots, which it shares with others, and
+ * an entry counts as changed only if both have changed since its fetch. After n groups have
+ * changed, that is wrongly so for a share (1 - e^(-2n / slots))² of older entries: 0.1% at 10,000,
+ * and 3% at 50,000.
+ */
+final class GroupChanges {
+  /** With two references each, they take 4 MB. */
+  private static final int SLOTS = 1 << 19;
+
+  private static final int SLOT_OF_EVERYTHING = SLOTS;
+
+  /**
+   * One change, to any number of groups.
+   *
+   * @param notedNanos an entry with evidence of its own from then or earlier may have missed it
+   * @param evidenceNanos it was not acknowledged before this
+   */
+  record GroupChange(long notedNanos, long evidenceNanos) {}
+
+  /** For each slot, its last change and the one before. */
+  private final AtomicReferenceArray<@Nullable GroupChange> changes =
+      new AtomicReferenceArray<>(2 * (SLOTS + 1));
+
+  void add(Key wildcard, GroupChange change) {
+    if (wildcard.equals(Wildcards.EVERYTHING)) {
+      add(SLOT_OF_EVERYTHING, change);
+    } else {
+      add(slot(wildcard.hash()), change);
+      add(slot(wildcard.hash() >>> Integer.SIZE), change);
+    }
+  }
+
+  /** A reader that comes between the two writes sees one change as two, which is safe. */
+  @SuppressWarnings("ReferenceEquality") // Groups that change together share the object.
+  private void add(int slot, GroupChange change) {
+    GroupChange last = changes.get(2 * slot);
+    if (last != change) {
+      changes.set(2 * slot + 1, last);
+      changes.set(2 * slot, change);
+    }
+  }
+
+  /**
+   * Returns the latest evidence that a feed may give an entry, or {@link Lease#FOREVER} if it has
+   * missed no change.
+   */
+  long limitNanos(Key key, long ownNanos) {
+    long limitNanos = limitNanos(SLOT_OF_EVERYTHING, ownNanos);
+    Key group = Wildcards.groupOf(key);
+    long byFirstNanos = group == null ? Lease.FOREVER : limitNanos(slot(group.hash()), ownNanos);
+    if (group == null || byFirstNanos == Lease.FOREVER) {
+      return limitNanos;
+    }
+    long bySecondNanos = limitNanos(slot(group.hash() >>> Integer.SIZE), ownNanos);
+    return Math.min(limitNanos, Math.max(byFirstNanos, bySecondNanos));
+  }
+
+  private long limitNanos(int slot, long ownNanos) {
+    GroupChange last = changes.get(2 * slot);
+    if (last == null || last.notedNanos() < ownNanos) {
+      return Lease.FOREVER;
+    }
+    GroupChange earlier = changes.get(2 * slot + 1);
+    boolean missedOnlyTheLast = earlier == null || earlier.notedNanos() < ownNanos;
+    return missedOnlyTheLast ? Math.max(ownNanos, last.evidenceNanos()) : ownNanos;
+  }
+
+  private static int slot(long hash) {
+    return (int) hash & (SLOTS - 1);
+  }
+}

@@ -1,0 +1,157 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Value;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.faults.Server.Read;
+import io.tailblame.source.Dating;
+import io.tailblame.source.Position;
+import io.tailblame.source.Source;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each backend's lease follows its own bound, and the deadlines of its round. */
+class LeasesTest {
+  private static final String KEY = PeerCasesTest.keyWithHome("b", "a", "b");
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("prices");
+
+  private Server start(String name, long boundSeconds) {
+    Server server =
+        cell.start(
+            name,
+            each ->
+                each.withFeed(null)
+                    .withRefresh(false)
+                    .withMaxStalenessNanos(boundSeconds * SECOND));
+    cell.join();
+    return server;
+  }
+
+  @Test
+  void aLongDeadlineShortensLeasesOnlyInTheRoundsThatItsBackendIsIn() {
+    Server server = start("a", 2);
+    Origin slow = cell.addOrigin("slow");
+    server.add(slow, each -> each.withDeadlineNanos(1500 * MS));
+    server.read(origin, KEY);
+    time.pass(SECOND);
+
+    assertThat(server.read(origin, KEY).hit).isTrue();
+    assertThat(server.send(List.of(new Read(origin, KEY), new Read(slow, KEY))).get(0).hit)
+        .isFalse();
+  }
+
+  @Test
+  void aLongerBoundKeepsAnEntryForThatLongLessTheDeadlineAndDrift() {
+    Server server = start("a", 60);
+    server.read(origin, KEY);
+
+    time.pass(59_150 * MS);
+    assertThat(server.peek(origin, KEY)).hasSize(1);
+    time.pass(100 * MS);
+    assertThat(server.peek(origin, KEY)).isEmpty();
+  }
+
+  @ParameterizedTest(name = "an asker at {0} s and a home at {1} s give {2}")
+  @CsvSource({"2, 60, v1", "60, 2, v0"})
+  void betweenServersTheAskersBoundCounts(long askers, long homes, String content) {
+    Server asker = start("a", askers);
+    start("b", homes).read(origin, KEY);
+    origin.write(KEY);
+    time.pass(10 * SECOND);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo(content);
+  }
+
+  @Test
+  void aDropBarsAPeersOlderValueForTheWholeOfALongerBound() {
+    Server asker = start("a", 60);
+    start("b", 60).read(origin, KEY);
+    time.pass(SECOND);
+    origin.write(KEY);
+    asker.drop(origin, KEY);
+    time.pass(50 * SECOND);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aShortenedBoundAppliesToTheEntriesThatAreHeld() {
+    Server server = start("a", 60);
+    server.read(origin, KEY);
+    time.pass(10 * SECOND);
+
+    server.engine.changeBackend(
+        server.backend(origin).settings().withMaxStalenessNanos(2 * SECOND));
+
+    assertThat(server.peek(origin, KEY)).isEmpty();
+  }
+
+  @Test
+  void theLongestBoundDoesNotServeAKeptEntryBeforeItsFeedHasAnswered() {
+    UnaryOperator<BackendSettings> aDay = each -> each.withMaxStalenessNanos(86_400 * SECOND);
+    Server server = cell.start("a", aDay);
+    cell.join();
+    server.read(origin, KEY);
+
+    Server next = cell.start("a", 1, server.stop(), aDay);
+
+    assertThat(next.peek(origin, KEY)).isEmpty();
+  }
+
+  @Test
+  void aRequestSaysHowOldItsValueMayBeAndAnOlderAnswerServesOnlyTheRestOfItsLease() {
+    List<Long> maxAgesMillis = new ArrayList<>();
+    Source replica =
+        batch -> {
+          maxAgesMillis.add(batch.maxAgeNanos() / MS);
+          boolean willDo = batch.maxAgeNanos() >= SECOND;
+          batch.answer(0, origin.value(KEY), willDo ? Dating.behind(SECOND, null) : Dating.CURRENT);
+        };
+    Server server = cell.start("a", each -> each.withSource(replica).withRefresh(false));
+    time.pass(5 * SECOND);
+
+    assertThat(server.read(origin, KEY).content).isEqualTo("v0");
+    time.pass(480 * MS);
+    assertThat(server.peek(origin, KEY)).hasSize(1);
+    time.pass(20 * MS);
+    assertThat(server.peek(origin, KEY)).isEmpty();
+    assertThat(server.sendFresh(origin, KEY).content).isEqualTo("v0");
+    assertThat(maxAgesMillis).containsExactly(1490L, 0L);
+  }
+
+  @Test
+  void aReplicasValueIsRenewedOnlyIfItsKeyHasNotChangedSinceItsPosition() {
+    AtomicReference<Position> replicated = new AtomicReference<>();
+    Map<String, Value> rows =
+        Map.of("still", origin.value("still"), "changed", origin.value("changed"));
+    Source replica =
+        batch ->
+            batch.answer(
+                0,
+                rows.get(batch.keys().get(0).toString()),
+                Dating.behind(SECOND, replicated.get()));
+    Server server = cell.start("a", each -> each.withSource(replica).withRefresh(false));
+    time.pass(5 * SECOND);
+    replicated.set(origin.log().head());
+    origin.write("changed");
+    time.pass(900 * MS);
+
+    rows.keySet().forEach(key -> server.read(origin, key));
+    time.pass(SECOND);
+
+    assertThat(server.peek(origin, "still")).hasSize(1);
+    assertThat(server.peek(origin, "changed")).isEmpty();
+  }
+}
