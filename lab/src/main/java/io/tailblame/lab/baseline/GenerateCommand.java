@@ -1,10 +1,14 @@
 package io.tailblame.lab.baseline;
 
+import io.tailblame.lab.baseline.ScenarioGenerator.Trait;
 import io.tailblame.server.config.ConfigException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -27,20 +31,35 @@ public final class GenerateCommand implements Callable<Integer> {
   @Option(names = "--pooled", description = "Makes memory scarce even with the pool on.")
   private boolean pooled;
 
+  @Option(
+      names = "--one-off",
+      description = "Makes every slow spell short, and its backend's first.")
+  private boolean oneOff;
+
+  @Option(names = "--lean", description = "Leaves some backends few spare workers.")
+  private boolean lean;
+
   @Override
   public Integer call() {
     if (count < 1 || count > MAX_COUNT) {
       throw new ConfigException("--count: write a number from 1 to " + MAX_COUNT);
     }
+    Set<Trait> traits = traits();
     try {
       Files.createDirectories(folder);
       for (long seed = from; seed < (long) from + count; seed++) {
-        Path file = folder.resolve(ScenarioGenerator.name(seed, pooled) + ".yaml");
-        System.out.println(Files.writeString(file, ScenarioGenerator.generate(seed, pooled)));
+        Path file = folder.resolve(ScenarioGenerator.name(seed, traits) + ".yaml");
+        System.out.println(Files.writeString(file, ScenarioGenerator.generate(seed, traits)));
       }
     } catch (IOException e) {
       throw new ConfigException(folder + ": cannot write there (" + e + ")");
     }
     return 0;
+  }
+
+  private Set<Trait> traits() {
+    Map<Trait, Boolean> chosen =
+        Map.of(Trait.POOLED, pooled, Trait.ONE_OFF, oneOff, Trait.LEAN, lean);
+    return chosen.keySet().stream().filter(chosen::get).collect(Collectors.toSet());
   }
 }

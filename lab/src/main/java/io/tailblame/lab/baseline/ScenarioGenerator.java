@@ -4,7 +4,9 @@ import io.tailblame.lab.traffic.Seeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 
 /**
  * Makes up a scenario from a seed, to test a policy on fleets that nobody tuned it for. Each takes
@@ -14,12 +16,22 @@ import java.util.SplittableRandom;
  * lighter load of those two, at a utilisation drawn from a wide range. Events then push some
  * backends to around their limit or past it. Nothing ensures that a split can cure them, or that
  * one is needed.
- *
- * <p>A <em>pooled</em> scenario is sized for the fleet's caches together, so its memory is scarce
- * even with the pool on, and it may lose servers. Its events are no worse than a cache that kept
- * everything could bear.
  */
 final class ScenarioGenerator {
+  /** What sets a family of scenarios apart. Traits can be combined. */
+  enum Trait {
+    /**
+     * It is sized for the fleet's caches together, so its memory is scarce even with the pool on,
+     * and it may lose servers. Its events are no worse than a cache that kept everything could
+     * bear.
+     */
+    POOLED,
+    /** No backend has a second spell, and spells are short, so history foretells nothing. */
+    ONE_OFF,
+    /** A third of the quick backends have only 1.25 to 2 times the workers that the peak needs. */
+    LEAN
+  }
+
   private static final double MIN_CACHE_BYTES = 16 << 20;
 
   /** With everything cached, a pooled scenario's backend stays under this utilisation. */
@@ -62,6 +74,7 @@ final class ScenarioGenerator {
   }
 
   private final long seed;
+  private final Set<Trait> traits;
   private final boolean pooled;
   private final SplittableRandom random;
   private final StringBuilder yaml = new StringBuilder();
@@ -75,9 +88,10 @@ final class ScenarioGenerator {
   /** How many caches each hold their own copy of a key. */
   private final int caches;
 
-  private ScenarioGenerator(long seed, boolean pooled) {
+  private ScenarioGenerator(long seed, Set<Trait> traits) {
     this.seed = seed;
-    this.pooled = pooled;
+    this.traits = traits;
+    pooled = traits.contains(Trait.POOLED);
     random = Seeds.random(seed, "scenario", 0);
     servers = (int) (pooled ? between(4, 25) : between(3, 41));
     goalMs = 10 * (int) between(6, 30);
@@ -89,12 +103,15 @@ final class ScenarioGenerator {
   }
 
   /** Returns the text of a scenario file. */
-  static String generate(long seed, boolean pooled) {
-    return new ScenarioGenerator(seed, pooled).write();
+  static String generate(long seed, Set<Trait> traits) {
+    return new ScenarioGenerator(seed, traits).write();
   }
 
-  static String name(long seed, boolean pooled) {
-    return (pooled ? "pooled-" : "generated-") + seed;
+  static String name(long seed, Set<Trait> traits) {
+    String family = traits.stream().sorted().map(Trait::name).collect(Collectors.joining("_"));
+    return (traits.isEmpty() ? "generated" : family.toLowerCase(Locale.ROOT).replace('_', '-'))
+        + "-"
+        + seed;
   }
 
   private String write() {
@@ -107,7 +124,7 @@ final class ScenarioGenerator {
     double valueScale = Math.max(1, MIN_CACHE_BYTES / cacheBytes);
     double peak = random.nextBoolean() ? 1 : between(1.3, 2.2);
     int peakAt = warmupSeconds + random.nextInt(durationSeconds - 150);
-    line("name: %s%nseed: 1%nservers: %d", name(seed, pooled), servers);
+    line("name: %s%nseed: 1%nservers: %d", name(seed, traits), servers);
     line("cache: %.0fKB", cacheBytes * valueScale / 1024);
     line("goal: %dms%ndeadline: %dms%nwindow: 5s", goalMs, Math.min(1000, goalMs * 10 / 3));
     line("warmup: %ds%nduration: %ds", warmupSeconds, durationSeconds);
@@ -159,6 +176,9 @@ final class ScenarioGenerator {
     double meanServiceSeconds = serviceMs / 1000 * StrictMath.exp(serviceSigma * serviceSigma / 2);
     double busy = caches * demand.lookupsPerSecond() * missRatio * meanServiceSeconds;
     double utilisation = backend.kind == Kind.SLOW ? 0.01 : between(0.1, 0.7 / peak);
+    if (traits.contains(Trait.LEAN) && backend.kind != Kind.SLOW && random.nextInt(3) == 0) {
+      utilisation = 1 / (peak * between(1.25, 2));
+    }
     double workers = Math.ceil(busy / utilisation);
     backend.serviceMs = serviceMs;
     backend.serviceSigma = serviceSigma;
@@ -187,30 +207,10 @@ final class ScenarioGenerator {
   private void writeEvents(List<Draft> backends, double peak) {
     List<Draft> left = new ArrayList<>(backends);
     left.removeIf(backend -> backend.kind != Kind.SLOW && backend.utilisation < 0.08);
-    int offenders = Math.min(left.size(), 2 + random.nextInt(1 + backends.size() / 3));
-    double spellSeconds = pooled ? between(15, 80) : between(20, 150);
-    int everySeconds = (int) Math.min(durationSeconds, spellSeconds * offenders * between(1, 2));
-    for (int i = 0; i < offenders; i++) {
-      Draft backend = left.remove(random.nextInt(left.size()));
-      double limit = backend.kind == Kind.UNCACHEABLE ? between(0.5, 0.9) : between(1.1, 2.2);
-      double factor =
-          backend.kind == Kind.SLOW
-              ? between(0.5, 1.2) * goalMs / backend.serviceMs
-              : Math.min(15, limit / backend.utilisation);
-      while (pooled && factor > 1 && !isBearable(backend, factor, peak)) {
-        factor = Math.max(1, factor * 0.95);
-      }
-      boolean traffic =
-          backend.kind != Kind.SLOW && factor < 4 && random.nextInt(pooled ? 2 : 4) == 0;
-      line(
-          "  - {at: %ds, for: %.0fs, every: %ds, backends: [%s], %s}",
-          warmupSeconds / 2 + i * everySeconds / offenders,
-          spellSeconds,
-          everySeconds,
-          backend.name,
-          traffic
-              ? text("traffic: %.1f", factor)
-              : text("slowdown: %.1f, ramp: %.0fs", factor, spellSeconds * random.nextDouble(0.6)));
+    if (traits.contains(Trait.ONE_OFF)) {
+      writeOneOffSpells(left, peak);
+    } else {
+      writeRepeatedSpells(left, 2 + random.nextInt(1 + backends.size() / 3), peak);
     }
     if (pooled && random.nextInt(3) == 0) {
       line(
@@ -225,6 +225,53 @@ final class ScenarioGenerator {
           backends.get(random.nextInt(backends.size())).name,
           between(0.1, 0.5));
     }
+  }
+
+  private void writeRepeatedSpells(List<Draft> left, int mostOffenders, double peak) {
+    int offenders = Math.min(left.size(), mostOffenders);
+    double spellSeconds = pooled ? between(15, 80) : between(20, 150);
+    int everySeconds = (int) Math.min(durationSeconds, spellSeconds * offenders * between(1, 2));
+    for (int i = 0; i < offenders; i++) {
+      line(
+          "  - {at: %ds, for: %.0fs, every: %ds, %s}",
+          warmupSeconds / 2 + i * everySeconds / offenders,
+          spellSeconds,
+          everySeconds,
+          drawSpell(left, spellSeconds, peak));
+    }
+  }
+
+  /** Gives each offender a turn of the scored time, and one spell somewhere within its turn. */
+  private void writeOneOffSpells(List<Draft> left, double peak) {
+    int offenders = Math.min(left.size(), 1 + random.nextInt(6));
+    for (int i = 0; i < offenders; i++) {
+      double turnSeconds = (double) durationSeconds / offenders;
+      double spellSeconds = between(10, 35);
+      line(
+          "  - {at: %.0fs, for: %.0fs, %s}",
+          warmupSeconds + i * turnSeconds + random.nextDouble(turnSeconds - spellSeconds),
+          spellSeconds,
+          drawSpell(left, spellSeconds, peak));
+    }
+  }
+
+  /** Takes one of the backends that are left, and returns what happens to it. */
+  private String drawSpell(List<Draft> left, double spellSeconds, double peak) {
+    Draft backend = left.remove(random.nextInt(left.size()));
+    double limit = backend.kind == Kind.UNCACHEABLE ? between(0.5, 0.9) : between(1.1, 2.2);
+    double factor =
+        backend.kind == Kind.SLOW
+            ? between(0.5, 1.2) * goalMs / backend.serviceMs
+            : Math.min(15, limit / backend.utilisation);
+    while (pooled && factor > 1 && !isBearable(backend, factor, peak)) {
+      factor = Math.max(1, factor * 0.95);
+    }
+    boolean traffic =
+        backend.kind != Kind.SLOW && factor < 4 && random.nextInt(pooled ? 2 : 4) == 0;
+    return text("backends: [%s], ", backend.name)
+        + (traffic
+            ? text("traffic: %.1f", factor)
+            : text("slowdown: %.1f, ramp: %.0fs", factor, spellSeconds * random.nextDouble(0.6)));
   }
 
   /** Returns whether a cache that kept everything would ride out this slowdown at the peak. */

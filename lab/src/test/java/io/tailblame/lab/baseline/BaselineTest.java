@@ -9,6 +9,7 @@ import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.internal.store.Usage;
+import io.tailblame.lab.baseline.ScenarioGenerator.Trait;
 import io.tailblame.lab.scenario.Scenarios;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.policy.Allocation;
@@ -17,9 +18,12 @@ import io.tailblame.policy.Share;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,23 +133,53 @@ class BaselineTest {
   void generatedScenariosAreValidAndVaried() {
     assertThat(
             IntStream.range(0, 100)
-                .map(seed -> Scenarios.parse(ScenarioGenerator.generate(seed, false)).servers()))
+                .map(seed -> Scenarios.parse(ScenarioGenerator.generate(seed, Set.of())).servers()))
         .allMatch(servers -> servers >= 3 && servers <= 40)
         .contains(3)
         .anyMatch(servers -> servers > 30);
-    assertThat(ScenarioGenerator.generate(5, false))
-        .isEqualTo(ScenarioGenerator.generate(5, false));
+    assertThat(ScenarioGenerator.generate(5, Set.of()))
+        .isEqualTo(ScenarioGenerator.generate(5, Set.of()));
   }
 
   @Test
   void somePooledScenariosSurgeAndSomeLoseServers() {
     List<String> texts =
-        IntStream.range(0, 30).mapToObj(seed -> ScenarioGenerator.generate(seed, true)).toList();
+        IntStream.range(0, 30)
+            .mapToObj(seed -> ScenarioGenerator.generate(seed, Set.of(Trait.POOLED)))
+            .toList();
 
     assertThat(texts)
         .allMatch(text -> Scenarios.parse(text).servers() >= 4)
         .anyMatch(text -> text.contains("traffic:"))
         .anyMatch(text -> text.contains("restart_servers:"));
+  }
+
+  @Test
+  void noBackendOfAOneOffScenarioHasASecondSpell() {
+    Pattern spell = Pattern.compile("backends: \\[[^]]+](?=, (slowdown|traffic))");
+    for (int seed = 0; seed < 100; seed++) {
+      Set<Trait> traits = Set.of(Trait.ONE_OFF, seed % 2 == 0 ? Trait.POOLED : Trait.LEAN);
+      String text = ScenarioGenerator.generate(seed, traits);
+
+      assertThat(Scenarios.parse(text).events()).isNotEmpty();
+      assertThat(text).doesNotContain("every:");
+      assertThat(spell.matcher(text).results().map(MatchResult::group))
+          .isNotEmpty()
+          .doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void leanScenariosGiveSomeBackendsFewerWorkers() {
+    assertThat(
+            IntStream.range(0, 100)
+                .filter(
+                    seed -> firstWorkers(seed, Set.of(Trait.LEAN)) < firstWorkers(seed, Set.of())))
+        .hasSizeBetween(5, 33);
+  }
+
+  private static int firstWorkers(int seed, Set<Trait> traits) {
+    return Scenarios.parse(ScenarioGenerator.generate(seed, traits)).backends().get(0).workers();
   }
 
   @Test
