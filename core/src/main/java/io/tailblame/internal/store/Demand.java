@@ -62,7 +62,7 @@ final class Demand {
     float allCountRounds = 1;
     for (int kind = 0; kind < History.KINDS; kind++) {
       // A newcomer arrived, on average, half way through its round.
-      float roundsEach = kind % History.LEVELS == History.NEWCOMER ? 0.25f : 0.5f;
+      float roundsEach = kind == History.sweptKind(History.FIRST_USE) ? 0.25f : 0.5f;
       watchedRounds[kind] += roundsEach * (int) tallies[kind];
       uses[kind] += (float) (tallies[kind] >>> Integer.SIZE);
       tallies[kind] = 0;
@@ -74,7 +74,7 @@ final class Demand {
       int first = level * History.LEVELS;
       float rate = estimate(first + History.JUST_USED, ratePerCount * weight(level), kept);
       ratePerCount = rate / weight(level);
-      estimate(first + History.NEWCOMER, rate, kept);
+      estimate(first, History.isSaturated(first) ? History.MAX_RECENT_USES : rate, kept);
       for (int age = History.JUST_USED + 1; age < History.LEVELS; age++) {
         rate = estimate(first + age, rate * PRIOR_AGEING, kept);
       }

@@ -12,6 +12,10 @@ package io.tailblame.internal.store;
  * advances the age, which is the rounds since the last use. Both are on coarse scales, and are
  * rounded at random so as to be right on average. Count and age together are the key's
  * <em>kind</em>.
+ *
+ * <p>A key that reached 15 uses in this round or the last is <em>saturated</em>: its true rate may
+ * be any multiple of that. Such keys have kinds of their own, so that a new hot key is not taken
+ * for an old key with the same count.
  */
 final class History {
   static final int LEVELS = 16;
@@ -20,13 +24,17 @@ final class History {
   /** The age of a key that arrived during this round. */
   static final int NEWCOMER = 0;
 
+  /** The age of a saturated key. Its count tells it from a newcomer, whose count is 1. */
+  private static final int SATURATED = NEWCOMER;
+
   /** The age of a key that was used during the last round. */
   static final int JUST_USED = 1;
 
   /** A key that has been asked for once, just now. */
   static final int FIRST_USE = of(1, NEWCOMER);
 
-  private static final int MAX_RECENT_USES = 15;
+  static final int MAX_RECENT_USES = 15;
+
   private static final int ONE = 1 << 16;
   private static final double DECAY_PER_ROUND = 1.0 / 2048;
   private static final int[] COUNTS = {0, 1, 2, 3, 4, 5, 7, 10, 14, 20, 30, 50, 90, 180, 400, 1000};
@@ -52,7 +60,8 @@ final class History {
       NEXT_AGE[level] = ONE * level + ONE / ROUNDS_AT_AGE[level];
     }
     for (int history = 0; history < KIND_NOW.length; history++) {
-      int now = recentUses(history) == 0 ? history : swept(history, (ONE / 2) << 16);
+      boolean unchanged = recentUses(history) == 0 || isSaturated(sweptKind(history));
+      int now = unchanged ? history : swept(history, (ONE / 2) << 16);
       KIND_NOW[history] = (byte) sweptKind(now);
     }
   }
@@ -88,7 +97,11 @@ final class History {
 
   /** Returns whether a key has been asked for again, in this round or the last. */
   static boolean isInUse(int history) {
-    return kind(history) % LEVELS == JUST_USED;
+    return kind(history) % LEVELS == JUST_USED || isSaturated(kind(history));
+  }
+
+  static boolean isSaturated(int kind) {
+    return kind % LEVELS == SATURATED && kind > sweptKind(FIRST_USE);
   }
 
   static boolean canCountUse(int history) {
@@ -119,6 +132,7 @@ final class History {
     int level = (NEXT_LEVEL[(history >>> 8) * LEVELS + uses] + (randomBits >>> 16)) >>> 16;
     int age = (NEXT_AGE[sweptKind(history) & (LEVELS - 1)] + (randomBits & (ONE - 1))) >>> 16;
     int unused = (uses - 1) >> 31; // A mask, since a branch here would be a coin toss.
-    return of(level, (age & unused) | (JUST_USED & ~unused));
+    int ageIfUsed = uses == MAX_RECENT_USES ? SATURATED : JUST_USED;
+    return of(level, (age & unused) | (ageIfUsed & ~unused));
   }
 }

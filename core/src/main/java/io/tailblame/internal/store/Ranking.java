@@ -29,7 +29,20 @@ final class Ranking {
    */
   private static final float[][] PER_BYTE = new float[2][Slot.SLABS];
 
+  /**
+   * A saturated key's copy is ranked as if it were no larger than this. Its uses are undercounted,
+   * and each would cost its home the time to send all its bytes.
+   */
+  private static final int HOT_COPY_BYTES = 4096;
+
+  /** By tier and kind: the least that an entry is worth, however large. */
+  private static final float[][] LEAST_WORTH = new float[2][History.KINDS];
+
   static {
+    for (int kind = 0; kind < History.KINDS; kind++) {
+      LEAST_WORTH[ArenaPartition.number(Tier.COPY)][kind] =
+          History.isSaturated(kind) ? (float) History.MAX_RECENT_USES / HOT_COPY_BYTES : 0;
+    }
     for (int tier = 0; tier < 2; tier++) {
       Arrays.fill(PER_BYTE[tier], Float.POSITIVE_INFINITY);
       for (int sizeClass = 1; sizeClass < SizeClass.COUNT; sizeClass++) {
@@ -58,7 +71,8 @@ final class Ranking {
   }
 
   float worth(int tier, int sizeClass, int history) {
-    return demands[tier].rate(history) * perByte(sizeClass);
+    return Math.max(
+        demands[tier].rate(history) * perByte(sizeClass), LEAST_WORTH[tier][History.kind(history)]);
   }
 
   static float perByte(int sizeClass) {
@@ -150,6 +164,7 @@ final class Ranking {
     }
     Demand demand = demands[tier];
     float[] perByte = PER_BYTE[tier];
+    float[] leastWorth = LEAST_WORTH[tier];
     int entries = SAMPLE_ENTRIES_EACH * (wanted + 1);
     int seen = 0;
     int buckets = index.buckets();
@@ -164,8 +179,11 @@ final class Ranking {
       int best = INFINITY_BITS;
       for (int i = 0; i < Index.BUCKET_SLOTS; i++) {
         long slot = chunk.getLong(offset + i * Long.BYTES);
+        int kind = History.kind(Slot.history(slot));
         int bits =
-            Float.floatToRawIntBits(demand.rate(Slot.history(slot)) * perByte[Slot.slab(slot)]);
+            Math.max(
+                Float.floatToRawIntBits(demand.rateOfKind(kind) * perByte[Slot.slab(slot)]),
+                Float.floatToRawIntBits(leastWorth[kind]));
         seen += (bits - INFINITY_BITS) >>> 31;
         best = Math.min(best, (bits & -Index.BUCKET_SLOTS) | i);
       }

@@ -108,6 +108,38 @@ class TermsTest {
     assertThat(copiesAfterWritingHomes(2200, 20_000)).isBetween(25L, 33L);
   }
 
+  @Test
+  void aHotLargeValueIsCopiedIntoAFullStoreUntilItCools() {
+    Share someCopies = new Share(Share.WHOLE, 200_000, true, false, terms(0, 100, 1));
+    store.allocate(new Allocation(Mode.LENDING, Map.of("a", someCopies)));
+    Key large = Key.of("large");
+    useSmallValues(200_000);
+
+    int misses = 0;
+    for (int read = 0; read < 2000; read++) {
+      useSmallValues(20);
+      if (a.read(large, sink) == Partition.ABSENT) {
+        a.write(large, Value.standIn(new byte[8], 492_000), 0, Tier.COPY);
+        misses++;
+      }
+    }
+    assertThat(misses).isLessThan(30);
+
+    useSmallValues(200_000);
+    assertThat(a.holdsCopy(large)).isFalse();
+  }
+
+  /** Half of the keys are at home elsewhere. */
+  private void useSmallValues(int reads) {
+    for (int i = 0; i < reads; i++) {
+      long rank = (long) Math.pow(1_000_000, random.nextDouble());
+      Key key = Key.of(Long.toString(rank));
+      if (a.read(key, sink) == Partition.ABSENT) {
+        a.write(key, Value.standIn(new byte[8], 300), 0, rank % 2 == 0 ? Tier.HOME : Tier.COPY);
+      }
+    }
+  }
+
   /** Keeps reading 50 copies meanwhile, and returns how many are left. */
   private long copiesAfterWritingHomes(int from, int to) {
     for (int i = from; i < to; i++) {
