@@ -14,15 +14,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reads a batch endpoint's reply as it arrives, and holds one value at a time. For one thread.
  *
- * <p>Each record is {@code STATUS LENGTH KEY}, a newline, that many bytes and a newline. A value
- * counts only once the last newline has shown that its length was right.
+ * <p>Each record is {@code STATUS LENGTH KEY [v=VERSION]}, a newline, that many bytes and a
+ * newline. A value counts only once the last newline has shown that its length was right.
  */
 final class BatchReader {
   private static final int MAX_LINE_BYTES = 3 * Key.MAX_BYTES + 32;
-  private static final Pattern HEAD = Pattern.compile("(\\d{3}) (\\d{1,12}) (.*)");
+  private static final Pattern HEAD = Pattern.compile("(\\d{3}) (\\d{1,12}) (.*?)(?: v=(\\S*))?");
 
   /** Has no item if the value is not wanted, or has been refused. */
-  private record Head(int status, @Nullable Item item) {
+  private record Head(int status, @Nullable Item item, @Nullable String version) {
     boolean kept() {
       return item != null && status == 200;
     }
@@ -86,24 +86,24 @@ final class BatchReader {
     int status = Integer.parseInt(parts.group(1));
     valueBytesLeft = Long.parseLong(parts.group(2));
     Item item = unanswered.remove(Protocol.unescape(parts.group(3)));
-    head = new Head(status, item);
+    head = new Head(status, item, parts.group(4));
     if (item != null && head.kept()) {
       try {
         body.expect(valueBytesLeft);
       } catch (Refusal e) {
         item.fail(e);
-        head = new Head(status, null);
+        head = new Head(status, null, null);
       }
     }
   }
 
-  private void answer(Head head) {
+  private void answer(Head head) throws Refusal {
     Item item = head.item();
     if (item == null) {
       return;
     }
     if (head.kept()) {
-      answers.accept(item, Value.wrap(body.bytes()));
+      answers.accept(item, Protocol.versioned(Value.wrap(body.bytes()), head.version()));
       body.clear();
     } else if (head.status() == 404) {
       answers.accept(item, Value.NOT_FOUND);

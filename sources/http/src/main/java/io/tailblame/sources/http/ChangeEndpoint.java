@@ -3,9 +3,14 @@ package io.tailblame.sources.http;
 import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.Base64;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +36,12 @@ import org.jspecify.annotations.Nullable;
  * restart begins a new epoch, and caches start afresh.
  */
 public final class ChangeEndpoint {
+  /** The header in which a reply gives its value's version. */
+  public static final String VERSION_HEADER = Protocol.VERSION_HEADER;
+
+  /** The header in which a poll says that it can take values. */
+  public static final String ACCEPT_HEADER = Protocol.ACCEPT_HEADER;
+
   private static final long LOG_BYTES = 32 << 20;
 
   private final ChangeLog log =
@@ -51,6 +62,19 @@ public final class ChangeEndpoint {
   /** Records a write or delete that reads already see, once. That saves fetches of its key. */
   public void committed(String key) {
     cacheable(key).ifPresent(log::appendCommitted);
+  }
+
+  /**
+   * Records a write that reads already see, with its value. A server that holds the key then takes
+   * the value with no fetch, if it is no longer than 16 KB.
+   *
+   * @param version higher than that of every earlier write to the key, even across a deletion.
+   *     Replies must give it too, in {@link #VERSION_HEADER}.
+   * @param value the very bytes that a fetch would give
+   */
+  public void committed(String key, long version, byte[] value) {
+    Value carried = Value.wrap(value.clone()).withVersion(version);
+    cacheable(key).ifPresent(changed -> log.appendCommitted(changed, carried));
   }
 
   private static Optional<Key> cacheable(String key) {
@@ -74,14 +98,40 @@ public final class ChangeEndpoint {
 
   /** Returns the {@code text/plain} body that answers a request with this {@code since}. */
   public String reply(@Nullable String since) {
+    return reply(since, null);
+  }
+
+  /** Does the same, with values if the request's {@link #ACCEPT_HEADER} allows them. */
+  public String reply(@Nullable String since, @Nullable String accept) {
     Changes changes = log.read(Protocol.position(since));
     String state =
         changes.from() == null ? Protocol.RESET : changes.more() ? Protocol.MORE : Protocol.CURRENT;
     StringBuilder body = new StringBuilder(Protocol.FEED_FORMAT);
     body.append(' ').append(state).append(' ').append(Protocol.print(changes.to()));
     body.append(' ').append(changes.keys().size()).append('\n');
-    changes.keys().forEach(key -> body.append(Protocol.escape(key.toString())).append('\n'));
+    // Each value stands for one mention of its key.
+    Map<Key, Deque<Value>> values = new HashMap<>();
+    if (Protocol.VALUES.equals(accept)) {
+      for (CarriedValue carried : changes.values()) {
+        values.computeIfAbsent(carried.key(), key -> new ArrayDeque<>()).add(carried.value());
+      }
+    }
+    for (Key key : changes.keys()) {
+      Deque<Value> own = values.get(key);
+      body.append(line(key, own == null ? null : own.poll())).append('\n');
+    }
     return body.toString();
+  }
+
+  private static String line(Key key, @Nullable Value value) {
+    String escaped = Protocol.escape(key.toString());
+    return value == null
+        ? escaped
+        : escaped
+            + " v="
+            + value.version()
+            + " "
+            + Base64.getEncoder().encodeToString(value.bytes());
   }
 
   private String position() {

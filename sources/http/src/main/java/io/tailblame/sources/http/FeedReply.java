@@ -3,13 +3,16 @@ package io.tailblame.sources.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.internal.memory.Tally;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -26,8 +29,14 @@ import org.jspecify.annotations.Nullable;
 final class FeedReply {
   private static final int KEY_OVERHEAD_BYTES = 80;
 
-  /** A longer line is a key that cannot be looked up, however it is escaped. */
-  private static final int MAX_LINE_BYTES = 3 * Key.MAX_BYTES + 1;
+  /** A longer key cannot be looked up, however it is escaped. */
+  private static final int MAX_KEY_CHARS = 3 * Key.MAX_BYTES;
+
+  /** A line of this length has a key or a value that is too long to keep. */
+  private static final int MAX_LINE_BYTES = MAX_KEY_CHARS + CarriedValue.MAX_BYTES * 4 / 3 + 32;
+
+  /** Past this, a reply's values are left out, and their keys are plain changes. */
+  private static final int MAX_CARRIED_BYTES = 4 << 20;
 
   private static final Pattern HEAD =
       Pattern.compile(
@@ -44,6 +53,8 @@ final class FeedReply {
   private final @Nullable Position since;
   private final Tally room;
   private final List<Key> keys = new ArrayList<>();
+  private final Tally roomForValues;
+  private final List<CarriedValue> values = new ArrayList<>();
   private final byte[] line = new byte[MAX_LINE_BYTES + 1];
   private int lineLength;
   private @Nullable Head head;
@@ -55,6 +66,7 @@ final class FeedReply {
   FeedReply(@Nullable Position since, Allowance allowance) {
     this.since = since;
     this.room = new Tally(allowance);
+    this.roomForValues = new Tally(allowance.another());
   }
 
   /** Takes the reply's length, or a negative number if that is not known. */
@@ -90,8 +102,39 @@ final class FeedReply {
       }
     } else if (++count > head.count()) {
       throw malformed();
-    } else if (head.from() != null && text.length() < MAX_LINE_BYTES) {
-      keep(Key.of(Protocol.unescape(text)), head);
+    } else if (head.from() != null) {
+      onChange(text, head);
+    }
+  }
+
+  /** Takes {@code KEY}, or {@code KEY v=VERSION BASE64}. */
+  private void onChange(String text, Head head) throws Refusal {
+    String[] fields = text.split(" ", 3);
+    if (fields[0].length() > MAX_KEY_CHARS) {
+      return;
+    }
+    boolean hasValue = fields.length == 3 && fields[1].startsWith("v=");
+    Key key = Key.of(Protocol.unescape(hasValue ? fields[0] : text));
+    keep(key, head);
+    if (hasValue && text.length() < MAX_LINE_BYTES) {
+      carry(key, Protocol.versioned(Value.wrap(decode(fields[2])), fields[1].substring(2)));
+    }
+  }
+
+  private static byte[] decode(String base64) throws Refusal {
+    try {
+      return Base64.getDecoder().decode(base64);
+    } catch (IllegalArgumentException e) {
+      throw new Refusal("the feed sent a value that is not in Base64");
+    }
+  }
+
+  private void carry(Key key, Value value) {
+    if (CarriedValue.canCarry(key, value) && roomForValues.bytes() < MAX_CARRIED_BYTES) {
+      CarriedValue carried = new CarriedValue(key, value);
+      if (roomForValues.tryAdd(carried.weight())) {
+        values.add(carried);
+      }
     }
   }
 
@@ -143,12 +186,14 @@ final class FeedReply {
     }
     return head.from() == null
         ? Changes.startAt(head.to())
-        : new Changes(since, head.to(), keys, head.more() ? Changes.NO_EVIDENCE : 0, head.more());
+        : new Changes(since, head.to(), keys, head.more() ? Changes.NO_EVIDENCE : 0, head.more())
+            .withValues(values);
   }
 
   /** Stops counting the keys against the allowance. */
   void release() {
     room.clear();
+    roomForValues.clear();
   }
 
   private static Refusal malformed() {

@@ -93,6 +93,7 @@ final class FeedUrl {
     @Override
     void onTurn(HttpHeaders headers) throws Refusal {
       checkWanted();
+      headers.set(Protocol.ACCEPT_HEADER, Protocol.VALUES);
     }
 
     @Override

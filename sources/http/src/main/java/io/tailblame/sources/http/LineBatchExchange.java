@@ -29,7 +29,10 @@ final class LineBatchExchange extends FetchExchange {
     StringBuilder lines = new StringBuilder(Protocol.BATCH_FORMAT).append('\n');
     keys.forEach(key -> lines.append(Protocol.escape(key.text())).append('\n'));
     byte[] bytes = lines.toString().getBytes(US_ASCII);
-    return new Outgoing(target, Map.of(), new Outgoing.Posted("text/plain;charset=UTF-8", bytes));
+    return new Outgoing(
+        target,
+        Map.of(Protocol.ACCEPT_HEADER, Protocol.VALUES),
+        new Outgoing.Posted("text/plain;charset=UTF-8", bytes));
   }
 
   @Override

@@ -27,6 +27,7 @@ final class OneKeyExchange extends FetchExchange {
   private final @Nullable Tagged sentTag;
   private int status;
   private @Nullable String newTag;
+  private @Nullable String version;
 
   /** Takes the tag of a value that the service need not send again, if there is one. */
   OneKeyExchange(HttpFetch fetch, FetchUrl url, WantedKey key, Nonce nonce, @Nullable Tagged tag) {
@@ -91,6 +92,10 @@ final class OneKeyExchange extends FetchExchange {
     }
     body.expect(sizeBytes);
     newTag = fetch.batch.mayBeRenewed() ? null : source.tags.usableIn(response.headers());
+    // A feed carries plain bytes, which must not take the place of encoded ones.
+    if (!response.headers().contains(HttpHeaderNames.CONTENT_ENCODING)) {
+      version = only(response, Protocol.VERSION_HEADER);
+    }
     url.found(nonce);
   }
 
@@ -102,13 +107,13 @@ final class OneKeyExchange extends FetchExchange {
   }
 
   @Override
-  void settle() {
+  void settle() throws Refusal {
     if (hasValue()) {
       byte[] bytes = body.bytes();
       if (newTag != null) {
         source.tags.remember(key.item().key(), newTag, bytes);
       }
-      answer(key.item(), Value.wrap(bytes));
+      answer(key.item(), Protocol.versioned(Value.wrap(bytes), version));
     } else if (status == NOT_MODIFIED) {
       answerWithHeldValue();
     } else {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaders;
+import io.tailblame.data.Value;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Refusal;
 import java.net.URLDecoder;
@@ -21,6 +22,12 @@ final class Protocol {
   static final String KEY_HEADER = "Tailblame-Key";
   static final String PROVISIONAL_HEADER = "Tailblame-Provisional";
   static final String DATASET_HEADER = "Tailblame-Dataset";
+  static final String VERSION_HEADER = "Tailblame-Version";
+
+  /** Says {@link #VALUES} if the reply may carry versions and values, which 0.6.0 cannot read. */
+  static final String ACCEPT_HEADER = "Tailblame-Accept";
+
+  static final String VALUES = "values";
   static final String NONCE_PARAMETER = "tailblame-nonce";
 
   static final String BATCH_FORMAT = "tailblame-batch/1";
@@ -30,6 +37,8 @@ final class Protocol {
   static final String RESET = "reset";
 
   private static final Pattern POSITION = Pattern.compile("(\\d{1,18}):(\\d{1,18})");
+
+  private static final Pattern VERSION = Pattern.compile("\\d{1,18}|[0-8]\\d{18}");
 
   /** Netty throws for a longer date. */
   private static final int MAX_DATE_CHARS = 64;
@@ -61,6 +70,14 @@ final class Protocol {
     String text = headers.get(name, "");
     Date date = text.length() > MAX_DATE_CHARS ? null : DateFormatter.parseHttpDate(text);
     return date == null ? otherwise : date.toInstant().toEpochMilli();
+  }
+
+  /** Returns the value with the version that the service gave it, if it gave one. */
+  static Value versioned(Value value, @Nullable String version) throws Refusal {
+    if (version != null && !VERSION.matcher(version).matches()) {
+      throw new Refusal("the service sent a version that is not a whole number below 9e18");
+    }
+    return version == null ? value : value.withVersion(Long.parseLong(version));
   }
 
   static String print(Position position) {

@@ -48,7 +48,9 @@ class HttpFuzzTest {
     Position since = new Position(77, 1040);
     Fuzzer.ofText(
             "tailblame-changes/1 current 77:1042 2\nkettle\ntea%20pot\n",
-            "tailblame-changes/1 more 77:1041 1\ncaf%C3%A9\n", "tailblame-changes/1 reset 78:5 0\n")
+            "tailblame-changes/1 current 77:1041 1\nkettle v=3 Qm9pbHM=\n",
+            "tailblame-changes/1 more 77:1041 1\ncaf%C3%A9\n",
+            "tailblame-changes/1 reset 78:5 0\n")
         .splicing(WORDS)
         .refusingWith(Refusal.class)
         .run(

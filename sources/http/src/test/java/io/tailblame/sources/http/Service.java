@@ -74,7 +74,13 @@ final class Service implements AutoCloseable {
         path,
         exchange -> {
           Matcher since = SINCE.matcher(exchange.getRequestURI().getQuery());
-          reply(exchange, 200, log.get().reply(since.find() ? since.group(1) : null));
+          reply(
+              exchange,
+              200,
+              log.get()
+                  .reply(
+                      since.find() ? since.group(1) : null,
+                      exchange.getRequestHeaders().getFirst(ChangeEndpoint.ACCEPT_HEADER)));
         });
   }
 
