@@ -30,6 +30,10 @@ import java.util.function.Supplier;
 public final class BackendCache<V> {
   final Tailblame cache;
   final Callbacks callbacks;
+
+  /** What its shed lookups fail with. It has no stack trace, so they can share it. */
+  final LookupException shed;
+
   private final Codec<V> codec;
   private final Backend first;
 
@@ -41,6 +45,7 @@ public final class BackendCache<V> {
     this.first = backend;
     this.byName = byName;
     this.codec = codec;
+    this.shed = LookupException.shed(backend.name());
     this.callbacks = cache.callbacksOf(backend.name());
   }
 

@@ -4,8 +4,8 @@ import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.LookupException;
 import io.tailblame.engine.Miss;
+import io.tailblame.engine.ProcessorGate;
 import io.tailblame.engine.Round;
-import io.tailblame.internal.freshness.Lease;
 import io.tailblame.time.Scheduler;
 import java.time.Duration;
 import java.util.Collection;
@@ -29,12 +29,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A future that has no value by its backend's deadline fails with a {@link LookupException}. Its
  * value is decoded by the thread that waits for it. Its callbacks run on the cache's callback
  * threads, or its {@linkplain Tailblame.Builder#executor executor}, and may block.
+ *
+ * <p>A server that is short of processor time may refuse a page at its first miss. That lookup and
+ * the page's later ones then fail at once, as {@link LookupException.Kind#OVERLOADED}.
  */
 public final class Page implements AutoCloseable {
   /** How long a round gathers lookups. */
   static final long GATHER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private static final long NO_ROUND = Long.MAX_VALUE;
+  private static final long NOT_REFUSED = Long.MIN_VALUE;
 
   private final Tailblame cache;
   private final Scheduler scheduler;
@@ -49,7 +53,8 @@ public final class Page implements AutoCloseable {
   // Guarded by trace.
   private @Nullable Round round;
   private volatile long roundDueNanos = NO_ROUND;
-  private boolean shedding;
+  private boolean admitted;
+  private volatile long refusedUntilNanos = NOT_REFUSED;
   private boolean timed;
   private @Nullable PageWaiters waiters;
 
@@ -68,6 +73,9 @@ public final class Page implements AutoCloseable {
    */
   public <V> CompletableFuture<Optional<V>> get(BackendCache<V> from, String key) {
     checkAllowed(from);
+    if (isRefused()) {
+      return new ShedFuture<>(from.shed);
+    }
     Key bytes = TextKeys.toKey(key);
     sendIfAged();
     try (HitBuffer hit = HitBuffer.take()) {
@@ -93,6 +101,9 @@ public final class Page implements AutoCloseable {
   public <V> CompletableFuture<Map<String, V>> getAll(
       BackendCache<V> from, Collection<String> keys) {
     checkAllowed(from);
+    if (isRefused()) {
+      return new ShedFuture<>(from.shed);
+    }
     BulkLookup<V> lookup = new BulkLookup<>(from, keys);
     sendIfAged();
     synchronized (trace) {
@@ -115,6 +126,9 @@ public final class Page implements AutoCloseable {
    */
   public <V> CompletableFuture<Optional<V>> getFresh(BackendCache<V> from, String key) {
     checkAllowed(from);
+    if (isRefused()) {
+      return new ShedFuture<>(from.shed);
+    }
     Key bytes = TextKeys.toKey(key);
     sendIfAged();
     synchronized (trace) {
@@ -213,10 +227,6 @@ public final class Page implements AutoCloseable {
     if (round == null) {
       round = sole == null ? trace.round() : trace.round(sole.settings().deadlineNanos());
       roundDueNanos = round.beganNanos() + GATHER_NANOS;
-      shedding = cache.shedding.isOn();
-      if (shedding) {
-        round.shortenDeadlines(Lease.NANOS); // That is longer than any deadline.
-      }
     }
     return round;
   }
@@ -240,8 +250,9 @@ public final class Page implements AutoCloseable {
 
   private <T> CompletableFuture<T> await(
       BackendCache<?> from, Round current, List<Miss> misses, Supplier<T> decode) {
-    if (shedding) {
-      return new ShedFuture<>(LookupException.shed(from.name()));
+    if (!passesGate(current, from.backend())) {
+      current.shed();
+      return new ShedFuture<>(from.shed);
     }
     if (!from.callbacks.takesMisses()) {
       return CompletableFuture.failedFuture(Callbacks.refusal());
@@ -262,6 +273,26 @@ public final class Page implements AutoCloseable {
     misses.forEach(future::follow);
     sendLater();
     return future;
+  }
+
+  /** A page meets the gate at its first miss. Once it is admitted, all its rounds are. */
+  private boolean passesGate(Round current, Backend backend) {
+    long nowNanos = current.beganNanos();
+    if (!admitted) {
+      ProcessorGate gate = cache.engine().gate();
+      admitted = gate.isOpen(nowNanos);
+      if (!admitted) {
+        gate.refused(nowNanos);
+        refusedUntilNanos = nowNanos + backend.settings().deadlineNanos();
+      }
+    }
+    return admitted;
+  }
+
+  /** A refused page gets nothing more for a deadline, since its hits would take others' time. */
+  private boolean isRefused() {
+    long untilNanos = refusedUntilNanos;
+    return untilNanos != NOT_REFUSED && scheduler.nanos() < untilNanos;
   }
 
   private void sendLater() {

@@ -43,9 +43,7 @@ final class PageWaiters {
       rounds.removeIf(earlier -> !earlier.waiting());
       rounds.add(round);
     }
-    if (unendedLookups++ == 0) {
-      cache.shedding.pageBeganToWait();
-    }
+    unendedLookups++;
     callbacks = itsCallbacks;
     handOverNanos = itsHandOverNanos;
   }
@@ -56,7 +54,6 @@ final class PageWaiters {
     List<MissFuture<Page>> ready = List.of();
     synchronized (this) {
       if (--unendedLookups == 0) {
-        cache.shedding.pageStoppedWaiting();
         rounds.clear();
         ready = wholes;
         wholes = List.of();

@@ -46,7 +46,6 @@ public final class Tailblame implements AutoCloseable {
   final @Nullable Executor executor;
   final PageSweeper<Page> unsent;
   final PageSweeper<PageWaiters> leftForCallers;
-  final Shedding shedding;
   final BackendOpener opener;
   volatile boolean closed;
 
@@ -64,7 +63,6 @@ public final class Tailblame implements AutoCloseable {
     this.scheduler = new SystemScheduler();
     this.opener = new BackendOpener(scheduler);
     this.engine = new Engine(store, scheduler, new SecureRandom().nextLong());
-    this.shedding = new Shedding(scheduler);
     this.unsent =
         new PageSweeper<>(engine, Page.GATHER_NANOS, Page.GATHER_NANOS / 4, Page::sweepRound);
     this.leftForCallers =

@@ -6,15 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import io.tailblame.engine.LookupException;
-import io.tailblame.time.Scheduler;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,30 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(60)
 class SheddingTest {
-  /** Runs its timers only when told to, as one whose thread is short of a core does. */
-  private static final class StarvedTimers implements Scheduler {
-    final Queue<Runnable> timers = new ArrayDeque<>();
-    long nanos;
-
-    @Override
-    public long nanos() {
-      return nanos;
-    }
-
-    @Override
-    public Timer schedule(long delayNanos, Runnable task) {
-      timers.add(task);
-      return () -> {};
-    }
-
-    void runAfter(long millis) {
-      nanos += MILLISECONDS.toNanos(millis);
-      timers.remove().run();
-    }
-  }
-
-  private final StarvedTimers time = new StarvedTimers();
-  private final Shedding shedding = new Shedding(time);
   private final Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build();
   private final Semaphore testEnded = new Semaphore(0);
 
@@ -55,55 +27,44 @@ class SheddingTest {
     cache.close();
   }
 
-  private void crowd() {
-    IntStream.range(0, 300).forEach(page -> shedding.pageBeganToWait());
-  }
-
-  @Test
-  void neitherASlowBackendNorAPauseShedsAnything() {
-    crowd();
-    IntStream.range(0, 100).forEach(probe -> time.runAfter(10));
-    assertThat(shedding.isOn()).isFalse();
-
-    time.nanos += MILLISECONDS.toNanos(5000);
-    assertThat(shedding.isOn()).isFalse();
-    time.runAfter(1);
-    time.runAfter(10);
-    time.nanos += Shedding.PATIENCE_NANOS / 10;
-    assertThat(shedding.isOn()).isFalse();
-  }
-
-  @Test
-  void aTimerThatStaysLateLeavesRoomForAFewPagesAndThenForMoreAndMore() {
-    crowd();
-    IntStream.range(0, 4).forEach(probe -> time.runAfter(50));
-    assertThat(shedding.isOn()).isTrue();
-
-    IntStream.range(Shedding.FEW_PAGES - 1, 300).forEach(page -> shedding.pageStoppedWaiting());
-    assertThat(shedding.isOn()).isFalse();
-
-    crowd();
-    time.runAfter(10);
-    assertThat(shedding.isOn()).isTrue();
-    IntStream.range(0, 100).forEach(probe -> time.runAfter(10));
-    assertThat(shedding.isOn()).isFalse();
-  }
-
   private BackendCache<String> hungWithTheTimerHeldUp() {
     cache.engine().scheduler().schedule(0, testEnded::acquireUninterruptibly);
     return cache.backend("hung", Codec.utf8()).buildAsync(keys -> new CompletableFuture<>());
   }
 
-  @Test
-  void aCacheThatHasFallenBehindFailsNewMissesAtOnce() throws InterruptedException {
-    BackendCache<String> hung = hungWithTheTimerHeldUp();
+  private static void fallBehind(BackendCache<String> hung) throws InterruptedException {
     for (int key = 0; key < 300; key++) {
       var unused = hung.getAsync("early " + key);
     }
     for (int tries = 0; tries < 4; tries++) {
       MILLISECONDS.sleep(60);
-      var unused = hung.getAsync("later " + tries);
+      for (int key = 0; key < 150; key++) {
+        var unused = hung.getAsync("later " + tries + " " + key);
+      }
     }
+  }
+
+  @Test
+  void aCacheThatHasFallenBehindServesAdmittedPagesAndOthersUpToTheirFirstMiss() throws Exception {
+    BackendCache<String> quick =
+        cache.backend("quick", Codec.utf8()).build(key -> "value of " + key);
+    try (Page admitted = cache.openPage()) {
+      admitted.get(quick, "first").join();
+      fallBehind(hungWithTheTimerHeldUp());
+
+      try (Page refused = cache.openPage()) {
+        assertThat(refused.get(quick, "first").join()).contains("value of first");
+        assertThat(refused.get(quick, "other")).isCompletedExceptionally();
+        assertThat(refused.get(quick, "first")).isCompletedExceptionally();
+      }
+      assertThat(admitted.get(quick, "second").join()).contains("value of second");
+    }
+  }
+
+  @Test
+  void aCacheThatHasFallenBehindFailsNewMissesAtOnce() throws InterruptedException {
+    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    fallBehind(hung);
 
     CompletableFuture<?> future = hung.getAsync("shed");
     assertThat(future).isCompletedExceptionally();

@@ -66,6 +66,7 @@ public final class Engine implements AutoCloseable {
   private volatile @Nullable Pool pool;
   private volatile Scheduler sendTimers;
   private volatile boolean closed;
+  private final ProcessorGate gate = new ProcessorGate(this::sendTimers);
 
   /**
    * Starts an engine with no backends.
@@ -277,7 +278,7 @@ public final class Engine implements AutoCloseable {
     if (pool != null) {
       throw new IllegalStateException("this server is already in a cell");
     }
-    Pool joined = new Pool(self, random.nextLong(), store, timers, network);
+    Pool joined = new Pool(self, random.nextLong(), store, timers, network, gate::lateNanos);
     pool = joined;
     sendTimers = timers;
     publish(backends);
@@ -311,6 +312,11 @@ public final class Engine implements AutoCloseable {
 
   public Scheduler scheduler() {
     return scheduler;
+  }
+
+  /** Returns what decides whether there is processor time for another page. */
+  public ProcessorGate gate() {
+    return gate;
   }
 
   /** Returns the timers that run where misses are sent from, and so may wake no other thread. */

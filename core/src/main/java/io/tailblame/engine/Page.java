@@ -40,7 +40,12 @@ public final class Page implements AutoCloseable {
     settle();
     hasRound = true;
     Round round =
-        new Round(engine.scheduler(), trace, engine.scheduler().nanos(), longestDeadlineNanos);
+        new Round(
+            engine.scheduler(),
+            engine.gate(),
+            trace,
+            engine.scheduler().nanos(),
+            longestDeadlineNanos);
     unattributed.add(round);
     return round;
   }

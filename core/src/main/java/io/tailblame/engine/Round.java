@@ -16,7 +16,6 @@ import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +34,7 @@ public final class Round {
   private record Refresh(Backend backend, Key key, long oldestNanos) {}
 
   private final Scheduler scheduler;
+  private final ProcessorGate gate;
   private final PageTrace trace;
   private final long beganNanos;
   private final long endsNanos;
@@ -44,16 +44,23 @@ public final class Round {
   private @Nullable MeasuringSink measured;
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
-  private @Nullable LongUnaryOperator stallForecast;
-  private long firstStallNanos;
+  private boolean shed;
+
+  /** The gate's count that it is in while it waits. */
+  private @Nullable AtomicInteger atGate;
 
   private final AtomicInteger unanswered = new AtomicInteger();
   private @Nullable Runnable allAnswered;
   private volatile Scheduler.@Nullable Timer timer;
 
-  Round(Scheduler scheduler, PageTrace trace, long beganNanos, long longestDeadlineNanos) {
-
+  Round(
+      Scheduler scheduler,
+      ProcessorGate gate,
+      PageTrace trace,
+      long beganNanos,
+      long longestDeadlineNanos) {
     this.scheduler = scheduler;
+    this.gate = gate;
     this.trace = trace;
     this.beganNanos = beganNanos;
     this.endsNanos = beganNanos + longestDeadlineNanos;
@@ -73,14 +80,9 @@ public final class Round {
     this.lostNanos = lostNanos;
   }
 
-  /**
-   * Widens the margin of each later miss to the stall that the caller expects at a given instant.
-   * That is only a guess, so a miss keeps half its deadline whatever it says. In the second half it
-   * is asked again and again, since stalls may have begun meanwhile.
-   */
-  public void allowForStalls(LongUnaryOperator stallForecast) {
-    this.stallForecast = stallForecast;
-    this.firstStallNanos = stallForecast.applyAsLong(beganNanos);
+  /** Has {@link #send} fail all its misses as overloaded, and seek none. */
+  public void shed() {
+    shed = true;
   }
 
   /**
@@ -131,16 +133,15 @@ public final class Round {
 
   private OpenMiss miss(Backend backend, Key key, Tier tier, long neededNanos, boolean direct) {
     trace.lookup(backend.recorder, key.hash(), tier, -1);
-    long expiresNanos = expiryNanos(backend, firstStallNanos);
+    long expiresNanos = expiryNanos(backend);
     OpenMiss miss = new OpenMiss(this, backend, key, neededNanos, expiresNanos, direct);
     misses.add(miss);
     return miss;
   }
 
-  private long expiryNanos(Backend backend, long stallNanos) {
+  private long expiryNanos(Backend backend) {
     long deadlineNanos = backend.settings.deadlineNanos();
-    long marginNanos =
-        Math.min(Math.max(deadlineNanos / DEADLINE_MARGIN_DIVISOR, stallNanos), deadlineNanos / 2);
+    long marginNanos = deadlineNanos / DEADLINE_MARGIN_DIVISOR;
     return beganNanos - lostNanos + deadlineNanos - marginNanos;
   }
 
@@ -166,6 +167,7 @@ public final class Round {
       router.dispatch().later(allAnswered);
     } else {
       this.allAnswered = allAnswered;
+      atGate = shed ? null : gate.enter();
       unanswered.set(misses.size());
     }
     try {
@@ -186,7 +188,7 @@ public final class Round {
     if (miss.key.length() > Key.MAX_BYTES) {
       String reason = "the key is over the limit of " + Key.MAX_BYTES + " bytes";
       router.dispatch().fail(miss, new Failure(Failure.Kind.REFUSED, reason));
-    } else if (miss.expiresNanos <= beganNanos) {
+    } else if (shed || miss.expiresNanos <= beganNanos) {
       router.dispatch().later(() -> miss.fail(LookupException.shed(miss.backend.name())));
     } else if (miss.skipsCaches()) {
       miss.stuck = router.direct(miss.backend.pooled, miss);
@@ -219,6 +221,9 @@ public final class Round {
     Runnable finished = allAnswered;
     if (unanswered.decrementAndGet() == 0 && finished != null) {
       allAnswered = null;
+      if (atGate != null) {
+        atGate.decrementAndGet();
+      }
       cancelDeadline();
       Tasks.runLogged(finished);
     }
@@ -229,19 +234,9 @@ public final class Round {
     long firstNanos = Long.MAX_VALUE;
     for (int i = 0; i < misses.size(); i++) {
       OpenMiss miss = misses.get(i);
-      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, nextCheckNanos(miss));
+      firstNanos = miss.ended() ? firstNanos : Math.min(firstNanos, miss.expiresNanos);
     }
     return firstNanos;
-  }
-
-  private long nextCheckNanos(OpenMiss miss) {
-    if (stallForecast == null) {
-      return miss.expiresNanos;
-    }
-    long afterNanos = Math.max(expiryNanos(miss.backend, Long.MAX_VALUE), scheduler.nanos());
-    // On multiples of the step, so that all of a caller's rounds wake it together.
-    long stepNanos = 1 + miss.backend.settings.deadlineNanos() / DEADLINE_MARGIN_DIVISOR;
-    return Math.min(miss.expiresNanos, (Math.floorDiv(afterNanos, stepNanos) + 1) * stepNanos);
   }
 
   /** One timer serves all its misses. */
@@ -278,34 +273,22 @@ public final class Round {
       return Long.MAX_VALUE;
     }
     long nowNanos = scheduler.nanos();
-    long stallNanos = stallForecast == null ? 0 : stallForecast.applyAsLong(nowNanos);
     for (OpenMiss miss : misses) {
-      long dueNanos = Math.min(miss.expiresNanos, expiryNanos(miss.backend, stallNanos));
-      if (dueNanos <= nowNanos && !miss.ended()) {
-        miss.fail(overdue(miss, nowNanos - beganNanos + lostNanos));
+      if (miss.expiresNanos <= nowNanos && !miss.ended()) {
+        miss.fail(overdue(miss));
       }
     }
     return firstExpiryNanos();
   }
 
-  private static LookupException overdue(OpenMiss miss, long waitedNanos) {
-    Backend backend = miss.backend;
-    long deadlineNanos = backend.settings.deadlineNanos();
-    boolean early = waitedNanos < deadlineNanos - deadlineNanos / DEADLINE_MARGIN_DIVISOR;
-    if (miss.stuck && !early) {
-      String reason =
-          "no answer within the deadline: it needed a newer value than the key's fetch in flight"
-              + " could give, and a server makes one fetch of a key at a time";
-      return new LookupException(Kind.DEADLINE, backend.name(), reason);
-    }
-    if (!early) {
-      return tooLate(backend);
+  private static LookupException overdue(OpenMiss miss) {
+    if (!miss.stuck) {
+      return tooLate(miss.backend);
     }
     String reason =
-        "no answer in "
-            + NANOSECONDS.toMillis(waitedNanos)
-            + " ms, and this server is stalling too often to wait longer";
-    return new LookupException(Kind.DEADLINE, backend.name(), reason);
+        "no answer within the deadline: it needed a newer value than the key's fetch in flight"
+            + " could give, and a server makes one fetch of a key at a time";
+    return new LookupException(Kind.DEADLINE, miss.backend.name(), reason);
   }
 
   static LookupException tooLate(Backend backend) {
@@ -337,9 +320,12 @@ public final class Round {
     return failed;
   }
 
-  /** A lookup that was refused, or that this server left under half its time, is no backend's. */
+  /**
+   * A lookup that was refused or shed, or that this server left under half its time, is no
+   * backend's.
+   */
   boolean isBackendsFailure(Backend backend, LookupException failure) {
-    if (failure.kind() == Kind.REFUSED) {
+    if (shed || failure.kind() == Kind.REFUSED) {
       return false;
     }
     return failure.kind() == Kind.BACKEND || lostNanos < backend.settings.deadlineNanos() / 2;

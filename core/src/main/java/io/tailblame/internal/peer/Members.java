@@ -28,7 +28,7 @@ final class Members {
   private static final long UNRANKED_NANOS = SECONDS.toNanos(2);
 
   final Peer self;
-  final RoundTrips roundTrips = new RoundTrips();
+  final RoundTrips roundTrips;
 
   private final PeerNetwork network;
   private final Frame frame;
@@ -41,7 +41,14 @@ final class Members {
   private volatile Placement holders;
   private Placement receivers;
 
-  Members(String name, long run, long capacityBytes, PeerNetwork network, Frame frame) {
+  Members(
+      String name,
+      long run,
+      long capacityBytes,
+      PeerNetwork network,
+      Frame frame,
+      RoundTrips roundTrips) {
+    this.roundTrips = roundTrips;
     this.network = network;
     this.frame = frame;
     self = new Peer(name);

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.function.LongSupplier;
 
 /**
  * A server's part in its cell's pooled memory. Each key has ranked homes, and a local miss asks the
@@ -47,12 +48,22 @@ public final class Pool {
   private boolean stepping;
   private boolean closed;
 
-  /** Takes a {@code run} that is random, and so differs each time that the server starts. */
-  public Pool(String self, long run, Store store, Scheduler scheduler, PeerNetwork network) {
+  /**
+   * Takes a {@code run} that is random, and so differs each time that the server starts, and what
+   * tells how late its timers run.
+   */
+  public Pool(
+      String self,
+      long run,
+      Store store,
+      Scheduler scheduler,
+      PeerNetwork network,
+      LongSupplier lateNanos) {
     Frame frame = new Frame();
     boolean warm = store.usage().values().stream().anyMatch(usage -> usage.entries() > 0);
     this.scheduler = scheduler;
-    members = new Members(self, run, store.capacityBytes(), network, frame);
+    members =
+        new Members(self, run, store.capacityBytes(), network, frame, new RoundTrips(lateNanos));
     client =
         new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
     spares = new Spares(members, network);

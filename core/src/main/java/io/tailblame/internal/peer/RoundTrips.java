@@ -2,29 +2,53 @@ package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import java.util.function.LongSupplier;
+
 /**
- * How long the cell takes to answer. Guarded by the pool's lock.
+ * How long the cell takes to answer, and so how long a peer may be silent. Guarded by the pool's
+ * lock.
  *
- * <p>It follows the round trips to the whole cell, as TCP's retransmission timer follows one
- * connection's. So one slow peer stands out, but a busy machine or a long network does not make
- * every peer look dead.
+ * <pre>
+ * patience = max(min(8 ms + mean + 4 × deviation, 60 ms), 4 × median)
+ * </pre>
+ *
+ * <p>All three figures are of the round trips to the whole cell, so one slow peer stands out. The
+ * first term allows for a network's jitter, as TCP's retransmission timer does. The second keeps a
+ * busy cell from looking dead, which would add fetches just when there is no time for them. The
+ * median rises only as far as this server's own lateness explains. If all round trips are long
+ * while its loop is prompt, the network is slow, and the backends are the quicker way.
  */
 final class RoundTrips {
   private static final long MIN_PATIENCE_NANOS = MILLISECONDS.toNanos(8);
-  private static final long MAX_PATIENCE_NANOS = MILLISECONDS.toNanos(60);
+  private static final long MAX_IDLE_PATIENCE_NANOS = MILLISECONDS.toNanos(60);
   private static final int SMOOTHING = 32;
 
+  /** A trip through a hub meets four turns, each twice as long as its loop is late, and a tick. */
+  private static final int LATENESSES_A_TRIP = 10;
+
+  private final LongSupplier lateNanos;
   private long meanNanos;
   private long deviationNanos;
+  private long medianNanos;
+
+  /** Takes what tells how late this server's event loop runs. */
+  RoundTrips(LongSupplier lateNanos) {
+    this.lateNanos = lateNanos;
+  }
 
   void add(long nanos) {
-    long errorNanos = Math.min(nanos, MAX_PATIENCE_NANOS) - meanNanos;
+    long errorNanos = Math.min(nanos, MAX_IDLE_PATIENCE_NANOS) - meanNanos;
     meanNanos += errorNanos / SMOOTHING;
     deviationNanos += (Math.abs(errorNanos) - deviationNanos) / SMOOTHING;
+
+    long explainedNanos = Math.min(nanos, LATENESSES_A_TRIP * lateNanos.getAsLong());
+    long stepNanos = MIN_PATIENCE_NANOS / SMOOTHING;
+    medianNanos += Math.max(-stepNanos, Math.min(stepNanos, explainedNanos - medianNanos));
   }
 
   /** Returns how long a peer may be silent before it is bypassed. */
   long patienceNanos() {
-    return Math.min(MAX_PATIENCE_NANOS, MIN_PATIENCE_NANOS + meanNanos + 4 * deviationNanos);
+    long jitterNanos = MIN_PATIENCE_NANOS + meanNanos + 4 * deviationNanos;
+    return Math.max(Math.min(jitterNanos, MAX_IDLE_PATIENCE_NANOS), 4 * medianNanos);
   }
 }

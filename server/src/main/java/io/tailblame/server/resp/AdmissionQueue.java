@@ -2,41 +2,41 @@ package io.tailblame.server.resp;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.engine.ProcessorGate;
 import io.tailblame.time.Clock;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 
 /**
  * The connections of one event loop that have commands to start, oldest first. For that loop only.
  *
  * <p>A loop that started each page as it read it would, when short of processor time, leave its
  * backlog in the kernel, where it has no age and cannot be refused. So reading only joins this
- * queue, and each turn of the loop starts pages for one short slice. Answers for pages in progress
- * then come before new pages, turns stay short, and the backlog is here, with its age known.
+ * queue. Each turn of the loop starts pages for one short slice, while the {@link ProcessorGate} is
+ * open. Answers for pages in progress and peers' asks then come before new pages.
  *
- * <p>What a slice leaves behind is shed once it is old: first its misses, which are nearly all of a
- * page's cost, and then its hits too. A burst may wait longer than a standing queue. A pause alone
- * sheds nothing, since those who sat through it get a slice first. A loop that keeps stalling sheds
- * sooner, once it is shedding or its queue has sat through a stall, because a page that it leaves
- * for the next turn will lose that much again.
- *
- * <p>A queue that is old but short is no overload. Its loop is being kept from its core, and
- * shedding so few would free next to nothing. They get longer slices, and all the time there is.
+ * <p>What a slice leaves behind is refused once it is old, with no key looked up. A burst may wait
+ * far longer than a standing queue. A pause alone refuses nothing, since those who sat through it
+ * get a slice first.
  */
 final class AdmissionQueue {
   static final long SLICE_NANOS = MILLISECONDS.toNanos(2);
-  static final long BURST_NANOS = MILLISECONDS.toNanos(150);
-  static final long STANDING_NANOS = MILLISECONDS.toNanos(30);
-  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(250);
-  static final int FEW = 16;
 
-  /** What a page may be given. */
-  enum Service {
-    FULL,
-    HITS,
-    NONE
-  }
+  /** The longest wait, while no page has been refused lately. */
+  static final long BURST_NANOS = MILLISECONDS.toNanos(150);
+
+  /** The same for a short queue, since refusing so few would free next to nothing. */
+  static final long HOPELESS_NANOS = MILLISECONDS.toNanos(250);
+
+  /** The longest wait in an overload, if pages are answered as soon as they start. */
+  static final long STANDING_HITS_NANOS = MILLISECONDS.toNanos(120);
+
+  /** The same if they all miss, and so have most of their waiting still to do. */
+  static final long STANDING_MISSES_NANOS = MILLISECONDS.toNanos(20);
+
+  /** A queue this short is old only because its loop is kept from its core. */
+  static final int FEW = 16;
 
   /** A connection. It has at most one place in the queue, which bounds the queue. */
   @FunctionalInterface
@@ -48,47 +48,45 @@ final class AdmissionQueue {
   private record Place(Member member, long joinedNanos) {}
 
   private final Clock clock;
-  private final LongSupplier stallNanos;
+  private final ProcessorGate gate;
   private final Executor thisTurn;
-  private final Executor nextTurn;
+  private final ObjLongConsumer<Runnable> laterTurn;
   private final ArrayDeque<Place> places = new ArrayDeque<>();
   private final Runnable turn = this::turn;
   private boolean scheduled;
-  private long sliceEndNanos;
-  private long memberEndNanos;
-  private long overloadedUntilNanos;
-
-  /** When the last turn ended, if it left anyone waiting. */
-  private long leftWaitingNanos = Long.MAX_VALUE;
-
-  private Service service = Service.FULL;
+  private boolean refusing;
   private long joinedNanos;
+  private long memberEndNanos;
+  private long lastTurnNanos;
+  private long turnBeforeLastNanos;
+
+  /** The part of the last few commands that had to wait for a miss. */
+  private double missing;
 
   /**
-   * @param stallNanos tells how much time a page should expect to lose to stalls
    * @param thisTurn runs a task once the loop has read the sockets that it knows to be ready
-   * @param nextTurn runs a task once it has polled them again, and dealt with the timers that are
-   *     due
+   * @param laterTurn runs a task after some nanoseconds, once the loop has polled its sockets again
+   *     and dealt with the timers that are due
    */
-  AdmissionQueue(Clock clock, LongSupplier stallNanos, Executor thisTurn, Executor nextTurn) {
+  AdmissionQueue(
+      Clock clock, ProcessorGate gate, Executor thisTurn, ObjLongConsumer<Runnable> laterTurn) {
     this.clock = clock;
-    this.stallNanos = stallNanos;
+    this.gate = gate;
     this.thisTurn = thisTurn;
-    this.nextTurn = nextTurn;
+    this.laterTurn = laterTurn;
   }
 
   void join(Member member) {
-    long nowNanos = clock.nanos();
-    places.add(new Place(member, nowNanos));
+    places.add(new Place(member, clock.nanos()));
     if (!scheduled) {
       scheduled = true;
-      (nowNanos < overloadedUntilNanos ? nextTurn : thisTurn).execute(turn);
+      thisTurn.execute(turn);
     }
   }
 
-  /** Returns what the member whose turn it is may be given. */
-  Service service() {
-    return service;
+  /** Returns whether the member whose turn it is must refuse its pages. */
+  boolean isRefusing() {
+    return refusing;
   }
 
   /** Returns when the member whose turn it is joined. */
@@ -96,78 +94,77 @@ final class AdmissionQueue {
     return joinedNanos;
   }
 
-  /**
-   * Returns whether it may start another command. After a long wait it may overrun the slice, or
-   * each command of a pipeline would wait as long again.
-   */
+  /** Returns whether that member may start another command. */
   boolean hasTime() {
     return clock.nanos() < memberEndNanos;
   }
 
-  private boolean sliceLasts() {
-    return clock.nanos() < sliceEndNanos;
+  /** Notes a command that the member has started, and whether its reply waits for a miss. */
+  void started(boolean missed) {
+    if (!refusing) {
+      missing += ((missed ? 1 : 0) - missing) / FEW;
+    }
+  }
+
+  /** Returns whether the last two turns were so recent that no input can have lain unread. */
+  boolean isTurningQuickly(long nowNanos) {
+    return nowNanos - turnBeforeLastNanos < STANDING_MISSES_NANOS;
   }
 
   private void turn() {
     try {
-      serve(clock.nanos());
+      long nowNanos = clock.nanos();
+      turnBeforeLastNanos = lastTurnNanos;
+      lastTurnNanos = nowNanos;
+      admit(nowNanos);
+      refuseOld(nowNanos);
     } finally {
       scheduled = !places.isEmpty();
-      leftWaitingNanos = scheduled ? clock.nanos() : Long.MAX_VALUE;
       if (scheduled) {
-        nextTurn.execute(turn);
+        laterTurn.accept(turn, gate.isOpen(clock.nanos()) ? 0 : SLICE_NANOS / 2);
       }
     }
   }
 
-  private void serve(long nowNanos) {
-    beginSlice(Service.FULL, nowNanos);
-    boolean overloaded = nowNanos < overloadedUntilNanos;
-    boolean few = !overloaded && places.size() <= FEW;
-    if (few) {
-      sliceEndNanos = stretchedEndNanos(places.element(), nowNanos);
-    }
-    do {
-      serveFirst();
-    } while (!places.isEmpty() && sliceLasts());
-
-    boolean satThroughStall = !few && leftWaitingNanos < nowNanos - STANDING_NANOS;
-    long stalledNanos = overloaded || satThroughStall ? stallNanos.getAsLong() : 0;
-    long hopelessNanos = Math.max(0, HOPELESS_NANOS - stalledNanos);
-    long limitNanos = overloaded ? STANDING_NANOS : few ? HOPELESS_NANOS : BURST_NANOS;
-    long shedBeforeNanos = nowNanos - Math.min(limitNanos, hopelessNanos);
-    if (firstJoinedBefore(shedBeforeNanos)) {
-      overloadedUntilNanos = nowNanos + BURST_NANOS + stallNanos.getAsLong();
-      beginSlice(Service.HITS, clock.nanos());
-      do {
-        serveFirst();
-      } while (firstJoinedBefore(shedBeforeNanos) && sliceLasts());
-      beginSlice(Service.NONE, clock.nanos());
-      while (firstJoinedBefore(nowNanos - hopelessNanos)) {
-        serveFirst();
-      }
+  private void admit(long beganNanos) {
+    refusing = false;
+    boolean few = places.size() <= FEW && !gate.isStrict(beganNanos);
+    long endNanos = beganNanos + Math.max(SLICE_NANOS, few ? overtimeNanos(beganNanos) : 0);
+    for (long nowNanos = beganNanos;
+        !places.isEmpty() && nowNanos < endNanos && gate.isOpen(nowNanos);
+        nowNanos = clock.nanos()) {
+      callFirst(Math.max(endNanos, nowNanos + overtimeNanos(nowNanos)));
     }
   }
 
-  private void beginSlice(Service next, long nowNanos) {
-    service = next;
-    sliceEndNanos = nowNanos + SLICE_NANOS;
+  /**
+   * Returns how long the first member may take, slice or no slice. Without that, each command of a
+   * pipeline would wait as long again.
+   */
+  private long overtimeNanos(long nowNanos) {
+    return Math.min(nowNanos - places.element().joinedNanos(), BURST_NANOS) / 4;
   }
 
-  private boolean firstJoinedBefore(long nanos) {
-    Place first = places.peek();
-    return first != null && first.joinedNanos() < nanos;
+  private void refuseOld(long nowNanos) {
+    refusing = true;
+    while (!places.isEmpty()
+        && nowNanos - places.element().joinedNanos() > longestWaitNanos(nowNanos)) {
+      gate.refused(nowNanos);
+      callFirst(clock.nanos() + overtimeNanos(nowNanos));
+    }
   }
 
-  private void serveFirst() {
+  private long longestWaitNanos(long nowNanos) {
+    if (gate.isStrict(nowNanos)) {
+      return (long) (missing * STANDING_MISSES_NANOS + (1 - missing) * STANDING_HITS_NANOS);
+    }
+    return places.size() <= FEW ? HOPELESS_NANOS : BURST_NANOS;
+  }
+
+  private void callFirst(long endNanos) {
     Place first = places.remove();
     joinedNanos = first.joinedNanos();
-    memberEndNanos = stretchedEndNanos(first, clock.nanos());
+    memberEndNanos = endNanos;
     first.member().takeTurn();
-  }
-
-  private long stretchedEndNanos(Place waiting, long nowNanos) {
-    return Math.max(
-        sliceEndNanos, nowNanos + Math.min(nowNanos - waiting.joinedNanos(), BURST_NANOS) / 4);
   }
 }

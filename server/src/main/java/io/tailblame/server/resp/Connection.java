@@ -67,6 +67,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
 
   private boolean queued;
 
+  /** Its first request may have waited for it to be accepted, however quickly the loop turns. */
+  private boolean hasRead;
+
   /** Commands are waiting for their own connection, which is no fault of the server's. */
   private boolean blocked;
 
@@ -169,7 +172,9 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         request.add(bytes);
         starved = false;
         long nowNanos = sidecar.now();
-        long unreadNanos = sidecar.unreadNanos(channel, nowNanos);
+        long unreadNanos =
+            hasRead && queue.isTurningQuickly(nowNanos) ? 0 : sidecar.unreadNanos(channel);
+        hasRead = true;
         sidecar.placement().requested(nowNanos);
         readyNanos = Math.max(readyNanos, nowNanos - unreadNanos);
         deadlinesFromNanos =
@@ -340,7 +345,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
         first = false) {
       long joinedNanos = first ? queue.joinedNanos() : Long.MAX_VALUE;
       pages.admit(
-          queue.service(),
+          queue.isRefusing(),
           Math.min(joinedNanos, readyNanos),
           Math.min(joinedNanos, deadlinesFromNanos));
       try {
@@ -367,6 +372,7 @@ final class Connection extends ChannelInboundHandlerAdapter implements Admission
     Reply reply = new Reply(out.protocol(), charge);
     try {
       commands.run(reply);
+      queue.started(reply.waiting());
     } finally {
       outbox.add(reply);
     }

@@ -2,11 +2,9 @@ package io.tailblame.server.resp;
 
 import io.tailblame.data.Key;
 import io.tailblame.engine.Backend;
-import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
-import io.tailblame.server.resp.AdmissionQueue.Service;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +31,7 @@ final class Pages {
   private long openedNanos;
   private long arrivedNanos;
   private long deadlinesFromNanos;
-  private Service service = Service.FULL;
+  private boolean overloaded;
 
   /** Takes what to call, on any thread, when the misses of a waiting reply have all ended. */
   Pages(Sidecar sidecar, RequestReader request, Encoder out, Consumer<Reply> answered) {
@@ -46,19 +44,20 @@ final class Pages {
   /** A key as a client wrote it, split. */
   private record Target(Backend backend, Key key) {}
 
-  /** Sets what the next request may be given, and when its latency and its deadlines began. */
-  void admit(Service granted, long arrivedNanos, long deadlinesFromNanos) {
-    this.service = granted == Service.FULL && sidecar.tooLateToFetch() ? Service.HITS : granted;
+  /** Sets whether to refuse the next request, and when its latency and its deadlines began. */
+  void admit(boolean overloaded, long arrivedNanos, long deadlinesFromNanos) {
+    this.overloaded = overloaded;
     this.arrivedNanos = arrivedNanos;
     this.deadlinesFromNanos = deadlinesFromNanos;
   }
 
   /** Runs the request's keys as one round. */
   void lookUp(Reply reply, boolean array, boolean skipCache) {
-    if (service != Service.FULL) {
+    boolean shedding = sidecar.tooLateToFetch();
+    if (overloaded || shedding) {
       sidecar.clients().shedPages.increment();
     }
-    if (service == Service.NONE) {
+    if (overloaded) {
       out.errors(NOT_LOOKED_UP, request.count() - 1, array);
       refused();
       return;
@@ -70,16 +69,13 @@ final class Pages {
     }
     Page page = page();
     Round round = page.round(longestDeadlineNanos(targets));
-    round.allowForStalls(sidecar.stalls()::expectedNanos);
     long waitedNanos = round.beganNanos() - deadlinesFromNanos;
     if (waitedNanos > NOTABLE_WAIT_NANOS) {
       round.shortenDeadlines(waitedNanos);
       page.addOutsideWait(waitedNanos);
     }
-    boolean shedding = service == Service.HITS;
     if (shedding) {
-      // With no time left, each miss is refused.
-      round.shortenDeadlines(BackendSettings.MAX_DEADLINE_NANOS);
+      round.shed();
     }
     Lookups lookups = new Lookups(page, open == null, round, targets.length, array);
     reply.lookups = lookups;

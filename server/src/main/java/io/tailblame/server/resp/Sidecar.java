@@ -35,7 +35,6 @@ final class Sidecar {
   private final ToLongFunction<Channel> sinceDataNanos;
   private final Map<EventLoop, AdmissionQueue> queues = new ConcurrentHashMap<>();
   private final LoopPlacement placement;
-  private final ThreadLocal<Stalls> stalls;
   private volatile BackendTable backends;
   private volatile long drainedNanos = NEVER;
 
@@ -54,7 +53,6 @@ final class Sidecar {
     this.placement = placement;
     this.info = info;
     this.sinceDataNanos = sinceDataNanos;
-    this.stalls = ThreadLocal.withInitial(() -> new Stalls(engine.scheduler()));
     this.backends = new BackendTable(engine.backends());
   }
 
@@ -67,8 +65,8 @@ final class Sidecar {
   }
 
   /**
-   * A turn that may shed goes behind the timers that are due, and then behind the tasks that they
-   * leave. So the replies of misses that have timed out do not wait for it.
+   * A later turn goes behind the timers that are due, and then behind the tasks that they leave. So
+   * the replies of misses that have timed out do not wait for it.
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled.
   AdmissionQueue queueOf(EventLoop loop) {
@@ -77,26 +75,18 @@ final class Sidecar {
         unused ->
             new AdmissionQueue(
                 engine.scheduler(),
-                () -> stalls().expectedNanos(now()),
+                engine.gate(),
                 loop,
-                turn -> loop.schedule(() -> loop.execute(turn), 0, NANOSECONDS)));
+                (turn, nanos) -> loop.schedule(() -> loop.execute(turn), nanos, NANOSECONDS)));
   }
 
   LoopPlacement placement() {
     return placement;
   }
 
-  /** Returns those of the calling event loop. */
-  Stalls stalls() {
-    return stalls.get();
-  }
-
-  /**
-   * Returns how long the data that the calling loop has just read lay unread. It costs a system
-   * call, unless that loop is known to be reading promptly.
-   */
-  long unreadNanos(Channel channel, long nowNanos) {
-    return stalls().prompt(nowNanos) ? 0 : sinceDataNanos.applyAsLong(channel);
+  /** Returns how long the data that has just been read lay unread. It costs a system call. */
+  long unreadNanos(Channel channel) {
+    return sinceDataNanos.applyAsLong(channel);
   }
 
   /**

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tailblame.server.resp.AdmissionQueue.Service;
+import io.tailblame.engine.ProcessorGate;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,17 +16,27 @@ import org.junit.jupiter.api.Test;
 /** Runs a queue on a model of an event loop, in which serving a page moves the clock. */
 class AdmissionQueueTest {
   private static final Map<Service, Long> COST_MICROS =
-      Map.of(Service.FULL, 1000L, Service.HITS, 50L, Service.NONE, 5L);
+      Map.of(Service.FULL, 1000L, Service.NONE, 5L);
   private static final long STALL_NANOS = MILLISECONDS.toNanos(140);
+
+  private enum Service {
+    FULL,
+    NONE
+  }
 
   private record Served(Service service, long arrivedNanos, long waitedNanos) {}
 
   private final ArrayDeque<Runnable> tasks = new ArrayDeque<>();
   private final List<Served> served = new ArrayList<>();
   private long nowNanos = SECONDS.toNanos(1);
-  private long stallNanos;
+  private final Rig.Time idleLoop = new Rig.Time();
   private final AdmissionQueue queue =
-      new AdmissionQueue(() -> nowNanos, () -> stallNanos, tasks::add, tasks::add);
+      new AdmissionQueue(
+          () -> nowNanos,
+          new ProcessorGate(() -> idleLoop),
+          tasks::add,
+          (turn, nanos) -> tasks.add(turn));
+  private boolean pagesMiss = true;
 
   @Test
   void nothingIsShedJustBelowCapacity() {
@@ -35,8 +45,7 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aBurstThatCanBeWorkedOffIsServedInFullEvenAfterStalls() {
-    stallNanos = SECONDS.toNanos(1);
+  void aBurstThatCanBeWorkedOffIsServedInFull() {
     for (int i = 0; i < 140; i++) {
       arrive(nowNanos);
     }
@@ -80,61 +89,50 @@ class AdmissionQueueTest {
   }
 
   @Test
-  void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
+  void aLoopThatKeepsStallingSoonLeavesNoPageToSitThroughStallAfterStall() {
     offerBetweenStalls();
 
-    // The first hundred look like a burst that can be worked off, until they have met a stall.
+    // The first pages look like a burst that can be worked off, until they have met two stalls.
     long oneTurnNanos = MILLISECONDS.toNanos(10);
     assertThat(served)
         .hasSize(1000)
+        .allMatch(page -> page.waitedNanos() < 2 * STALL_NANOS + oneTurnNanos);
+    assertThat(served.subList(300, 1000))
         .allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
-    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < STALL_NANOS);
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
   }
 
   @Test
-  void oneThatIsSheddingAlreadyLeavesNoneToSitThroughEvenOne() {
-    offer(3000, 1);
-    served.clear();
-
-    offerBetweenStalls();
-
-    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
-    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
-  }
-
-  @Test
-  void shortStallsCostNoPageItsHits() {
-    offer(3000, 1);
-    stallNanos = MILLISECONDS.toNanos(80);
-    served.clear();
-    for (int i = 0; i < 200; i++) {
+  void clientsThatEachWaitForTheirHitsAreNotRefusedForGoodAfterAPause() {
+    pagesMiss = false;
+    for (int client = 0; client < 100; client++) {
       arrive(nowNanos);
     }
-    nowNanos += MILLISECONDS.toNanos(40);
+    nowNanos += MILLISECONDS.toNanos(400);
 
-    drain();
+    for (int answered = 0; answered < 2000; ) {
+      tasks.remove().run();
+      for (; answered < served.size(); answered++) {
+        arrive(nowNanos);
+      }
+    }
 
-    assertThat(served).hasSize(200);
-    assertThat(count(Service.FULL)).isPositive();
-    assertThat(count(Service.HITS)).isPositive();
-    assertThat(count(Service.NONE)).isZero();
+    assertThat(count(Service.NONE)).isBetween(1L, 100L);
   }
 
   @Test
-  void atThreeTimesCapacityTheExcessSoonGetsItsHitsAndTheRestAreServedAsBefore() {
+  void atThreeTimesCapacityTheExcessIsSoonRefusedAndTheRestAreServedAsBefore() {
     offer(3000, 5);
-    assertThat(count(Service.FULL)).isGreaterThan(4400);
-    assertThat(count(Service.NONE)).isZero();
+    assertThat(count(Service.FULL)).isGreaterThan(4900);
     assertThat(served.stream().filter(page -> page.arrivedNanos() > SECONDS.toNanos(2)))
         .allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(40));
   }
 
   @Test
-  void pagesAreRefusedInTimeEvenWhenHitsAloneAreTooMany() {
+  void pagesAreRefusedInTimeAtFortyTimesCapacity() {
     offer(40_000, 2);
     assertThat(count(Service.NONE)).isPositive();
-    assertThat(count(Service.FULL)).isGreaterThan(700);
+    assertThat(count(Service.FULL)).isGreaterThan(1500);
     assertThat(served).allMatch(page -> page.waitedNanos() < MILLISECONDS.toNanos(275));
   }
 
@@ -148,7 +146,6 @@ class AdmissionQueueTest {
 
   /** Gives the loop ten turns, with a hundred new pages before each and a stall after it. */
   private void offerBetweenStalls() {
-    stallNanos = 2 * STALL_NANOS;
     for (int turn = 0; turn < 10; turn++) {
       for (int i = 0; i < 100; i++) {
         arrive(nowNanos);
@@ -157,6 +154,7 @@ class AdmissionQueueTest {
       tasks.remove().run();
       nowNanos += STALL_NANOS;
     }
+    drain();
   }
 
   private void offer(int pagesPerSecond, int seconds) {
@@ -175,8 +173,10 @@ class AdmissionQueueTest {
   private void arrive(long arrivedNanos) {
     queue.join(
         () -> {
-          served.add(new Served(queue.service(), arrivedNanos, nowNanos - arrivedNanos));
-          nowNanos += MICROSECONDS.toNanos(COST_MICROS.get(queue.service()));
+          Service service = queue.isRefusing() ? Service.NONE : Service.FULL;
+          queue.started(pagesMiss);
+          served.add(new Served(service, arrivedNanos, nowNanos - arrivedNanos));
+          nowNanos += MICROSECONDS.toNanos(COST_MICROS.get(service));
         });
   }
 

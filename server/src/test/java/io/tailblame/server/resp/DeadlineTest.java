@@ -13,6 +13,7 @@ import io.tailblame.server.RawClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Phaser;
@@ -23,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What a client gets from a server that is short of time. */
 class DeadlineTest {
   @Test
-  void anOverloadedServerCountsTheWaitAndThenServesOnlyHits() throws IOException {
+  void anOverloadedServerCountsTheWaitAndThenRefusesPages() throws IOException {
     try (Rig rig = new Rig()) {
       Phaser gate = rig.addGate("gate");
       rig.engine.addBackend(
@@ -51,7 +52,8 @@ class DeadlineTest {
       }
       Object late =
           List.of("one", "-TIMEOUT backend costly: no answer within the deadline of 500 ms");
-      Object shed = List.of("one", "-OVERLOADED this server is too far behind to fetch it in time");
+      Object shed =
+          Collections.nCopies(2, "-OVERLOADED this server is too far behind to look it up");
       assertThat(replies).containsExactlyInAnyOrder(late, late, late, late, shed, shed);
     }
   }
@@ -79,25 +81,23 @@ class DeadlineTest {
     }
   }
 
-  @ParameterizedTest
-  @CsvSource({"1, late", "2, -TIMEOUT"})
-  void aMissThatIsWaitingFailsEarlyOnceItsLoopHasStalledTwice(int stalls, String reply)
-      throws IOException {
+  @Test
+  void stallsDoNotFailAMissThatIsAnsweredWithinItsDeadline() throws IOException {
     try (Rig rig = new Rig()) {
       rig.slow.hold();
       RawClient client = rig.connect();
       client.send(frame("GET", "slow:1"));
       rig.awaitSlowFetches(1);
-      for (int i = 0; i < stalls; i++) {
+      for (int i = 0; i < 2; i++) {
         rig.connect().call("GET", "reviews:1");
         rig.time.pause(Duration.ofMillis(160));
         rig.time.advance(Duration.ZERO);
       }
 
-      rig.time.advance(Duration.ofMillis(400 - 160L * stalls));
+      rig.time.advance(Duration.ofMillis(80));
       rig.slow.release();
 
-      assertThat(client.read()).asString().startsWith(reply);
+      assertThat(client.read()).isEqualTo("late");
     }
   }
 

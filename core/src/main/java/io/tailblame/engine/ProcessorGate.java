@@ -1,0 +1,130 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.tailblame.time.Scheduler;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+
+/**
+ * Decides whether a server has the processor time for another page. Any thread may call it.
+ *
+ * <p>One event loop sends the misses, reads their answers and serves the peers' asks. When the
+ * server is short of processor time, that loop's turns grow long, and a pooled page meets about
+ * eight turns. So while pages arrive, a probe measures how late the loop runs a timer, and the gate
+ * limits the pages that are waiting for their misses:
+ *
+ * <pre>
+ * limit = max(FEWEST_PAGES, USUAL_PAGES × (TARGET / lateness)²)
+ * </pre>
+ *
+ * <p>A prompt loop has no limit to speak of. An overloaded loop settles near the target whatever a
+ * page costs, because more pages make it later, and a later loop admits fewer. A page that has been
+ * admitted, and a peer's ask for such a page, never meet the gate again, so they finish first.
+ *
+ * <p>A slow page is better than a failed one, so the gate is lenient until some page has been
+ * refused: it shuts only if the loop is later than the target and several times the limit are
+ * waiting. See journal/processor-gate.md.
+ */
+public final class ProcessorGate {
+  private static final long TARGET_NANOS = MILLISECONDS.toNanos(6);
+  private static final int USUAL_PAGES = 80;
+  private static final int FEWEST_PAGES = 16;
+  private static final int LENIENCY = 4;
+
+  /** How long the gate stays strict after a refusal. An idle loop's lateness is kept as long. */
+  private static final long MEMORY_NANOS = MILLISECONDS.toNanos(500);
+
+  /** No probe counts as later than this, so one pause cannot pass for an overload. */
+  private static final long LATEST_NANOS = MILLISECONDS.toNanos(50);
+
+  private static final int SMOOTHING = 16;
+
+  /**
+   * A page counts for one or two such spans. After that it is waiting for a slow backend, and must
+   * not keep other pages out.
+   */
+  private static final long COHORT_NANOS = MILLISECONDS.toNanos(100);
+
+  private static final long NO_PROBE = Long.MAX_VALUE;
+
+  private final Supplier<Scheduler> loop;
+  private volatile long strictUntilNanos = Long.MIN_VALUE;
+
+  // Written under this gate's lock.
+  private volatile long probeDueNanos = NO_PROBE;
+  private volatile long lateNanos;
+  private volatile AtomicInteger newerCohort = new AtomicInteger();
+  private volatile AtomicInteger olderCohort = new AtomicInteger();
+  private long cohortBeganNanos;
+
+  /** Takes what gives the timers of the loop to watch. */
+  public ProcessorGate(Supplier<Scheduler> loop) {
+    this.loop = loop;
+  }
+
+  /** Returns whether a new page may seek its misses now. */
+  public boolean isOpen(long nowNanos) {
+    long dueNanos = probeDueNanos;
+    if (dueNanos == NO_PROBE || nowNanos - dueNanos > LATEST_NANOS) {
+      replaceProbe(dueNanos, nowNanos);
+    }
+    double ease = (double) TARGET_NANOS / Math.max(1, lateNanos);
+    double limit = Math.max(FEWEST_PAGES, USUAL_PAGES * ease * ease);
+    int waiting = newerCohort.get() + olderCohort.get();
+    return isStrict(nowNanos) ? waiting < limit : ease >= 1 || waiting < LENIENCY * limit;
+  }
+
+  /** Notes that a page has been refused for want of processor time. */
+  public void refused(long nowNanos) {
+    strictUntilNanos = nowNanos + MEMORY_NANOS;
+  }
+
+  /** Returns whether a page has been refused lately. */
+  public boolean isStrict(long nowNanos) {
+    return nowNanos < strictUntilNanos;
+  }
+
+  /** Returns the mean lateness of the last few probes. */
+  public long lateNanos() {
+    return lateNanos;
+  }
+
+  /** Counts a round that has sent its misses, and returns the count to lower when they end. */
+  AtomicInteger enter() {
+    AtomicInteger cohort = newerCohort;
+    cohort.incrementAndGet();
+    return cohort;
+  }
+
+  /** An overdue probe is counted here, since a stuck or closed loop would never run it. */
+  private synchronized void replaceProbe(long lastDueNanos, long nowNanos) {
+    if (probeDueNanos != lastDueNanos) {
+      return;
+    }
+    if (nowNanos - cohortBeganNanos > MEMORY_NANOS) {
+      lateNanos = 0;
+    }
+    if (lastDueNanos != NO_PROBE) {
+      endProbe(lastDueNanos, nowNanos);
+    }
+    Scheduler timers = loop.get();
+    long dueNanos = timers.nanos() + TARGET_NANOS;
+    probeDueNanos = dueNanos;
+    timers.schedule(TARGET_NANOS, () -> endProbe(dueNanos, timers.nanos()));
+  }
+
+  private synchronized void endProbe(long dueNanos, long nowNanos) {
+    if (probeDueNanos != dueNanos) {
+      return;
+    }
+    probeDueNanos = NO_PROBE;
+    long sampleNanos = Math.min(nowNanos - dueNanos, LATEST_NANOS);
+    lateNanos += (sampleNanos - lateNanos) / SMOOTHING;
+    if (nowNanos - cohortBeganNanos > COHORT_NANOS) {
+      cohortBeganNanos = nowNanos;
+      olderCohort = newerCohort;
+      newerCohort = new AtomicInteger();
+    }
+  }
+}

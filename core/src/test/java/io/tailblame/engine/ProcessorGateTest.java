@@ -1,0 +1,179 @@
+package io.tailblame.engine;
+
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.time.Scheduler;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Runs a gate on a model of an embedded server, whose pages each need several turns of a loop. */
+class ProcessorGateTest {
+  private static final long GOAL_NANOS = MILLISECONDS.toNanos(150);
+  private static final int TURNS_A_PAGE = 4;
+
+  private final Loop loop = new Loop();
+  private final ProcessorGate gate = new ProcessorGate(() -> loop);
+  private final SplittableRandom random = new SplittableRandom(1);
+  private long pageCostNanos = MICROSECONDS.toNanos(500);
+  private long backendNanos = MILLISECONDS.toNanos(5);
+  private int good;
+  private int refused;
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 2000, 20_000})
+  void nothingIsRefusedAtFourFifthsOfCapacity(int capacity) {
+    pageCostNanos = SECONDS.toNanos(1) / capacity;
+    offer(0.8 * capacity, 20);
+    assertThat(refused).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"300, 1.5", "300, 3", "2000, 1.5", "2000, 3", "20000, 1.5", "20000, 3"})
+  void pastItsCapacityAServerStillServesThatCapacityWithinTheGoal(int capacity, double times) {
+    pageCostNanos = SECONDS.toNanos(1) / capacity;
+    offer(times * capacity, 10);
+    assertThat(good).isGreaterThan(9 * capacity);
+  }
+
+  @Test
+  void twentyTimesItsCapacityCostsAServerOnlyTheFirstSeconds() {
+    offer(40_000, 5);
+    good = 0;
+    offer(40_000, 5);
+    assertThat(good).isGreaterThan(9000);
+  }
+
+  @Test
+  void refusalsEndWithTheOverload() {
+    offer(6000, 5);
+    offer(1600, 1);
+    refused = 0;
+    offer(1600, 5);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aPauseAloneRefusesNothing() {
+    backendNanos = MILLISECONDS.toNanos(300);
+    offer(1000, 2);
+    loop.nanos += SECONDS.toNanos(5);
+    offer(1000, 2);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void aSlowBackendRefusesNothingEvenIfOtherProgramsMakeTheLoopLate() {
+    backendNanos = MILLISECONDS.toNanos(1400);
+    loop.wakingNanos = MILLISECONDS.toNanos(10);
+    offer(200, 10);
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void anOldOverloadDoesNotCountAgainstABurstAfterAnIdleSpell() {
+    loop.wakingNanos = MILLISECONDS.toNanos(50);
+    offer(6000, 2);
+    loop.nanos += SECONDS.toNanos(5);
+    refused = 0;
+
+    for (int page = 0; page < 10_000; page++) {
+      arrive();
+    }
+
+    assertThat(refused).isZero();
+  }
+
+  private void offer(double pagesPerSecond, int seconds) {
+    long endNanos = loop.nanos + SECONDS.toNanos(seconds);
+    while (loop.nanos < endNanos) {
+      loop.runUntil(loop.nanos + (long) (random.nextExponential() * 1e9 / pagesPerSecond));
+      arrive();
+    }
+  }
+
+  private void arrive() {
+    if (gate.isOpen(loop.nanos)) {
+      takeTurn(1, loop.nanos, gate.enter());
+    } else {
+      gate.refused(loop.nanos);
+      refused++;
+    }
+  }
+
+  private void takeTurn(int turn, long beganNanos, AtomicInteger cohort) {
+    loop.schedule(
+        turn == TURNS_A_PAGE ? backendNanos : 0,
+        () -> {
+          loop.freeNanos += pageCostNanos / TURNS_A_PAGE;
+          if (turn < TURNS_A_PAGE) {
+            takeTurn(turn + 1, beganNanos, cohort);
+          } else {
+            cohort.decrementAndGet();
+            good += loop.nanos - beganNanos < GOAL_NANOS ? 1 : 0;
+          }
+        });
+  }
+
+  /** Each of its turns runs the tasks that were due as the turn began. */
+  private static final class Loop implements Scheduler {
+    private record Due(long nanos, Runnable task) {}
+
+    private final PriorityQueue<Due> due = new PriorityQueue<>(Comparator.comparing(Due::nanos));
+    private final List<Runnable> turn = new ArrayList<>();
+    private int next;
+    long nanos;
+    long freeNanos;
+
+    /** How long it waits for a core before each turn. */
+    long wakingNanos;
+
+    @Override
+    public long nanos() {
+      return nanos;
+    }
+
+    @Override
+    public Timer schedule(long delayNanos, Runnable task) {
+      due.add(new Due(nanos + delayNanos, task));
+      return () -> {};
+    }
+
+    void runUntil(long endNanos) {
+      while (nextStepNanos() <= endNanos) {
+        nanos = nextStepNanos();
+        freeNanos = nanos;
+        if (next < turn.size()) {
+          turn.get(next++).run();
+        } else {
+          beginTurn();
+        }
+      }
+      nanos = endNanos;
+    }
+
+    private long nextStepNanos() {
+      long idleUntilNanos = due.isEmpty() ? Long.MAX_VALUE : due.element().nanos();
+      return Math.max(Math.max(nanos, freeNanos), next < turn.size() ? 0 : idleUntilNanos);
+    }
+
+    private void beginTurn() {
+      turn.clear();
+      next = 0;
+      freeNanos += wakingNanos;
+      while (!due.isEmpty() && due.element().nanos() <= freeNanos) {
+        turn.add(due.remove().task());
+      }
+    }
+  }
+}
