@@ -10,12 +10,14 @@
 
 - A writer may still hold a connection to the *old* process, whose log nobody would then read. So the connection of the poll before is kept. While it still answers in the old epoch,
   the feed stands in an epoch of its own and vouches for nothing. The old process is left once it closes, or once its log has stood still for 60 s.
+  The first fix renewed entries from then on. But a process that shuts down as Go's or Node's does closes its idle connections and finishes its running writes: 260 of 6,988 reads were stale. Behind nginx, where the old process cannot be watched, 247 of 6,792 were.
+  So the feed waits 15 s more after any change of epoch.
 - Fetches may stay on an old process that has its own copy of the data. So a source retires its connections whenever its feed changes epoch.
 
 Two simpler designs were rejected on paper. A reset at the new log's position is invisible to a relay's readers that are already there. Failing the polls until the old process ends tells the source nothing,
 and after a rollback would renew entries over the writes that the new process took.
 
-**Cost.** A connection, and with TLS a handshake, for each poll: ten a second from a relay, or four from a server with no relay. During a drain, entries last under 2 s.
-If new connections reach both processes in turn, that goes on for 15 s to 5 minutes after. Behind a proxy that picks a process for each request, the old process cannot be watched, so writes that it finishes after the last poll to reach it are found only by spot checks.
+**Cost.** A connection, and with TLS a handshake, for each poll: ten a second from a relay, or four from a server with no relay. During a drain, and for 15 s after it or after any restart that loses the log, entries last under 2 s.
+If new connections reach both processes in turn, that goes on for 15 s to 5 minutes after. A write that the old process finishes later still is found only by spot checks.
 
 **Test.** `DeployTest`.

@@ -21,14 +21,19 @@ import org.jspecify.annotations.Nullable;
  * connection, which finds the new process at once. The connection of the poll before is kept, and
  * shows whether the old process is still there.
  *
- * <p>While there are two logs, the feed stands at {@link Positions#BETWEEN_LOGS} and gives no
- * evidence. That is an epoch of its own, so readers behind a relay are reset when it ends too, even
- * if the service goes back to the log that they were reading.
+ * <p>The old process may close that connection and still finish the writes that it has, and behind
+ * a proxy it cannot be watched at all. So it is given 15 s more.
+ *
+ * <p>Until then the feed stands at {@link Positions#HANDOVER} or {@link Positions#RIVALRY}, and
+ * gives no evidence. Each is an epoch of its own, so readers behind a relay are reset when it ends
+ * too, even if the service goes back to the log that they were reading.
  */
 final class HttpFeed implements OpenFeed {
-  static final String DRAINING =
-      "the service has a new log, but its old process still answers and may take writes; entries"
-          + " are renewed again once that process stops";
+  private static final String DRAINING =
+      "the service has a new log, and its old process may still be taking writes; entries are"
+          + " renewed again 15 s after that process has stopped answering";
+
+  private static final long LAST_WRITES_NANOS = SECONDS.toNanos(15);
 
   /** An old process may be waiting for our connection to end, so a quiet one is left after this. */
   private static final long QUIET_NANOS = SECONDS.toNanos(60);
@@ -41,6 +46,7 @@ final class HttpFeed implements OpenFeed {
   private final Clock clock;
   private final RivalLogs rivals = new RivalLogs();
   private @Nullable Followed followed;
+  private volatile long handoverEndsNanos = Long.MIN_VALUE;
 
   HttpFeed(Client client, FeedUrl url, Clock clock) {
     this.client = client;
@@ -51,37 +57,42 @@ final class HttpFeed implements OpenFeed {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     long sentNanos = clock.nanos();
-    boolean between = Positions.BETWEEN_LOGS.equals(since);
-    CompletableFuture<Polled> asked = url.poll(between ? null : since);
+    boolean inNoLog = Positions.HANDOVER.equals(since) || Positions.RIVALRY.equals(since);
+    CompletableFuture<Polled> asked = url.poll(inNoLog ? null : since);
     CompletableFuture<Changes> result =
-        asked.thenCompose(polled -> judge(polled, sentNanos, between));
+        asked.thenCompose(polled -> judge(polled, sentNanos, since));
     var unused = result.whenComplete((changes, failure) -> asked.cancel(false));
     return result;
   }
 
-  private CompletableFuture<Changes> judge(Polled polled, long sentNanos, boolean between) {
+  private CompletableFuture<Changes> judge(
+      Polled polled, long sentNanos, @Nullable Position since) {
     long epoch = polled.changes().to().epoch();
     rivals.note(epoch, sentNanos, clock.nanos());
     if (rivals.found(clock.nanos())) {
       follow(polled);
-      return betweenLogs(between, RivalLogs.REASON);
+      return standAt(Positions.RIVALRY, since, RivalLogs.REASON);
     }
     return anotherLogDrains(epoch)
         .thenCompose(
             drains -> {
               if (drains) {
                 url.close(polled.connection());
-                return betweenLogs(between, DRAINING);
+              } else {
+                follow(polled);
               }
-              follow(polled);
-              return completedFuture(polled.changes());
+              return drains || clock.nanos() < handoverEndsNanos
+                  ? standAt(Positions.HANDOVER, since, DRAINING)
+                  : completedFuture(polled.changes());
             });
   }
 
-  private static CompletableFuture<Changes> betweenLogs(boolean readerIsThere, String reason) {
-    return readerIsThere
+  /** Resets a reader to a position, and then fails its polls, so that it logs the reason. */
+  private static CompletableFuture<Changes> standAt(
+      Position position, @Nullable Position since, String reason) {
+    return position.equals(since)
         ? failedFuture(new Refusal(reason))
-        : completedFuture(Changes.startAt(Positions.BETWEEN_LOGS, reason));
+        : completedFuture(Changes.startAt(position, reason));
   }
 
   private void follow(Polled polled) {
@@ -103,6 +114,7 @@ final class HttpFeed implements OpenFeed {
     if (old == null || old.head().epoch() == epoch) {
       return completedFuture(false);
     }
+    handoverEndsNanos = clock.nanos() + LAST_WRITES_NANOS;
     return url.askForHead(old.connection()).handle((polled, failure) -> drains(old, polled));
   }
 

@@ -21,8 +21,11 @@ final class Positions {
   static final String FIX =
       "read from the primary or, if the service's data was restored, give it a new epoch";
 
-  /** Where a feed stands while its service has two logs. No real log is expected in this epoch. */
-  static final Position BETWEEN_LOGS = new Position(999_999_999_999_999_998L, 0);
+  /** Where a feed stands while one log takes over from another. No real log is in this epoch. */
+  static final Position HANDOVER = new Position(999_999_999_999_999_997L, 0);
+
+  /** Where it stands while new requests reach either of two logs, so that neither has ended. */
+  static final Position RIVALRY = new Position(999_999_999_999_999_998L, 0);
 
   private static final int MAX_EPOCHS = 8;
   private static final long REMEMBER_LAG_NANOS = HOURS.toNanos(1);
@@ -72,12 +75,19 @@ final class Positions {
   synchronized Floor floorAt(@Nullable Position feed) {
     if (feed != null) {
       if (feedEpoch == null || feedEpoch != feed.epoch()) {
-        floor = new Floor(floor.highest(), feed.equals(BETWEEN_LOGS) ? null : feedEpoch);
+        floor = new Floor(floor.highest(), epochEndedBy(feed));
         feedEpoch = feed.epoch();
       }
       note(feed);
     }
     return floor;
+  }
+
+  private @Nullable Long epochEndedBy(Position next) {
+    if (next.equals(RIVALRY)) {
+      return null;
+    }
+    return Long.valueOf(HANDOVER.epoch()).equals(feedEpoch) ? floor.endedEpoch() : feedEpoch;
   }
 
   /** Says that the feed is still served from this epoch, which therefore has not ended. */

@@ -105,6 +105,23 @@ class DeployTest {
   }
 
   @Test
+  void aWriteThatTheOldProcessFinishesAfterClosingItsIdleConnectionsIsSeen() {
+    try (TestCache cache = new TestCache(source, feed);
+        Release successor = new Release(database)) {
+      cache.awaitCached(Map.of("a", "old"));
+      balancer.moveTo(successor.service.port());
+      draining.close();
+      letTheBoundPass();
+      assertThat(cache.get("a")).isEqualTo("old");
+
+      draining.write("a", "new");
+      letTheBoundPass();
+
+      assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
+  @Test
   void fetchesLeaveAnOldProcessThatHasItsOwnCopyOfTheData() {
     try (TestCache cache = new TestCache(source, feed);
         Release successor = new Release(new ConcurrentHashMap<>(database))) {
