@@ -1,5 +1,6 @@
 package io.tailblame.server.status;
 
+import io.tailblame.internal.stats.Condition;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.status.FleetStatus.Move;
 import java.util.Locale;
@@ -93,7 +94,8 @@ final class FleetText {
         .backends()
         .forEach(
             (name, each) -> {
-              if (each.feedAgeSeconds() < 0) {
+              if (each.feedAgeSeconds() < 0
+                  && !each.conditions().containsKey(Condition.LONGER_BOUND.label())) {
                 text.noteNoFeed(name, each.localHitRatio(), each.expiredRatio());
               }
             });

@@ -201,7 +201,8 @@ public record ServerStatus(
   }
 
   private static void addNotes(Text text, String name, BackendTotals backend) {
-    if (backend.feedAgeSeconds() < 0) {
+    if (backend.feedAgeSeconds() < 0
+        && !backend.conditions().containsKey(Condition.LONGER_BOUND.label())) {
       text.noteNoFeed(
           name, backend.perLookup(backend.hits()), backend.perLookup(backend.expired()));
     } else if (Text.isSilent(backend.feedAgeSeconds())) {
