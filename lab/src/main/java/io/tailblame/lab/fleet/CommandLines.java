@@ -35,12 +35,12 @@ final class CommandLines {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000",
           "--enable-native-access=ALL-UNNAMED");
-  private static final List<String> CONTROLLER = List.of("-XX:+UseG1GC", "-Xms64m", "-Xmx4g");
+  private static final List<String> CONTROLLER = List.of("-XX:+AlwaysActAsServerClassMachine", "-Xms64m", "-Xmx4g");
 
   /** They keep every written row, and a full collection would be an outage that no event names. */
   private static final List<String> BACKENDS =
       List.of(
-          "-XX:+UseG1GC",
+          "-XX:+AlwaysActAsServerClassMachine",
           "-XX:MaxGCPauseMillis=10",
           "-Xms256m",
           "-Xmx2g",
