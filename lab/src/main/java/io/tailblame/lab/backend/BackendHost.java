@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
@@ -49,11 +50,20 @@ public final class BackendHost {
       }
     }
     for (JsonNode backend : plan.at("/scenario/backends")) {
+      if (!backend.path("feedCarriesValues").asBoolean()) {
+        ((ObjectNode) backend).remove("feedCarriesValues");
+      }
       if (backend.path("serviceByKey").asDouble() == 0) {
         ((ObjectNode) backend).remove("serviceByKey");
       }
     }
     json.writeValue(file.toFile(), plan);
+  }
+
+  /** Returns whether the backends of release 0.6.0 could play a scenario. */
+  public static boolean suitsEarlierRelease(Scenario scenario) {
+    return scenario.content() == Scenario.Content.RANDOM
+        && scenario.backends().stream().noneMatch(BackendSpec::feedCarriesValues);
   }
 
   /** Serves the backends of a plan until the process ends. Writes are saved in {@code data}. */

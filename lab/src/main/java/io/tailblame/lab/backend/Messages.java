@@ -14,7 +14,7 @@ import io.tailblame.data.Value;
  * </pre>
  */
 final class Messages {
-  static final Protocol PROTOCOL = new Protocol("simulated backend", 2, Value.MAX_BYTES + 64);
+  static final Protocol PROTOCOL = new Protocol("simulated backend", 3, Value.MAX_BYTES + 64);
 
   static final byte FETCH = 1;
   static final byte FOUND = 2;
@@ -22,6 +22,9 @@ final class Messages {
   static final byte OVERDUE = 4;
   static final byte WRITE = 5;
   static final byte TICK = 6;
+
+  /** As FOUND, with the version before the value. Since format 3. */
+  static final byte VERSIONED = 7;
 
   private Messages() {}
 }

@@ -47,6 +47,7 @@ final class SimulatedBackend implements Closeable {
   private static final long GRID_NANOS = 500_000;
 
   private final int index;
+  private final boolean versioned;
   private final long deadlineNanos;
   private final Timeline timeline;
   private final WorkerQueue queue;
@@ -77,6 +78,10 @@ final class SimulatedBackend implements Closeable {
     this.rows = new Rows(directory.resolve("backend-" + index + ".rows"));
     this.table =
         new Table(spec.name(), scenario.content(), new Keyspace(scenario, timeline, index), rows);
+    this.versioned = spec.feedCarriesValues();
+    if (versioned) {
+      table.publishValues();
+    }
     this.watch = new FetchWatch(spec.name(), this::duplicate);
     this.network = network;
     network.listen(ports.fetch(), Messages.PROTOCOL, spec.name(), this::received);
@@ -153,7 +158,8 @@ final class SimulatedBackend implements Closeable {
   private void serve(Fetch fetch) {
     int sizeBytes = table.sizeBytes(fetch.id(), fetch.row());
     unreportedBytes += sizeBytes;
-    answer(fetch, fetch.row().kind() == Kind.DELETED ? Messages.ABSENT : Messages.FOUND, sizeBytes);
+    byte found = versioned && fetch.link().format() >= 3 ? Messages.VERSIONED : Messages.FOUND;
+    answer(fetch, fetch.row().kind() == Kind.DELETED ? Messages.ABSENT : found, sizeBytes);
   }
 
   private void answer(Fetch fetch, byte type, int sizeBytes) {
@@ -164,7 +170,10 @@ final class SimulatedBackend implements Closeable {
             HEADING_BYTES + sizeBytes,
             out -> {
               out.writeByte(type).writeInt(fetch.batch()).writeInt(fetch.place());
-              if (type == Messages.FOUND) {
+              if (type == Messages.VERSIONED) {
+                out.writeLong(fetch.row().version());
+              }
+              if (type == Messages.FOUND || type == Messages.VERSIONED) {
                 table.writeValue(fetch.id(), fetch.row(), out);
               }
             });

@@ -100,6 +100,10 @@ public final class SimulatedSource implements Source, NonBlocking, AutoCloseable
       }
       switch (type) {
         case Messages.FOUND -> waiting.batch.answer(place, Value.wrap(ByteBufUtil.getBytes(frame)));
+        case Messages.VERSIONED -> {
+          long version = frame.readLong();
+          waiting.batch.answer(place, Value.wrap(ByteBufUtil.getBytes(frame)).withVersion(version));
+        }
         case Messages.ABSENT -> waiting.batch.answer(place, Value.NOT_FOUND);
         default ->
             waiting.batch.fail(place, Fault.OVERLOAD, "queued at the backend for too long", null);

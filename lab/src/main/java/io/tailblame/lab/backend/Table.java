@@ -1,11 +1,15 @@
 package io.tailblame.lab.backend;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.lab.backend.Rows.Kind;
 import io.tailblame.lab.backend.Rows.Row;
 import io.tailblame.lab.scenario.Scenario.Content;
 import io.tailblame.lab.traffic.Keyspace;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.ChangeLog;
 import java.security.SecureRandom;
 import java.util.Arrays;
@@ -28,11 +32,17 @@ final class Table {
   private final Rows rows;
   private final ChangeLog log = ChangeLog.origin(new SecureRandom().nextLong(), LOG_BYTES);
   private final BitSet paddedWidths = new BitSet();
+  private boolean publishesValues;
 
   Table(String backend, Content content, Keyspace keyspace, Rows rows) {
     this.keyspace = keyspace;
     this.values = new Values(backend, content, keyspace::sizeBytes);
     this.rows = rows;
+  }
+
+  /** Has each later change carry its new value, if that is short enough. */
+  void publishValues() {
+    publishesValues = true;
   }
 
   /** Returns the log, which any thread may read. */
@@ -77,7 +87,7 @@ final class Table {
   long write(long id, Kind kind, byte[] given) {
     long version = rows.put(id, kind, given);
     rows.save();
-    publish(id);
+    publish(id, new Row(version, kind, given));
     return version;
   }
 
@@ -86,13 +96,23 @@ final class Table {
     long[] versions = new long[ids.length];
     Arrays.setAll(versions, i -> rows.put(ids[i], Kind.MADE, Rows.NOTHING));
     rows.save();
-    Arrays.stream(ids).forEach(this::publish);
+    for (int i = 0; i < ids.length; i++) {
+      publish(ids[i], new Row(versions[i], Kind.MADE, Rows.NOTHING));
+    }
     return versions;
   }
 
-  private void publish(long id) {
+  private void publish(long id, Row row) {
     Key key = Keyspace.key(id);
-    log.appendCommitted(key);
+    if (publishesValues
+        && row.kind() != Kind.DELETED
+        && sizeBytes(id, row) <= CarriedValue.MAX_BYTES) {
+      ByteBuf bytes = Unpooled.buffer(sizeBytes(id, row));
+      writeValue(id, row, bytes);
+      log.appendCommitted(key, Value.wrap(ByteBufUtil.getBytes(bytes)).withVersion(row.version()));
+    } else {
+      log.appendCommitted(key);
+    }
     for (int width = key.length(); (width = paddedWidths.nextSetBit(width + 1)) >= 0; ) {
       log.appendCommitted(Key.of("0".repeat(width - key.length()) + key));
     }

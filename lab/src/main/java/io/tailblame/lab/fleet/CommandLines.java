@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.tailblame.lab.scenario.Scenario.Content;
+import io.tailblame.lab.backend.BackendHost;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -35,7 +35,8 @@ final class CommandLines {
           "-XX:FreqInlineSize=100",
           "-XX:InlineSmallCode=1000",
           "--enable-native-access=ALL-UNNAMED");
-  private static final List<String> CONTROLLER = List.of("-XX:+AlwaysActAsServerClassMachine", "-Xms64m", "-Xmx4g");
+  private static final List<String> CONTROLLER =
+      List.of("-XX:+AlwaysActAsServerClassMachine", "-Xms64m", "-Xmx4g");
 
   /** They keep every written row, and a full collection would be an outage that no event names. */
   private static final List<String> BACKENDS =
@@ -123,8 +124,9 @@ final class CommandLines {
       options.addAll(setup.launch().javaOptions());
     }
     Path jars = setup.launch().jars();
-    // An earlier release's backends can make no JSON.
-    boolean ours = role == Role.BACKENDS && setup.layout().scenario().content() == Content.JSON;
+
+    boolean ours =
+        role == Role.BACKENDS && !BackendHost.suitsEarlierRelease(setup.layout().scenario());
     if (jars != null && !ours) {
       options.addAll(List.of("-cp", jars.toAbsolutePath() + "/*"));
     }

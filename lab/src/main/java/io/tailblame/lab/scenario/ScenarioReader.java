@@ -102,6 +102,8 @@ public final class ScenarioReader {
   }
 
   private static BackendSpec backend(Field field) {
+    Field feed = field.get("feed").or("true");
+    boolean carriesValues = feed.text().equalsIgnoreCase("values");
     return new BackendSpec(
         field.get("name").parse(ScenarioReader::backendName),
         field.get("on_pages").or("1").number(0, 1),
@@ -113,7 +115,8 @@ public final class ScenarioReader {
         field.get("value_sigma").or("0").number(0, MAX_SIGMA),
         field.get("writes_per_second").or("0").number(0, 1_000_000),
         field.get("write_zipf").or("0.5").number(0, MAX_ZIPF),
-        field.get("feed").or("true").flag(),
+        carriesValues || feed.flag(),
+        carriesValues,
         (int) field.get("workers").integer(1, 1_000_000),
         field.get("service").durationNanos("0.001ms", "1m"),
         field.get("service_sigma").or("0.5").number(0, MAX_SIGMA),

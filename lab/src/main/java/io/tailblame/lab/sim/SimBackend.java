@@ -62,7 +62,7 @@ final class SimBackend {
     this.index = index;
     this.workload = workload;
     spec = world.scenario.backends().get(index);
-    writes = new SimWrites(world, index);
+    writes = new SimWrites(world, index, id -> workload.sizeBytes(index, id));
     workers = new Workers(spec.workers());
     loads = new Load[world.scenario.servers()];
     Arrays.setAll(loads, server -> new Load());

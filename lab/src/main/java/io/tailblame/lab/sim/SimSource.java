@@ -3,7 +3,7 @@ package io.tailblame.lab.sim;
 import static io.tailblame.lab.sim.VirtualTime.HOP_NANOS;
 
 import io.tailblame.data.Key;
-import io.tailblame.lab.baseline.Tokens;
+import io.tailblame.data.Value;
 import io.tailblame.lab.check.FetchWatch;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.Service;
@@ -84,8 +84,9 @@ final class SimSource implements Source, ChangeFeed {
       } else if (readyNanos == WorkerQueue.SILENT) {
         process.at(arrivalNanos + batch.lifetimeNanos() + HOP_NANOS, watched::end);
       } else {
-        long token = backend.writes.versions.token(id, version);
+
         int sizeBytes = backend.workload.sizeBytes(backend.index, id);
+        Value value = backend.writes.value(id, version, sizeBytes);
         server.tally.fetchedBytes += sizeBytes;
         process.at(
             readyNanos + HOP_NANOS,
@@ -93,7 +94,7 @@ final class SimSource implements Source, ChangeFeed {
               @Override
               void run() {
                 watched.end();
-                batch.answer(place, Tokens.value(token, sizeBytes));
+                batch.answer(place, value);
               }
             });
       }

@@ -1,14 +1,19 @@
 package io.tailblame.lab.sim;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.lab.baseline.Tokens;
 import io.tailblame.lab.traffic.Keyspace;
 import io.tailblame.lab.traffic.WriteGenerator;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.LongToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,13 +27,22 @@ final class SimWrites {
   final Versions versions;
 
   private final WriteGenerator generator;
+
+  /** Null unless the feed carries values. */
+  private final @Nullable LongToIntFunction sizeBytes;
+
   private final ChangeLog log = ChangeLog.origin(EPOCH, LOG_BYTES);
   private WriteGenerator.@Nullable Write next;
   private int beforeStep;
   private final List<Key> stepKeys = new ArrayList<>();
+
+  /** What each of those writes carries, if anything. */
+  private final List<@Nullable CarriedValue> stepValues = new ArrayList<>();
+
   private long[] stepWriteNanos = new long[16];
 
-  SimWrites(World world, int backend) {
+  SimWrites(World world, int backend, LongToIntFunction sizes) {
+    sizeBytes = world.scenario.backends().get(backend).feedCarriesValues() ? sizes : null;
     versions = new Versions(world.checker, backend, world.scenario.backends().get(backend));
     generator = new WriteGenerator(world.scenario, world.timeline, backend);
     next = generator.next();
@@ -36,9 +50,17 @@ final class SimWrites {
 
   /** Makes the writes of the step that ends at this time. No server may be running. */
   void makeBefore(long endNanos) {
-    stepKeys.forEach(log::appendCommitted);
+    for (int i = 0; i < stepKeys.size(); i++) {
+      CarriedValue carried = stepValues.get(i);
+      if (carried == null) {
+        log.appendCommitted(stepKeys.get(i));
+      } else {
+        log.appendCommitted(carried.key(), carried.value());
+      }
+    }
     beforeStep += stepKeys.size();
     stepKeys.clear();
+    stepValues.clear();
     for (; next != null && next.atNanos() < endNanos; next = generator.next()) {
       if (stepKeys.size() == stepWriteNanos.length) {
         stepWriteNanos = Arrays.copyOf(stepWriteNanos, 2 * stepKeys.size());
@@ -46,7 +68,24 @@ final class SimWrites {
       stepWriteNanos[stepKeys.size()] = next.atNanos();
       stepKeys.add(Keyspace.key(next.id()));
       versions.written(next.id(), Math.addExact(beforeStep, stepKeys.size()), next.atNanos());
+      stepValues.add(carriedBy(next.id(), beforeStep + stepKeys.size()));
     }
+  }
+
+  private @Nullable CarriedValue carriedBy(long id, int version) {
+    if (sizeBytes == null) {
+      return null;
+    }
+    Key key = Keyspace.key(id);
+    Value value = value(id, version, sizeBytes.applyAsInt(id));
+    return CarriedValue.canCarry(key, value) ? new CarriedValue(key, value) : null;
+  }
+
+  /** Returns a key's value as it was after so many of the backend's writes. */
+  Value value(long id, int writes, int bytes) {
+    long token = versions.token(id, writes);
+    Value value = Tokens.value(token, bytes);
+    return sizeBytes == null ? value : value.withVersion(Versions.versionOf(token));
   }
 
   /** Returns how many writes there had been at a time in this step. */
@@ -66,15 +105,19 @@ final class SimWrites {
       return Changes.startAt(head);
     }
     List<Key> keys = new ArrayList<>();
+    List<CarriedValue> values = new ArrayList<>();
     if (since.offset() < beforeStep) {
       Changes logged = log.read(since);
       if (logged.from() == null || logged.more()) {
         return logged.more() ? logged : Changes.startAt(head);
       }
       keys.addAll(logged.keys());
+      values.addAll(logged.values());
     }
     int first = (int) Math.max(0, since.offset() - beforeStep);
-    keys.addAll(stepKeys.subList(first, (int) head.offset() - beforeStep));
-    return new Changes(since, head, keys, 0, false);
+    int end = (int) head.offset() - beforeStep;
+    keys.addAll(stepKeys.subList(first, end));
+    stepValues.subList(first, end).stream().filter(Objects::nonNull).forEach(values::add);
+    return new Changes(since, head, keys, 0, false).withValues(values);
   }
 }

@@ -52,9 +52,13 @@ final class Versions {
     return (long) keyCheck(id) << 32 | version;
   }
 
+  static int versionOf(long token) {
+    return (int) token;
+  }
+
   /** Judges a reply. Returns whether that was done here, so that the checker has not counted it. */
   boolean judge(int server, long id, long token, long sentNanos, long arrivedNanos) {
-    int version = (int) token;
+    int version = versionOf(token);
     if ((int) (token >>> 32) != keyCheck(id)) {
       checker.wrongValue(server, backend, id, Long.toHexString(token), arrivedNanos);
       return false;

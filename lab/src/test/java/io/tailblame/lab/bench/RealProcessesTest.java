@@ -96,6 +96,33 @@ class RealProcessesTest {
   }
 
   @Test
+  void aFeedThatCarriesValuesBreaksNoPromiseAndSavesFetches() throws IOException {
+    Path file =
+        Files.writeString(
+            directory.resolve("carried.yaml"),
+            """
+            servers: 1
+            cache: 8MB
+            goal: 150ms
+            deadline: 500ms
+            warmup: 2s
+            duration: 4s
+            pages_per_second: [[0s, 20]]
+            products: {count: 1, zipf: 0}
+            backends:
+              - {name: a, lookups: 10, keys: 50, zipf: 0, value: 64B, writes_per_second: 500,
+                 write_zipf: 0, feed: values, workers: 50, service: 1ms}
+            """);
+
+    JsonNode scores = run(file.toString(), "--controllers=1");
+
+    assertThat(scores.get("max_staleness_ms").asDouble()).isPositive();
+    assertThat(scores.get("miss_ratio").asDouble())
+        .as("a plain feed gives about 0.2")
+        .isLessThan(0.07);
+  }
+
+  @Test
   void embeddedServersAreCheckedAndCounted() throws IOException {
     JsonNode scores = bench("  - {at: 1s, for: 1s, backends: [a], slowdown: 5}\n", "--embedded");
 

@@ -21,7 +21,8 @@ class ScenarioReaderTest {
     assertThat(Scenarios.parse(SMALL).backends().get(1))
         .isEqualTo(
             new BackendSpec(
-                "review", 0.5, 2, 5000, 0.8, false, 4096, 0.5, 0, 0.5, true, 8, 8_000_000, 0.5, 0));
+                "review", 0.5, 2, 5000, 0.8, false, 4096, 0.5, 0, 0.5, true, false, 8, 8_000_000,
+                0.5, 0));
   }
 
   @Test

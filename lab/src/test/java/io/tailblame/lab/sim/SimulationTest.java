@@ -115,6 +115,22 @@ class SimulationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aFeedThatCarriesValuesSavesMostFetchesOfRewrittenKeys(int zones) {
+    String rewritten =
+        Scenarios.SMALL
+                .replace("on_pages: 0.5", "on_pages: 0")
+                .replace("second: 50,", "second: 2000, feed: true,")
+            + "zones: "
+            + zones;
+    Summary plain = run(Scenarios.parse(rewritten), true, 1);
+    Summary carried =
+        run(Scenarios.parse(rewritten.replace("feed: true", "feed: values")), true, 1);
+    assertThat(carried.verdict().evidence()).isEmpty();
+    assertThat(carried.missRatio()).isLessThan(plain.missRatio() / 2);
+  }
+
+  @ParameterizedTest
   @CsvSource({"deploy_servers, 4", "replace_servers, 8"})
   void aDeployFailsNoPageAndOnlyANewMachineNeedsANewStore(String effect, int stores) {
     stepNanos = VirtualTime.SHORT_STEP_NANOS;
@@ -226,7 +242,7 @@ class SimulationTest {
     int backend = scenario.backendIndex("price");
     SimWrites writes =
         new SimWrites(
-            new World(scenario, timeline, setup(scenario, false, LruStore::new)), backend);
+            new World(scenario, timeline, setup(scenario, false, LruStore::new)), backend, id -> 1);
     WriteGenerator truth = new WriteGenerator(scenario, timeline, backend);
     WriteGenerator.Write next = truth.next();
     Position since = writes.feedAt(0, null).to();
