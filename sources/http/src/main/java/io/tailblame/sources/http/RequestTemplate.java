@@ -74,7 +74,7 @@ final class RequestTemplate {
     if (!names.contains(place.name())) {
       throw new IllegalArgumentException(
           format.isWhole()
-              ? "write {key} in place of %s, or name the key's parts with key".formatted(place)
+              ? "put {key} in place of %s, or name the key's parts with key".formatted(place)
               : "%s is no part of the key, which is %s".formatted(place, format));
     }
   }
