@@ -213,6 +213,7 @@ final class ControlLink implements AutoCloseable {
       if (policy != null) {
         keeper.offer(policy);
       }
+      directive.grantTo(engine);
       if (directive.informed()) {
         keeper.directed(ControlLink.this::catchUp);
       }

@@ -9,9 +9,9 @@ import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.KeptEntries;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.lookup.CatchUp;
-import io.tailblame.internal.lookup.Refreshes;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.peer.PooledBackend;
+import io.tailblame.internal.refresh.Headroom;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.source.ImmutableSource;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -39,7 +39,6 @@ public final class Backend {
   final KeptEntries kept;
   final PooledBackend pooled;
   final Fetcher fetcher;
-  final Refreshes refreshes;
   final CatchUp catchUp;
   final Scheduler scheduler;
 
@@ -62,7 +61,7 @@ public final class Backend {
     this.recorder = recorder;
     this.scheduler = scheduler;
     SpotChecks checks = new SpotChecks(settings.name(), recorder, seed);
-    this.refetcher = new Refetcher(recorder, checks);
+    this.refetcher = new Refetcher();
     this.freshness =
         new Freshness(
             source,
@@ -81,11 +80,18 @@ public final class Backend {
             settings.feed() != null,
             freshness,
             recorder,
+            scheduler,
             homes ->
                 new Fetcher(
-                    source, limits(settings), freshness, refetcher, homes, recorder, scheduler));
+                    source,
+                    limits(settings),
+                    freshness,
+                    refetcher,
+                    new Headroom(seed),
+                    homes,
+                    recorder,
+                    scheduler));
     this.fetcher = pooled.fetcher();
-    this.refreshes = new Refreshes(pooled);
     this.addedNanos = scheduler.nanos();
     this.kept = new KeptEntries(partition, freshness, dataset, recorder, addedNanos);
     pooled.keepDrops(kept.takeDrops());
@@ -144,6 +150,20 @@ public final class Backend {
         : scheduler.nanos() - Math.max(addedNanos, freshness.feed().evidenceNanos());
   }
 
+  /**
+   * Takes the controller's word on whether the fleet leaves this backend room for background
+   * fetches.
+   *
+   * @param refetchesPerSecond how many this server may make, or null if there is no room
+   */
+  public void grant(@Nullable Float refetchesPerSecond) {
+    if (refetchesPerSecond == null) {
+      fetcher.headroom().revoke();
+    } else {
+      fetcher.headroom().grant(refetchesPerSecond, scheduler.nanos());
+    }
+  }
+
   /** Returns how many keys are outstanding at the backend. */
   public int fetchesInFlight() {
     return fetcher.fetchesInFlight();
@@ -165,7 +185,7 @@ public final class Backend {
 
   private void tickFetches() {
     freshness.forgetOldDrops();
-    refreshes.tick(scheduler.nanos());
+    pooled.refreshes.tick(scheduler.nanos());
     refetcher.tick();
     Dispatch.after(fetcher::tick);
     pooled.shareSpotChecks();

@@ -31,8 +31,6 @@ public final class Round {
   /** A miss fails this fraction of its deadline early, so that the failure arrives in time. */
   private static final int DEADLINE_MARGIN_DIVISOR = 10;
 
-  private record Refresh(Backend backend, Key key, long oldestNanos) {}
-
   private final Scheduler scheduler;
   private final ProcessorGate gate;
   private final PageTrace trace;
@@ -40,7 +38,6 @@ public final class Round {
   private final long endsNanos;
   private final long wokeNanos;
   private final List<OpenMiss> misses = new ArrayList<>();
-  private @Nullable List<Refresh> refreshes;
   private @Nullable MeasuringSink measured;
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
@@ -103,9 +100,7 @@ public final class Round {
     if (entry.satisfies(oldestNanos)) {
       hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, entry.evidenceNanos() + leaseNanos);
       trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
-      if (backend.pooled.needsRefresh(entry, oldestNanos, beganNanos)) {
-        addRefresh(new Refresh(backend, key, oldestNanos));
-      }
+      backend.pooled.refreshes.hit(key, entry, oldestNanos, beganNanos);
       return null;
     }
     if (entry.present()) {
@@ -145,38 +140,23 @@ public final class Round {
     return beganNanos - lostNanos + deadlineNanos - marginNanos;
   }
 
-  private void addRefresh(Refresh refresh) {
-    if (refreshes == null) {
-      refreshes = new ArrayList<>();
-    }
-    refreshes.add(refresh);
-  }
-
   /**
    * Sends the misses on their way.
    *
    * @param allAnswered runs once, when every miss has ended: inside this call or on another thread
    */
   public void send(Runnable allAnswered) {
-    if (misses.isEmpty() && refreshes == null) {
+    if (misses.isEmpty()) {
       allAnswered.run();
       return;
     }
     MissRouter router = new MissRouter();
-    if (misses.isEmpty()) {
-      router.dispatch().later(allAnswered);
-    } else {
-      this.allAnswered = allAnswered;
-      atGate = shed ? null : gate.enter();
-      unanswered.set(misses.size());
-    }
+    this.allAnswered = allAnswered;
+    atGate = shed ? null : gate.enter();
+    unanswered.set(misses.size());
     try {
       for (int i = 0; i < misses.size(); i++) {
         route(misses.get(i), router);
-      }
-      if (refreshes != null) {
-        refreshes.forEach(
-            it -> it.backend().refreshes.start(it.key(), it.oldestNanos(), beganNanos, router));
       }
     } finally {
       router.run();

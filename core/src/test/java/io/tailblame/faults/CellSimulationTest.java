@@ -146,6 +146,7 @@ class CellSimulationTest {
     ArenaStore store = old == null ? new ArenaStore(Server.CAPACITY_BYTES) : old.stop();
     Server server = cell.start(name, clockSpeed, store, this::settings);
     routeFeeds(server, cell.origins.get("relayed"));
+    cell.origins.values().forEach(origin -> server.grant(origin, 100));
     server.pool.setMembers(NAMES);
   }
 

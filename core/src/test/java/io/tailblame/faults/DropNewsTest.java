@@ -68,6 +68,9 @@ class DropNewsTest {
   void aHotKeyThatIsDroppedOftenStaysAHitElsewhere() {
     Server other = cell.servers.get("b");
     cell.servers.values().forEach(server -> server.fetchReplies.delay(350 * MS, 0));
+    cell.servers.values().forEach(server -> server.grant(origin, 0));
+    other.send(origin, IntStream.range(0, 60).mapToObj(i -> "timed" + i).toArray(String[]::new));
+    time.pass(SECOND); // Each server now knows how slow the backend is.
     for (int step = 0; step < 400; step++) {
       if (step % 10 == 0) {
         origin.write("k1");
@@ -153,7 +156,7 @@ class DropNewsTest {
   @Test
   void onceAllHaveHeardTheDropperReadsFromItsPeersAgain() {
     writeAndDrop();
-    time.pass(SECOND);
+    time.pass(2 * SECOND);
     read(cell.servers.get("c"));
     time.pass(4 * SECOND);
     int before = dropper.fetches;

@@ -286,9 +286,9 @@ class FreshnessCasesTest {
       holdAnUnaskedFetchOfV1(path == Path.REFETCH ? KEY : "neighbour");
       return;
     }
-    boolean refresh = path == Path.REFRESH || path == Path.PEER_REFRESH;
-    if (refresh) {
-      reader.read(origin, KEY);
+    if (path == Path.REFRESH || path == Path.PEER_REFRESH) {
+      holdARefreshOfV1();
+      return;
     }
     origin.write(KEY);
     time.pass(600 * MS);
@@ -296,23 +296,37 @@ class FreshnessCasesTest {
     List<Read> reads =
         path == Path.BATCH ? reader.send(origin, "before", KEY, "after") : reader.send(origin, KEY);
     time.pass(2 * MS);
-    assertThat(reads.get(0).hit).isEqualTo(refresh);
+    assertThat(reads.get(0).hit).isFalse();
     assertThat(held).hasSameSizeAs(reads);
   }
 
-  /** Such fetches are earned by hits on a held key, and a prefetch also by a change to it. */
+  /** The key is read until a hit late in its lease has started a fetch. */
+  private void holdARefreshOfV1() {
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(50 * MS, 0));
+    reader.read(origin, PeerCasesTest.keyWithHome("a", "a", "b"));
+    reader.read(origin, KEY);
+    origin.write(KEY);
+    List<Runnable> held = fetcher.fetchReplies.hold();
+    while (held.isEmpty()) {
+      assertThat(reader.send(origin, KEY).get(0).hit).isTrue();
+      time.pass(10 * MS);
+    }
+    assertThat(held).hasSize(1);
+  }
+
+  /** Such fetches need a grant, and a prefetch also a change to a held key. */
   private void holdAnUnaskedFetchOfV1(String heldKey) {
     reader.prefetch(origin);
-    IntStream.range(0, 200).forEach(unused -> reader.read(origin, heldKey));
-    reader.engine.measure();
+    reader.grant(origin, 100);
+    reader.read(origin, heldKey);
     if (!heldKey.equals(KEY)) {
       origin.write(heldKey);
-      time.pass(600 * MS);
+      time.pass(1200 * MS);
       assertThat(reader.fetches).isEqualTo(2);
     }
     List<Runnable> held = fetcher.fetchReplies.hold();
     origin.write(KEY);
-    time.pass(600 * MS);
+    time.pass(1200 * MS);
     assertThat(held).hasSize(1);
   }
 

@@ -11,6 +11,7 @@ import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -75,7 +76,7 @@ class RefetchTest {
     Server server = warm(true);
     server.fetchReplies.hold();
     writeAll();
-    time.pass(SECOND);
+    time.pass(1500 * MS);
     assertThat(server.fetches).isEqualTo(101);
 
     writeAll();
@@ -86,48 +87,8 @@ class RefetchTest {
   }
 
   @Test
-  void aSlowBackendGetsNoneWhileItsAnswersCostAPageLittle() {
-    assertThat(refetchesOnceSlowedTo(5 * MS)).isZero();
-  }
-
-  @Test
   void aBackendSlowEnoughToHoldUpPagesGetsThemOneAtATime() {
-    assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(40L, 50L);
-  }
-
-  @Test
-  void oneLuckyBatchDoesNotMakeTheUsualSpeedLookSlow() {
-    Server server = cell.start("a", settings -> settings);
-    server.fetchReplies.delay(10 * MS, 0);
-    time.pass(SECOND);
-    IntStream.range(0, 20).forEach(unused -> readAll(server));
-    server.engine.measure();
-    for (long delayNanos : new long[] {MS, 10 * MS}) {
-      server.fetchReplies.delay(delayNanos, 0);
-      server.send(origin, Stream.of(KEYS).map(key -> delayNanos + key).toArray(String[]::new));
-      time.pass(300 * MS);
-    }
-    writeAll();
-    time.pass(5 * SECOND);
-
-    assertThat(server.fetches).isEqualTo(400);
-  }
-
-  @Test
-  void aFewQuickProbesDoNotMakeRealTrafficLookSlow() {
-    Server server = cell.start("a", settings -> settings);
-    time.pass(SECOND);
-    server.send(origin, Stream.of(KEYS).limit(20).map(key -> "probe" + key).toArray(String[]::new));
-    time.pass(SECOND);
-    server.fetchReplies.delay(10 * MS, 0);
-    IntStream.range(0, 20).forEach(unused -> readAll(server));
-    server.engine.measure();
-    server.send(origin, Stream.of(KEYS).map(key -> "other" + key).toArray(String[]::new));
-    time.pass(300 * MS);
-    writeAll();
-    time.pass(5 * SECOND);
-
-    assertThat(server.fetches).isEqualTo(320);
+    assertThat(refetchesOnceSlowedTo(100 * MS)).isBetween(35L, 45L);
   }
 
   @Test
@@ -157,35 +118,84 @@ class RefetchTest {
   }
 
   @Test
-  void writesAloneCauseNoFetches() {
-    Server server = warm(true);
-    time.pass(60 * SECOND);
-    writeAll();
-    time.pass(5 * SECOND);
-
-    assertThat(server.fetches).isLessThanOrEqualTo(105);
-  }
-
-  @Test
-  void aCacheThatHasSavedNoFetchAddsNone() {
+  void aServerWithNoGrantMakesNone() {
     Server server = cell.start("a", settings -> settings);
     time.pass(SECOND);
     readAll(server);
-    server.engine.measure();
     writeAll();
     time.pass(5 * SECOND);
 
     assertThat(server.fetches).isEqualTo(100);
   }
 
-  /** Returns a server that holds every key, and has just measured a thousand lookups. */
+  @Test
+  void aGrantSetsTheirRateAndLapsesWithNoController() {
+    Server server = cell.start("a", settings -> settings);
+    time.pass(SECOND);
+    readAll(server);
+    writeAll();
+    time.pass(2 * SECOND);
+
+    server.backend(origin).grant(8f);
+    time.pass(6 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(100 + 3 * 8);
+  }
+
+  @Test
+  void serversWithASmallGrantDoNotAllSpendItAtOnce() {
+    List<Server> servers =
+        IntStream.range(0, 40).mapToObj(i -> cell.start("s" + i, settings -> settings)).toList();
+    time.pass(SECOND);
+    servers.forEach(this::readAll);
+    writeAll();
+    time.pass(SECOND);
+    servers.forEach(server -> server.grant(origin, 0.2f));
+    IntSupplier fetches = () -> servers.stream().mapToInt(server -> server.fetches).sum();
+
+    for (int second = 0; second < 10; second++) {
+      int before = fetches.getAsInt();
+      time.pass(SECOND);
+      assertThat(fetches.getAsInt() - before).isBetween(1, 20);
+    }
+  }
+
+  @Test
+  void aGrantThatIsTakenBackEndsThemAtOnce() {
+    Server server = cell.start("a", settings -> settings);
+    server.fetchReplies.delay(20 * MS, 0);
+    time.pass(SECOND);
+    readAll(server);
+    writeAll();
+    server.backend(origin).grant(1000f);
+    time.pass(1500 * MS);
+    int before = server.fetches;
+
+    server.backend(origin).grant(null);
+    time.pass(2 * SECOND);
+
+    assertThat(server.fetches).isEqualTo(before).isBetween(101, 199);
+  }
+
+  @Test
+  void aKeyThatKeepsChangingIsRefetchedOnlyOnceItStops() {
+    Server server = warm(true);
+    for (int step = 0; step < 25; step++) {
+      origin.write(KEYS[0]);
+      time.pass(200 * MS);
+    }
+    assertThat(server.fetches).isEqualTo(100);
+
+    time.pass(2 * SECOND);
+    assertThat(server.fetches).isEqualTo(101);
+  }
+
+  /** Returns a server that holds every key, and has a large grant. */
   private Server warm(boolean refresh) {
     Server server = cell.start("a", settings -> settings.withRefresh(refresh));
     time.pass(SECOND);
-    for (int i = 0; i < 10; i++) {
-      readAll(server);
-    }
-    server.engine.measure();
+    readAll(server);
+    server.grant(origin, 1000);
     return server;
   }
 

@@ -206,6 +206,15 @@ final class Server {
     engine.apply(new Policy(new PolicyVersion(1, "c", 0), allocation));
   }
 
+  /** Grants headroom at this backend every second from now on, as a controller would. */
+  void grant(Origin origin, float refetchesPerSecond) {
+    Backend backend = backend(origin);
+    if (backend != null) {
+      backend.grant(refetchesPerSecond);
+    }
+    host.schedule(Time.SECOND, () -> grant(origin, refetchesPerSecond));
+  }
+
   void drop(Origin origin, String key) {
     long askedNanos = cell.time.now();
     host.run(

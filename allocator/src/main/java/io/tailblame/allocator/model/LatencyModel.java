@@ -133,7 +133,7 @@ public final class LatencyModel implements Inheritable {
   }
 
   /** Returns whether it has queued at about {@link #provenPerSecond}, so can do no more. */
-  boolean hasKnownCeiling() {
+  public boolean hasKnownCeiling() {
     return queuedAtPerSecond * CALM > provenPerSecond;
   }
 

@@ -1,5 +1,6 @@
 package io.tailblame.allocator.overload;
 
+import io.tailblame.allocator.model.LatencyModel;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.Allocator;
@@ -16,9 +17,9 @@ import java.util.Locale;
 import java.util.Map;
 
 /**
- * Adds a {@link FetchBudgetController} for each backend to what another allocator decides about
- * space. Every policy gets the same ones. They learn even while pacing is off, so that it can be
- * turned on in an overload.
+ * Adds a {@link FetchBudgetController} for each backend, and {@link Grants}, to what another
+ * allocator decides about space. Every policy gets the same ones. They learn even while pacing is
+ * off, so that it can be turned on in an overload.
  */
 public final class BudgetedAllocator implements Allocator {
   /** Cuts stop here, at a fetch in flight for every hundred servers. */
@@ -46,6 +47,7 @@ public final class BudgetedAllocator implements Allocator {
       throttles.keySet().retainAll(observation.backends().keySet());
     }
     Map<String, Float> budgets = new HashMap<>();
+    Map<String, LatencyModel> unlimited = new HashMap<>();
     List<Move> moves = new ArrayList<>(decision.moves());
     observation
         .backends()
@@ -62,6 +64,8 @@ public final class BudgetedAllocator implements Allocator {
               if (settings.pacing() && budget > 0 && Float.isFinite(budget)) {
                 budgets.put(name, (float) Math.max(LEAST_BUDGET, budget));
                 explain(moves, name, Split.millionths(decision.allocation(), name), backend);
+              } else {
+                unlimited.put(name, throttle.speed);
               }
             });
     moves.sort(Comparator.comparing(Move::backend));
@@ -69,7 +73,8 @@ public final class BudgetedAllocator implements Allocator {
         decision.allocation().withFetchBudgets(budgets),
         moves,
         decision.idealMillionths(),
-        decision.cutAtTwiceTheSpace());
+        decision.cutAtTwiceTheSpace(),
+        Grants.of(unlimited, observation, settings.goalNanos()));
   }
 
   /** Adds to the reason for the backend's move, or gives it one that goes nowhere. */

@@ -75,7 +75,7 @@ final class FetchBudgetController {
   private static final double FEWEST_FETCHES = 4;
 
   /** Older reports would make it swing. */
-  private static final double OLDEST_SECONDS = 3;
+  static final double OLDEST_SECONDS = 3;
 
   /**
    * A guard is set this early, since a round's news is a round old, and its budget takes another.
@@ -140,7 +140,7 @@ final class FetchBudgetController {
     }
   }
 
-  private final LatencyModel speed = new LatencyModel();
+  final LatencyModel speed = new LatencyModel();
   private double goalNanos;
 
   /** The latency at which lookups fail. If that is not known, the goal stands for it. */

@@ -15,12 +15,15 @@ import java.util.TreeMap;
  *     observing. It is empty for a policy that does not look ahead.
  * @param cutAtTwiceTheSpace the part of each backend's fetches that twice its space would save. It
  *     is empty for a policy that learns no miss curves.
+ * @param grants for each backend with room to spare, the refetches a second that one server may
+ *     make
  */
 public record Decision(
     Allocation allocation,
     List<Move> moves,
     Map<String, Integer> idealMillionths,
-    Map<String, Double> cutAtTwiceTheSpace) {
+    Map<String, Double> cutAtTwiceTheSpace,
+    Map<String, Float> grants) {
   /** A change to one backend's share, with a sentence for the operator. */
   public record Move(String backend, int fromMillionths, int toMillionths, String reason) {}
 
@@ -28,6 +31,16 @@ public record Decision(
     moves = List.copyOf(moves);
     idealMillionths = Collections.unmodifiableMap(new TreeMap<>(idealMillionths));
     cutAtTwiceTheSpace = Map.copyOf(cutAtTwiceTheSpace);
+    grants = Collections.unmodifiableMap(new TreeMap<>(grants));
+  }
+
+  /** Makes a decision about space alone. */
+  public Decision(
+      Allocation allocation,
+      List<Move> moves,
+      Map<String, Integer> idealMillionths,
+      Map<String, Double> cutAtTwiceTheSpace) {
+    this(allocation, moves, idealMillionths, cutAtTwiceTheSpace, Map.of());
   }
 
   public Decision(Allocation allocation, List<Move> moves, Map<String, Integer> idealMillionths) {

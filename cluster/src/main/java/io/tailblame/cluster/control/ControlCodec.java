@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do.
  *
- * <p>Format 3 does not say whether a controller is informed, and has no servers in what it learned.
- * Format 2 also has measurements in their format 1, and no address for the leader's dashboard.
+ * <p>Format 4 has no grants. Format 3 also does not say whether a controller is informed, and has
+ * no servers in what it learned. Format 2 also has measurements in their format 1, and no address
+ * for the leader's dashboard.
  */
 public final class ControlCodec {
-  public static final Protocol PROTOCOL = new Protocol("control", 4, 4 << 20);
+  public static final Protocol PROTOCOL = new Protocol("control", 5, 4 << 20);
 
   private static final int OLDEST_FORMAT = 2;
 
@@ -86,6 +87,9 @@ public final class ControlCodec {
     if (format >= 4) {
       out.writeBoolean(directive.informed());
     }
+    if (format >= 5) {
+      writeByBackend(out, directive.grants());
+    }
   }
 
   public static Directive readDirective(ByteBuf in, int format) {
@@ -101,14 +105,15 @@ public final class ControlCodec {
         in.readBoolean(),
         Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer),
         readHttp(in, format),
-        format >= 4 ? in.readBoolean() : leads > 0);
+        format >= 4 ? in.readBoolean() : leads > 0,
+        format >= 5 ? readByBackend(in) : Map.of());
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {
     writeVersion(out, policy.version());
     Wire.writeCount(out, MODES.indexOf(policy.allocation().mode()));
     Wire.writeList(out, policy.allocation().shares().entrySet(), ControlCodec::writeShare);
-    Wire.writeList(out, policy.allocation().fetchBudgets().entrySet(), ControlCodec::writeBudget);
+    writeByBackend(out, policy.allocation().fetchBudgets());
   }
 
   /** Reads a policy. One whose shares do not fit in a cache is malformed. */
@@ -119,11 +124,7 @@ public final class ControlCodec {
     for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
       shares.put(Wire.readText(in), readShare(in));
     }
-    Map<String, Float> budgets = new TreeMap<>();
-    for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
-      budgets.put(Wire.readText(in), in.readFloat());
-    }
-    return new Policy(version, new Allocation(mode, shares, budgets));
+    return new Policy(version, new Allocation(mode, shares, readByBackend(in)));
   }
 
   private static void writeShare(ByteBuf out, Map.Entry<String, Share> share) {
@@ -150,9 +151,25 @@ public final class ControlCodec {
         Wire.readCount(in, Share.WHOLE), Wire.readCount(in, Share.WHOLE), in.readFloat());
   }
 
-  private static void writeBudget(ByteBuf out, Map.Entry<String, Float> budget) {
-    Wire.writeText(out, budget.getKey());
-    out.writeFloat(budget.getValue());
+  private static void writeByBackend(ByteBuf out, Map<String, Float> fetches) {
+    Wire.writeList(
+        out,
+        fetches.entrySet(),
+        (to, each) -> {
+          Wire.writeText(to, each.getKey());
+          to.writeFloat(each.getValue());
+        });
+  }
+
+  private static Map<String, Float> readByBackend(ByteBuf in) {
+    Map<String, Float> fetches = new TreeMap<>();
+    for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
+      fetches.put(Wire.readText(in), in.readFloat());
+    }
+    if (!fetches.values().stream().allMatch(each -> each >= 0 && Float.isFinite(each))) {
+      throw new IllegalArgumentException("a number of fetches is negative or not finite");
+    }
+    return fetches;
   }
 
   private static void writeVersion(ByteBuf out, PolicyVersion version) {

@@ -278,7 +278,8 @@ public final class Controller {
             wantsLearned,
             cell == null ? List.of() : cell,
             role == Role.LEADING ? http : null,
-            informed));
+            informed,
+            role == Role.LEADING ? status.decision().grants() : Map.of()));
   }
 
   private Decision noMove(long nowNanos) {

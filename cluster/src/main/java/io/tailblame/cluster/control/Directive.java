@@ -1,8 +1,10 @@
 package io.tailblame.cluster.control;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.engine.Engine;
 import io.tailblame.policy.Policy;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param http where the controller serves its dashboard, if it leads
  * @param informed whether the controller knows the policy in force, so that a server which is sent
  *     none is not behind
+ * @param grants for each backend with room to spare, the refetches a second that the server may
+ *     make. They change every second and soon lapse, so they are no part of the policy.
  */
 public record Directive(
     ControllerId controller,
@@ -30,4 +34,13 @@ public record Directive(
     boolean wantsLearned,
     List<ServerId> cell,
     @Nullable Address http,
-    boolean informed) {}
+    boolean informed,
+    Map<String, Float> grants) {
+
+  /** Replaces the grants of a server's backends with these, if the controller leads. */
+  public void grantTo(Engine engine) {
+    if (leads > 0) {
+      engine.backends().forEach(backend -> backend.grant(grants.get(backend.name())));
+    }
+  }
+}

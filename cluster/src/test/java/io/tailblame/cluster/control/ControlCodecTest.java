@@ -128,7 +128,8 @@ class ControlCodecTest {
             true,
             List.of(SERVER),
             Address.loopback(7401),
-            true);
+            true,
+            Map.of("stock", 2.5f, "tax", 0f));
     byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, FORMAT));
 
     assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes), FORMAT))

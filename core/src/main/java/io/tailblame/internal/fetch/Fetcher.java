@@ -5,10 +5,13 @@ import io.tailblame.internal.fetch.Failure.Kind;
 import io.tailblame.internal.fetch.Flight.Stage;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.freshness.SpotChecks;
+import io.tailblame.internal.refresh.Headroom;
 import io.tailblame.internal.refresh.Refetcher;
 import io.tailblame.internal.refresh.RefillLimiter;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Source;
@@ -49,6 +52,7 @@ public final class Fetcher {
 
   private final Concurrency concurrency;
   private final Refetcher refetcher;
+  private final Headroom headroom;
   private final Map<Key, Flight> flights = new HashMap<>();
   private final Map<Key, Long> inherited = new HashMap<>();
   private final FlightQueue queued = new FlightQueue();
@@ -80,6 +84,7 @@ public final class Fetcher {
       FetchLimits limits,
       Freshness freshness,
       Refetcher refetcher,
+      Headroom headroom,
       KeyHomes homes,
       BackendRecorder recorder,
       Clock clock) {
@@ -88,6 +93,7 @@ public final class Fetcher {
     this.limits = limits;
     this.freshness = freshness;
     this.refetcher = refetcher;
+    this.headroom = headroom;
     this.homes = homes;
     this.recorder = recorder;
     this.clock = clock;
@@ -112,6 +118,11 @@ public final class Fetcher {
     drainQueue(dispatch);
   }
 
+  /** Returns what the backend can spare for fetches that no lookup waits for. */
+  public Headroom headroom() {
+    return headroom;
+  }
+
   /** Adds a waiter to its key's flight, starting one if need be. */
   public synchronized void join(Waiter waiter, Dispatch dispatch) {
     if (successor != null) {
@@ -131,6 +142,9 @@ public final class Fetcher {
     boolean keepsItsPlace =
         flight.stage == Stage.QUEUED && (servesOldestFirst() || waiter.repeats(flight.waiters));
     flight.waiters.add(waiter);
+    if (flight.stage == Stage.NEW) {
+      flight.cause = waiter.cause();
+    }
     if (keepsItsPlace) {
       return;
     }
@@ -157,7 +171,7 @@ public final class Fetcher {
       return true;
     }
     if (reachability.takeTrial(deadlineNanos, nowNanos)) {
-      refresh(waiter.key, dispatch);
+      startInBackground(waiter.key, dispatch);
     }
     return false;
   }
@@ -211,8 +225,23 @@ public final class Fetcher {
     return flight.secondAskNanos - nowNanos;
   }
 
-  /** Starts a flight that nobody waits for, if there is none and the backend has room to spare. */
-  public synchronized void refresh(Key key, Dispatch dispatch) {
+  /**
+   * Fetches a key whose entry is about to end, unless lookups need all of the backend.
+   *
+   * @return whether the key is now being fetched
+   */
+  public synchronized boolean refresh(Key key, Dispatch dispatch) {
+    // After entries are lost together, the refill limiter decides what the backend can bear.
+    if (!limiter.isOn() && (headroom.allowsRefresh() || freshness.hasLostEntries())) {
+      startInBackground(key, dispatch);
+    }
+    return isFetching(key);
+  }
+
+  /**
+   * Starts a flight that nobody waits for, if there is none and this server's limits are far off.
+   */
+  private void startInBackground(Key key, Dispatch dispatch) {
     boolean sourceHasRoom =
         concurrency.keysPerBatch() > 1 || 2 * (roomAtSource() - unbatched) > concurrency.batches();
     if (!closed
@@ -221,9 +250,9 @@ public final class Fetcher {
         && fetchesInFlight * 2L < mostInFlight()
         && !flights.containsKey(key)) {
       Flight flight = new Flight(key);
+      flight.cause = FetchCause.REFRESH;
       flight.queuedNanos = clock.nanos();
       flights.put(key, flight);
-      recorder.count(Counter.REFRESHES);
       start(flight, dispatch);
     }
   }
@@ -248,8 +277,13 @@ public final class Fetcher {
     }
     limiter.lapseIfDue(nowNanos);
     drainQueue(dispatch);
-    if (!limiter.isOn() && !freshness.hasLostEntries()) {
-      refetch(refetcher.takeSpotCheck(limits.deadlineNanos(), nowNanos), dispatch);
+    headroom.tick(
+        recorder.total(Counter.FETCHES_ENDED), recorder.total(Counter.FETCH_FAILURES), nowNanos);
+    SpotChecks checks = freshness.checks();
+    if (!limiter.isOn()
+        && !freshness.hasLostEntries()
+        && headroom.allowsSpotCheck(checks.isFollowingUp(), limits.deadlineNanos(), nowNanos)) {
+      refetch(checks.take(nowNanos), dispatch);
     }
     refetchIfIdle(dispatch);
   }
@@ -334,7 +368,11 @@ public final class Fetcher {
     for (int from = 0, size; from < going; from += size) {
       size = Math.min(going - from, concurrency.keysPerBatch());
       SourceBatch batch = new SourceBatch(this, group.subList(from, from + size));
-      group.subList(from, from + size).forEach(flight -> flight.batch = batch);
+      for (Flight flight : group.subList(from, from + size)) {
+        flight.batch = batch;
+        recorder.count(
+            (flight.cause == null ? freshness.whyMissed(flight.key) : flight.cause).counter());
+      }
       reachability.sent(batch.beganNanos);
       openBatches++;
       sent.add(batch);
@@ -347,6 +385,7 @@ public final class Fetcher {
   synchronized void fetched(
       SourceBatch batch, Flight flight, Evidenced answer, long tookNanos, Dispatch dispatch) {
     noteAnswer(batch, tookNanos);
+    headroom.answered(flight.key, tookNanos, limits.deadlineNanos(), clock.nanos());
     List<Waiter> waiters = flight.waiters;
     for (int i = waiters.size() - 1; i >= 0; i--) {
       Waiter waiter = waiters.get(i);
@@ -397,6 +436,7 @@ public final class Fetcher {
 
   private void fetchAgainOrForget(Flight flight, Dispatch dispatch) {
     if (!flight.waiters.isEmpty() && flight.stillWanted(clock.nanos())) {
+      flight.cause = flight.waiters.get(0).skipsCaches() ? FetchCause.FRESH_READ : FetchCause.RETRY;
       startOrQueue(flight, dispatch);
     } else {
       forget(flight, dispatch);
@@ -422,17 +462,21 @@ public final class Fetcher {
     drainQueue(dispatch);
   }
 
-  /** Starts one of the {@link Refetcher}'s fetches, if this server has no other at the backend. */
+  /** Starts a granted refetch, if this server has no other fetch at the backend. */
   private void refetchIfIdle(Dispatch dispatch) {
-    if (fetchesInFlight == 0 && !limiter.isOn() && limits.refresh()) {
-      refetch(refetcher.take(this::isHome, limits.deadlineNanos(), clock), dispatch);
+    if (fetchesInFlight == 0 && !limiter.isOn() && limits.refresh() && headroom.allowsRefetch()) {
+      Key key = refetcher.take(this::isHome);
+      if (key != null) {
+        headroom.spendRefetch();
+        refetch(key, dispatch);
+      }
     }
   }
 
   private void refetch(@Nullable Key key, Dispatch dispatch) {
     if (key != null && !flights.containsKey(key)) {
       recorder.count(Counter.REFETCHES);
-      refresh(key, dispatch);
+      startInBackground(key, dispatch);
     }
   }
 
@@ -514,7 +558,6 @@ public final class Fetcher {
     long nowNanos = clock.nanos();
     reachability.replied(nowNanos, fetchesInFlight > 1);
     reachability.took(tookNanos, limits.deadlineNanos(), nowNanos);
-    refetcher.answered(tookNanos, nowNanos);
     noteLoad(batch, tookNanos, nowNanos);
     int before = cutOff.size();
     if (before > 0 && cutOff.removeIf(lost -> lost.sentNanos <= batch.beganNanos)) {

@@ -1,6 +1,7 @@
 package io.tailblame.internal.fetch;
 
 import io.tailblame.data.Key;
+import io.tailblame.internal.stats.FetchCause;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,9 @@ final class Flight {
   final Key key;
   final List<Waiter> waiters = new ArrayList<>(1);
   Stage stage = Stage.NEW;
+
+  /** Why it is being fetched. See {@link Waiter#cause}. */
+  @Nullable FetchCause cause;
 
   /** The batch in which it is outstanding, if it is. */
   @Nullable SourceBatch batch;

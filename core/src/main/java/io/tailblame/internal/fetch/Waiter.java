@@ -2,7 +2,9 @@ package io.tailblame.internal.fetch;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.stats.FetchCause;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Someone who needs a key's value: a lookup on this server, or a peer. */
 public abstract class Waiter {
@@ -24,6 +26,11 @@ public abstract class Waiter {
   /** Returns whether it takes only a value whose fetch began at or after {@link #oldestNanos}. */
   public boolean skipsCaches() {
     return false;
+  }
+
+  /** Returns why it needs a fetch, or null if it is a plain miss, which the store can explain. */
+  public @Nullable FetchCause cause() {
+    return skipsCaches() ? FetchCause.FRESH_READ : null;
   }
 
   /** Returns whether a value is new enough for it. */

@@ -9,6 +9,7 @@ import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Changes;
@@ -346,6 +347,17 @@ public final class Freshness {
   /** Returns whether the clock has stood still since this reading of it. */
   public boolean isFromBeforeWaking(long nanos) {
     return nanos < clock.wokeNanos();
+  }
+
+  /** Returns why a lookup of this key finds no value that it can use. */
+  public FetchCause whyMissed(Key key) {
+    long stamp = underGroups(key, feed, partition.peek(key, ValueSink.DISCARD));
+    if (stamp == Partition.ABSENT) {
+      return partition.remembers(key) ? FetchCause.EVICTION : FetchCause.FIRST_SIGHTING;
+    }
+    return feed.position() == null || Lease.renewable(stamp)
+        ? FetchCause.EXPIRY
+        : FetchCause.CHANGE;
   }
 
   /** See {@link Partition#holdsCopy}. */

@@ -35,6 +35,11 @@ public record Reading(FeedState feed, long stamp, long ownNanos) {
     return present() && feed.renews(stamp);
   }
 
+  /** Returns whether there is an entry, and the feed renewed it until it was reset. */
+  public boolean lost() {
+    return present() && feed.position() != null && feed.lost(stamp);
+  }
+
   /** Attaches that evidence to the entry's value. */
   public Evidenced vouchFor(Value value) {
     return feed.vouchFor(value, stamp, ownNanos);

@@ -228,7 +228,7 @@ final class PeerClient {
   private void goWithout(
       Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
     Failure failure = outcome.failure();
-    if (!search.waiting(nowNanos)) {
+    if (!search.waiting(nowNanos) || search.isOptional()) {
       return;
     }
     if (ask.kind == MessageKind.SECOND_ASK && failure == null) {
@@ -253,6 +253,9 @@ final class PeerClient {
   }
 
   private static void bypass(Ask ask, Search search, long nowNanos, Dispatch dispatch) {
+    if (search.isOptional()) {
+      return;
+    }
     search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
     search.pooled.recorder.count(Counter.PEER_BYPASSES);
     search.fetchHere(dispatch);

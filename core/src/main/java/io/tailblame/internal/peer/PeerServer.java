@@ -104,8 +104,8 @@ final class PeerServer {
       backend.recorder.peerLookup(key.hash(), out.sizeBytes());
       found(request, entry.evidenceNanos(), entry.goodAt());
       spares.used(backend, key, out.sizeBytes());
-      if (backend.needsRefresh(entry, oldestNanos, nowNanos)) {
-        backend.fetcher().refresh(key, dispatch);
+      if (!need.background()) {
+        backend.refreshes.hit(key, entry, oldestNanos, nowNanos);
       }
       return;
     }
@@ -113,7 +113,9 @@ final class PeerServer {
     Waiter waiter = new PeerWaiter(request, index, key, need, oldestNanos, backend.deadlineNanos());
     boolean stuck = request.kind() == MessageKind.SECOND_ASK && backend.fetcher().isStuck(waiter);
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
-    if (!stuck && !leftToPeer && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
+    boolean refused =
+        stuck || leftToPeer || (need.background() && !backend.fetcher().refresh(key, dispatch));
+    if (!refused && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
       owingUntilNanos = stopping ? owingUntilNanos : Math.max(owingUntilNanos, waiter.expiresNanos);
       out.omit();
     } else {

@@ -1,25 +1,22 @@
 package io.tailblame.internal.peer;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.fetch.KeyHomes;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
-import io.tailblame.internal.freshness.Reading;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.time.Scheduler;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** One backend as the pool sees it. Any thread may call it. */
 public final class PooledBackend implements KeyHomes {
-  /** With a feed, an entry that is not renewed has changed, so there is little reason to wait. */
-  private static final long CHANGED_REFRESH_AGE_NANOS = MILLISECONDS.toNanos(250);
 
   public final Freshness freshness;
   public final BackendRecorder recorder;
+  public final Refreshes refreshes;
 
   final String name;
 
@@ -54,6 +51,7 @@ public final class PooledBackend implements KeyHomes {
       boolean hasFeed,
       Freshness freshness,
       BackendRecorder recorder,
+      Scheduler scheduler,
       Function<KeyHomes, Fetcher> fetcher) {
     this.name = name;
     this.id = Key.of(name + '\n' + dataset + (hasFeed ? "" : "\nno feed")).hash();
@@ -61,6 +59,7 @@ public final class PooledBackend implements KeyHomes {
     this.freshness = freshness;
     this.recorder = recorder;
     this.redundancy = new Redundancy(recorder);
+    this.refreshes = new Refreshes(this, scheduler);
     this.fetcher = fetcher.apply(this);
   }
 
@@ -115,16 +114,6 @@ public final class PooledBackend implements KeyHomes {
     if (current != null && hasFeed) {
       current.shareSpotChecks(this);
     }
-  }
-
-  /** Returns whether a hit on this entry should also fetch it in the background. */
-  public boolean needsRefresh(Reading entry, long oldestNanos, long nowNanos) {
-    if (entry.renewed() || !fetcher.limits().refresh()) {
-      return false;
-    }
-    // Without a feed each refresh is an extra fetch, so the entry first serves most of its time.
-    long ageNanos = hasFeed ? CHANGED_REFRESH_AGE_NANOS : (nowNanos - oldestNanos) * 3 / 4;
-    return nowNanos - Lease.evidenceNanos(entry.stamp()) > ageNanos;
   }
 
   public long deadlineNanos() {

@@ -6,6 +6,7 @@ import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
+import io.tailblame.internal.stats.FetchCause;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -26,7 +27,7 @@ final class RetryGate {
   private long nextTrialNanos;
 
   void afterRefusal(Search search, Failure refusal, long nowNanos, Dispatch dispatch) {
-    if (!search.isOptional() && admits(search.key.hash(), nowNanos)) {
+    if (admits(search.key.hash(), nowNanos)) {
       search.pooled.fetcher().join(new Retry(search, nowNanos), dispatch);
     } else {
       dispatch.fail(search, refusal);
@@ -68,6 +69,11 @@ final class RetryGate {
       super(search.key, search.oldestNanos, search.expiresNanos);
       this.search = search;
       this.triedNanos = triedNanos;
+    }
+
+    @Override
+    public FetchCause cause() {
+      return FetchCause.RETRY;
     }
 
     @Override

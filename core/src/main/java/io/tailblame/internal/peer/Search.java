@@ -5,6 +5,8 @@ import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.stats.FetchCause;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A need of this server's that peers may meet. It can wait on several of them, and on the backend,
@@ -33,6 +35,11 @@ public abstract class Search extends Waiter {
   /** Returns whether no page is waiting for it. */
   public boolean isOptional() {
     return false;
+  }
+
+  @Override
+  public @Nullable FetchCause cause() {
+    return asks > 0 && !skipsCaches() ? FetchCause.RETRY : super.cause();
   }
 
   /** Turns to the backend, as no peer will answer. */

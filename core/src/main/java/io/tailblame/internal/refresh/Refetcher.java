@@ -2,75 +2,53 @@ package io.tailblame.internal.refresh;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.EntryListener;
-import io.tailblame.internal.freshness.SpotChecks;
-import io.tailblame.internal.stats.BackendRecorder;
-import io.tailblame.internal.stats.Counter;
-import io.tailblame.time.Clock;
-import java.util.Iterator;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Lines up changed entries to be fetched again while the backend is idle, so that pages do not wait
- * for them when it is next slow. Space cannot cure these misses, but time to spare can.
+ * Lines up changed entries to be fetched again with a backend's {@link Headroom}, so that pages do
+ * not wait for them when it is next slow. Space cannot cure these misses, but time to spare can.
+ *
+ * <p>A key is due only once it has stopped changing for most of a second, so that no fetch is spent
+ * on a key that is rewritten all the time. In a storm of writes the line overflows before any is.
  *
  * <p>When the policy asks, it also lines up changed keys that are not held, to save their first
  * misses. Those go last, and only a few for each changed entry: if few of the keys that change are
  * ones that this server has read, it is not likely to read the others.
  *
- * <p>Some of these fetches are never used, so they have brakes. The engine takes a key only when it
- * has nothing in flight and no fetch budget. They spend only a part of what hits have saved, so the
- * cache never adds to a backend's load. A failing backend gets none. Nor does one that has slowed
- * while its answers still cost a page little: a refetch can hide a wait but never saves work, and
- * the danger then is its queue. Any thread may call any method. This lock is taken last.
+ * <p>Any thread may call any method. This lock is taken last.
  */
 public final class Refetcher implements EntryListener {
   private static final int MAX_WAITING = 1024;
   private static final int UNHELD_PER_HELD = 4;
-  private static final double PER_HIT = 0.5;
+  private static final int QUIET_TICKS = 3;
 
-  /** Hits are measured about once a second, so each tick draws on only this part of them. */
-  private static final double SPENT_EACH_TICK = 1.0 / 8;
+  // Each key with the tick of its last change, oldest first.
+  private final Map<Key, Long> held = new LinkedHashMap<>();
+  private final Map<Key, Long> unheld = new LinkedHashMap<>();
 
-  /** An answer within this part of the deadline costs a page little. */
-  private static final double BRIEF = 0.1;
-
-  private static final int MAX_CARRIED_FETCHES = 4;
-
-  private final BackendRecorder recorder;
-  private final SpotChecks checks;
-  private final BackendHealth health = new BackendHealth();
-  private final Set<Key> waiting = new LinkedHashSet<>();
-  private final Set<Key> unheld = new LinkedHashSet<>();
   private volatile boolean prefetching;
   private int unheldAllowed;
+  private long ticks;
 
   /** False only if nothing waits. Every miss asks, and can then leave the lock alone. */
   private volatile boolean mayBeWaiting;
-
-  private double spentHits;
-  private double ration;
-
-  public Refetcher(BackendRecorder recorder, SpotChecks checks) {
-    this.recorder = recorder;
-    this.checks = checks;
-  }
 
   /** When too many wait, the oldest is passed over. */
   @Override
   public synchronized void changed(Key key) {
     unheldAllowed = Math.min(MAX_WAITING, unheldAllowed + UNHELD_PER_HELD);
     unheld.remove(key);
-    lineUp(waiting, key);
+    lineUp(held, key);
   }
 
   @Override
   public void named(Key key) {
     if (prefetching && key.length() <= Key.MAX_BYTES) {
       synchronized (this) {
-        if (unheldAllowed > 0 && !waiting.contains(key)) {
+        if (unheldAllowed > 0 && !held.containsKey(key)) {
           unheldAllowed--;
           lineUp(unheld, key);
         }
@@ -82,7 +60,7 @@ public final class Refetcher implements EntryListener {
   public void settled(Key key) {
     if (mayBeWaiting) {
       synchronized (this) {
-        waiting.remove(key);
+        held.remove(key);
         unheld.remove(key);
       }
     }
@@ -92,75 +70,46 @@ public final class Refetcher implements EntryListener {
     prefetching = on;
   }
 
-  /** Notes how long any fetch took. */
-  public void answered(long tookNanos, long nowNanos) {
-    health.answered(tookNanos, nowNanos);
-  }
-
   /**
-   * Returns the next key to fetch, or null if there is none or the backend should be spared.
+   * Returns the next key to fetch, or null if none is due.
    *
    * @param isHome tells whether this server is a key's home. Copies are left to their homes.
    */
-  public @Nullable Key take(Predicate<Key> isHome, long deadlineNanos, Clock clock) {
-    if (!mayBeWaiting || health.isFailing()) {
+  public @Nullable Key take(Predicate<Key> isHome) {
+    if (!mayBeWaiting) {
       return null;
     }
-    return isBrief(deadlineNanos) && health.isSlow(clock.nanos()) ? null : takeOldest(isHome);
+    Key key = takeDue(held, isHome);
+    return key != null ? key : takeDue(unheld, isHome);
   }
 
-  /**
-   * Returns a key to fetch for a spot check, or null if none is due or the backend is unwell. Noise
-   * can double a quick backend's latency, so while its answers are brief it still gets the checks
-   * that follow up a difference.
-   */
-  public @Nullable Key takeSpotCheck(long deadlineNanos, long nowNanos) {
-    boolean spared = health.isSlow(nowNanos) && !(isBrief(deadlineNanos) && checks.isFollowingUp());
-    return health.isFailing() || spared ? null : checks.take(nowNanos);
+  public synchronized void tick() {
+    ticks++;
+    mayBeWaiting = !held.isEmpty() || !unheld.isEmpty();
   }
 
-  private boolean isBrief(long deadlineNanos) {
-    return health.recentNanos() < BRIEF * deadlineNanos;
-  }
-
-  private synchronized @Nullable Key takeOldest(Predicate<Key> isHome) {
-    while (ration >= 1 && anyWaits()) {
-      Key key = removeOldest(waiting.isEmpty() ? unheld : waiting);
+  private synchronized @Nullable Key takeDue(Map<Key, Long> line, Predicate<Key> isHome) {
+    while (!line.isEmpty() && line.values().iterator().next() + QUIET_TICKS <= ticks) {
+      Key key = removeOldest(line);
       if (isHome.test(key)) {
-        ration--;
         return key;
       }
     }
     return null;
   }
 
-  /**
-   * Replaces the ration. No more than a few fetches carry over, so it never builds up to a burst.
-   */
-  public synchronized void tick() {
-    health.tick(recorder.total(Counter.FETCHES_ENDED), recorder.total(Counter.FETCH_FAILURES));
-    mayBeWaiting = anyWaits();
-    long hits = recorder.total(Counter.HITS) + recorder.total(Counter.HOME_HITS);
-    double drawn = (hits - spentHits) * SPENT_EACH_TICK;
-    spentHits += drawn;
-    ration = Math.min(ration, MAX_CARRIED_FETCHES) + drawn * PER_HIT;
-  }
-
-  private boolean anyWaits() {
-    return !waiting.isEmpty() || !unheld.isEmpty();
-  }
-
-  private void lineUp(Set<Key> line, Key key) {
+  private void lineUp(Map<Key, Long> line, Key key) {
     mayBeWaiting = true;
-    if (line.add(key) && line.size() > MAX_WAITING) {
+    line.remove(key);
+    line.put(key, ticks);
+    if (line.size() > MAX_WAITING) {
       removeOldest(line);
     }
   }
 
-  private static Key removeOldest(Set<Key> line) {
-    Iterator<Key> oldest = line.iterator();
-    Key key = oldest.next();
-    oldest.remove();
+  private static Key removeOldest(Map<Key, Long> line) {
+    Key key = line.keySet().iterator().next();
+    line.remove(key);
     return key;
   }
 }

@@ -44,7 +44,7 @@ public enum Counter {
   /** The time taken by {@link #HOPS}. */
   HOP_MICROS,
 
-  /** Fetches made in the background, of a hot key that changed. */
+  /** Fetches that began with no lookup waiting. */
   REFRESHES,
 
   /** Lookups that found an entry past its lease. */
@@ -64,7 +64,7 @@ public enum Counter {
   /** Times that a gap in the feed discarded every entry. */
   FEED_RESETS,
 
-  /** Those of {@link #REFRESHES} that no lookup prompted, and that only use idle time. */
+  /** Those of {@link #REFRESHES} that no hit prompted either. */
   REFETCHES,
 
   /** Fetches made to see whether the feed omits changes. They count as {@link #REFETCHES} too. */
@@ -89,7 +89,14 @@ public enum Counter {
   /** Those of {@link #FAILED_LOOKUPS} that say nothing about the backend's load. */
   LOOKUP_ERRORS,
   /** Entries that took the value that their change carried, and so needed no fetch. */
-  CARRIED_VALUES;
+  CARRIED_VALUES,
+  // Fetches by their FetchCause, which with REFRESHES add up to FETCHES.
+  FIRST_SIGHTING_FETCHES,
+  EVICTION_FETCHES,
+  CHANGE_FETCHES,
+  EXPIRY_FETCHES,
+  RETRY_FETCHES,
+  FRESH_READ_FETCHES;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -119,7 +126,13 @@ public enum Counter {
           FAILED_LOOKUPS,
           REFETCHES,
           SPOT_CHECKS,
-          TAKEN_FROM_PEERS ->
+          TAKEN_FROM_PEERS,
+          FIRST_SIGHTING_FETCHES,
+          EVICTION_FETCHES,
+          CHANGE_FETCHES,
+          EXPIRY_FETCHES,
+          RETRY_FETCHES,
+          FRESH_READ_FETCHES ->
           true;
       default -> !isShown();
     };

@@ -94,6 +94,11 @@ final class ArenaPartition implements Partition {
   }
 
   @Override
+  public synchronized boolean remembers(Key key) {
+    return !closed() && index.buckets() > 0 && index.findGhost(key.hash()) != Index.NONE;
+  }
+
+  @Override
   public boolean isFull() {
     return !ledger.isHard() && !ledger.hasSpace(0);
   }

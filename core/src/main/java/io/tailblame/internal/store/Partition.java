@@ -40,6 +40,11 @@ public interface Partition {
     return false;
   }
 
+  /** Returns whether a key that has no entry was evicted or declined, in a store that can tell. */
+  default boolean remembers(Key key) {
+    return false;
+  }
+
   /** Returns whether a new entry would have to displace another. */
   default boolean isFull() {
     return false;

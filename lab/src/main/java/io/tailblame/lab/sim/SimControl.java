@@ -141,6 +141,7 @@ final class SimControl {
     if (policy != null) {
       server.offer(policy);
     }
+    directive.grantTo(run.engine());
   }
 
   void startReports(SimServer server, SimServer.Run run, long seed) {

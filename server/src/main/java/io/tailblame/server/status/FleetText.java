@@ -4,6 +4,8 @@ import io.tailblame.internal.stats.Condition;
 import io.tailblame.server.config.Units;
 import io.tailblame.server.status.FleetStatus.Move;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** A fleet's status as {@code tailblame status} prints it. */
 final class FleetText {
@@ -85,6 +87,9 @@ final class FleetText {
                     each.moreSpace(),
                     Text.feed(each.feedAgeSeconds())));
     text.line("");
+    Map<String, Map<String, ? extends Number>> rates = new TreeMap<>();
+    fleet.backends().forEach((name, each) -> rates.put(name, each.perSecond()));
+    text.addFetchCauses("fetches/s by cause", rates);
     if (fleet.blameOnPeers() + fleet.blameOutside() > 0) {
       text.line(
           "Peers have %s of the blame, and time outside the cache or shed pages %s."

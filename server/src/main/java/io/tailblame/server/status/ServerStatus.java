@@ -187,6 +187,9 @@ public record ServerStatus(
                 Text.count(each.failedLookups()),
                 Text.feed(each.feedAgeSeconds())));
     text.line("");
+    Map<String, Map<String, ? extends Number>> counts = new TreeMap<>();
+    backends.forEach((name, each) -> counts.put(name, each.counts()));
+    text.addFetchCauses("fetches by cause", counts);
     backends.forEach((name, each) -> addNotes(text, name, each));
     for (Counter counter : Counter.values()) {
       long total =

@@ -1,10 +1,16 @@
 package io.tailblame.server.status;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.internal.stats.FetchCause;
 import io.tailblame.server.config.Units;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Builds a status for people to read. */
 final class Text {
@@ -60,6 +66,23 @@ final class Text {
 
   static String words(String label) {
     return label.replace('_', ' ');
+  }
+
+  /** Adds a table of why each backend was fetched, from its counters by their labels. */
+  void addFetchCauses(String title, Map<String, Map<String, ? extends Number>> counters) {
+    row(causesRow(title, FetchCause::label));
+    counters.forEach(
+        (backend, its) ->
+            row(
+                causesRow(
+                    backend,
+                    cause -> count(requireNonNullElse(its.get(cause.counter().label()), 0)))));
+    line("");
+  }
+
+  private static String[] causesRow(String first, Function<FetchCause, String> cell) {
+    return Stream.concat(Stream.of(first), Stream.of(FetchCause.values()).map(cell))
+        .toArray(String[]::new);
   }
 
   /** Says what a backend loses for want of a feed. */

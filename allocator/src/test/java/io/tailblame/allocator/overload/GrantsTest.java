@@ -1,0 +1,103 @@
+package io.tailblame.allocator.overload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tailblame.allocator.model.LatencyModel;
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Latencies;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.observe.ToyFleet;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.LatencyScale;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class GrantsTest {
+  private static final int SERVERS = 10;
+  private static final long GOAL_NANOS = 150_000_000;
+
+  private final LatencyModel speed = new LatencyModel();
+  private double serviceSeconds = 0.005;
+  private double queueSeconds;
+  private double coverage = 1;
+
+  @Test
+  void aBackendThatHasNeverServedMoreThanNowGetsNoGrant() {
+    assertThat(serve(1000, 30)).isEmpty();
+  }
+
+  @Test
+  void aGrantStopsAtTwoThirdsOfWhatTheBackendHasServed() {
+    serve(1500, 30);
+
+    assertThat(serve(950, 1).get("stock") * SERVERS).isCloseTo(50f, withinPercentage(10));
+  }
+
+  @Test
+  void ampleRoomIsRationedToAnEighthOfTheFetchesThatLookupsNeed() {
+    serve(100_000, 30);
+
+    assertThat(serve(1000, 1).get("stock") * SERVERS).isEqualTo(125f);
+  }
+
+  @Test
+  void aSlowdownThatUsesUpTheRoomEndsTheGrantInOneRound() {
+    serve(3000, 30);
+    assertThat(serve(1000, 5)).isNotEmpty();
+
+    serviceSeconds *= 3;
+
+    assertThat(serve(1000, 1)).isEmpty();
+  }
+
+  @Test
+  void aBackendWhoseMissesRiskTheGoalIsProbedUntilItHasQueued() {
+    serviceSeconds = 0.08;
+    assertThat(serve(1000, 30)).isNotEmpty();
+
+    queueSeconds = 0.2;
+    assertThat(serve(1000, 1)).isEmpty();
+    serve(1000, 2);
+
+    queueSeconds = 0;
+    assertThat(serve(1000, 30)).isEmpty();
+  }
+
+  @Test
+  void halfAFleetsFetchesAreNotTakenForRoom() {
+    serve(3000, 30);
+    coverage = 0.5;
+
+    assertThat(serve(1000, 1)).isEmpty();
+  }
+
+  private Map<String, Float> serve(double perSecond, int seconds) {
+    double[] latencies = Latencies.empty();
+    for (int i = 0; i < 100; i++) {
+      double nanos = 1e9 * (serviceSeconds * (0.5 + i / 100.0) + queueSeconds);
+      latencies[LatencyScale.bucket((long) nanos)] += perSecond / 100;
+    }
+    BackendObservation seen = ToyFleet.seen(Map.of(Counter.FETCHES, perSecond), latencies, 0);
+    for (int i = 0; i < seconds; i++) {
+      speed.learn(seen, 1, true, false);
+    }
+    var none = new Latencies(Latencies.empty());
+    var fleet =
+        new Observation(
+            1,
+            SERVERS,
+            SERVERS,
+            coverage,
+            0,
+            1e9,
+            none,
+            0,
+            none,
+            none,
+            Set.of(),
+            Map.of("stock", seen));
+    return Grants.of(Map.of("stock", speed), fleet, GOAL_NANOS);
+  }
+}

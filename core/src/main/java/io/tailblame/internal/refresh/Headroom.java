@@ -1,0 +1,174 @@
+package io.tailblame.internal.refresh;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.data.Key;
+import java.util.SplittableRandom;
+
+/**
+ * Decides what one backend can spare for fetches that no lookup waits for. Thread-safe.
+ *
+ * <p>Such a fetch can hide a wait, but never saves the backend work. One server sees too few
+ * answers to tell a backend that has slowed from one that is queueing, and a thousand idle servers
+ * can swamp a backend together. So a server goes by a <i>grant</i>, which is the controller's word
+ * that the whole fleet leaves the backend room.
+ *
+ * <pre>
+ *                   with a grant            with none
+ * a refresh's lead  3 × recent latency      3 × min(recent, usual), or 0 while it is slow
+ * refetches         the granted rate        none
+ * </pre>
+ *
+ * <p>A longer lead means more fetches. If a queue could lengthen the lead, it would feed itself. A
+ * key that is {@linkplain SlowKeys slow by itself} gets its own latency on top.
+ */
+public final class Headroom {
+  /** Nearly every fetch ends within this many times the mean latency. */
+  private static final double LEAD = 3;
+
+  /** A controller renews its grants each second. */
+  private static final long GRANT_LASTS_NANOS = SECONDS.toNanos(3);
+
+  // A backend is slow while most of its answers take this many times its usual latency, or this
+  // part of the deadline. The second is for a server that has never seen it without a queue.
+  private static final double SLOW = 2;
+  private static final double SLOW_OF_DEADLINE = 0.9;
+
+  /** With no more answers to judge by, it is tried again after this long. */
+  private static final long SLOW_FOR_NANOS = SECONDS.toNanos(10);
+
+  /** An answer within this part of the deadline costs a page little. */
+  private static final double BRIEF = 0.1;
+
+  // The usual latency is a mean over this long, in which no answer counts for over 3 times it.
+  private static final double USUAL_OVER_NANOS = (double) MINUTES.toNanos(10);
+  private static final double MOST_COUNTED = 3;
+
+  private static final double RECENT_ANSWERS = 8;
+
+  /** A few keys that always fail are no outage. */
+  private static final double FAILING_SHARE = 0.01;
+
+  private static final double RECENT_TICKS = 20;
+
+  private final SlowKeys slowKeys = new SlowKeys();
+  private final SplittableRandom random;
+
+  private long answers;
+  private long answeredNanos;
+  private double usualNanos;
+  private double recentNanos;
+  private double slowShare;
+
+  private long endedBefore;
+  private long failedBefore;
+  private double recentlyEnded;
+  private double recentlyFailed;
+
+  private long grantEndsNanos = Long.MIN_VALUE;
+  private double grantedPerSecond;
+  private long tickedNanos;
+
+  /** Those that are left until the next tick. */
+  private int refetches;
+
+  /** Hits read this, so it is written only once a tick. */
+  private volatile long leadNanos;
+
+  /** Takes a seed that differs from server to server. */
+  public Headroom(long seed) {
+    this.random = new SplittableRandom(seed);
+  }
+
+  /** Takes a grant, which lapses unless it is renewed. */
+  public synchronized void grant(double refetchesPerSecond, long nowNanos) {
+    grantedPerSecond = refetchesPerSecond;
+    grantEndsNanos = nowNanos + GRANT_LASTS_NANOS;
+  }
+
+  /** Ends the grant, if there is one. */
+  public synchronized void revoke() {
+    grantEndsNanos = Long.MIN_VALUE;
+    refetches = 0;
+  }
+
+  /** Notes how long any fetch took. */
+  public synchronized void answered(Key key, long tookNanos, long deadlineNanos, long nowNanos) {
+    // A queue delays every key, so few stand out in one.
+    boolean standsOut = tookNanos > LEAD * recentNanos;
+    if (standsOut || slowKeys.tookNanos(key) > 0) {
+      slowKeys.remember(key, standsOut ? tookNanos : 0);
+    }
+
+    answers++;
+    double news = 1 / Math.min((double) answers, RECENT_ANSWERS);
+    recentNanos = (1 - news) * recentNanos + news * tookNanos;
+    usualNanos = usualNanos == 0 ? (double) tookNanos : usualNanos;
+    boolean slow = tookNanos > Math.min(SLOW * usualNanos, SLOW_OF_DEADLINE * deadlineNanos);
+    slowShare = (1 - news) * slowShare + (slow ? news : 0);
+
+    double weight = Math.max(1.0 / answers, (nowNanos - answeredNanos) / USUAL_OVER_NANOS);
+    double countedNanos = Math.min((double) tookNanos, MOST_COUNTED * usualNanos);
+    usualNanos += Math.min(1, weight) * (countedNanos - usualNanos);
+    answeredNanos = nowNanos;
+  }
+
+  /** Takes the counts of fetches that have ended, and of those that failed. */
+  public synchronized void tick(long ended, long failed, long nowNanos) {
+    recentlyEnded += ended - endedBefore - recentlyEnded / RECENT_TICKS;
+    recentlyFailed += failed - failedBefore - recentlyFailed / RECENT_TICKS;
+    endedBefore = ended;
+    failedBefore = failed;
+
+    if (nowNanos < grantEndsNanos && !isFailing()) {
+      // Rounded at random and never saved up, or every server of a large fleet would earn its next
+      // refetch at the same moment.
+      double seconds = Math.min(1, (nowNanos - tickedNanos) / 1e9);
+      refetches = (int) (grantedPerSecond * seconds + random.nextDouble());
+      leadNanos = (long) (LEAD * recentNanos);
+    } else {
+      refetches = 0;
+      leadNanos = isSlow(nowNanos) ? 0 : (long) (LEAD * Math.min(recentNanos, usualNanos));
+    }
+    tickedNanos = nowNanos;
+  }
+
+  /** Returns how long before the key's entry ends its refresh should start, or 0 for no refresh. */
+  public long leadNanos(Key key) {
+    long anyKeys = leadNanos;
+    return anyKeys == 0 ? 0 : anyKeys + slowKeys.tookNanos(key);
+  }
+
+  public boolean allowsRefresh() {
+    return leadNanos > 0;
+  }
+
+  public synchronized boolean allowsRefetch() {
+    return refetches > 0;
+  }
+
+  public synchronized void spendRefetch() {
+    refetches--;
+  }
+
+  /**
+   * Returns whether the backend is well enough for a spot check, which needs no grant. Noise can
+   * double a quick backend's latency, so while its answers are brief it still gets the checks that
+   * follow up a difference.
+   */
+  public synchronized boolean allowsSpotCheck(
+      boolean followsUp, long deadlineNanos, long nowNanos) {
+    return !isFailing()
+        && (!isSlow(nowNanos) || (followsUp && recentNanos < BRIEF * deadlineNanos));
+  }
+
+  private boolean isFailing() {
+    // With no fetches the share would never fall, so one failure also has to fade.
+    return recentlyFailed > Math.max(0.5, FAILING_SHARE * recentlyEnded);
+  }
+
+  private boolean isSlow(long nowNanos) {
+    return slowShare > 0.5 && nowNanos - answeredNanos < SLOW_FOR_NANOS;
+  }
+}
