@@ -494,7 +494,15 @@ public final class Fetcher {
   }
 
   private boolean hasRoom() {
-    return fetchesInFlight < mostInFlight() && unbatched < roomAtSource();
+    return fetchesInFlight < mostInFlight()
+        && unbatched < roomAtSource()
+        && (successor == null || successor.capAllows(fetchesInFlight + 1));
+  }
+
+  /** A cap that is lowered here also holds back the queue of the fetcher that this one replaced. */
+  private synchronized boolean capAllows(int replacedInFlight) {
+    return Math.max(fetchesInFlight, replacedInFlight) <= limits.maxFetches()
+        && (successor == null || successor.capAllows(replacedInFlight));
   }
 
   /** Returns whether no overload is known of, and the longest wait can still end in time. */
