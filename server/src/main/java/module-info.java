@@ -19,6 +19,7 @@ open module tailblame.server {
   requires tailblame.source.http;
   requires tailblame.source.postgres;
   requires tailblame.source.redis;
+  requires tailblame.source.support;
   requires static info.picocli;
   requires static micrometer.core;
   requires static micrometer.registry.prometheus;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * One place in the fleet file, which may be absent. For one thread at a time.
@@ -40,6 +41,20 @@ public interface Setting {
 
   /** Returns the text, with variables filled in. No error quotes it, so it may be a secret. */
   String text();
+
+  /**
+   * Returns a password or token that can change while the process runs, so ask for it at each use.
+   * The supplier never blocks, and any thread may call it. It follows each file that the text names
+   * as <code>${file:PATH}</code>, and later edits of this field. The backend keeps its entries.
+   */
+  Supplier<String> secret();
+
+  /**
+   * Returns a {@link #secret}'s text with variables filled in, but not files. Put this in the
+   * dataset if another secret may select other data. An edit of the field then opens the backend
+   * afresh, with no entries.
+   */
+  String secretAsWritten();
 
   /** Parses the text with a function whose {@link IllegalArgumentException} states the fix. */
   <T> T parse(Function<String, T> parser);

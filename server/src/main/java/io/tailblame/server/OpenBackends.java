@@ -3,6 +3,7 @@ package io.tailblame.server;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.server.config.BackendConfig;
+import io.tailblame.server.config.BackendSecrets;
 import io.tailblame.server.config.Connector;
 import io.tailblame.server.config.FeedRoute;
 import io.tailblame.server.config.Fleet;
@@ -42,7 +43,8 @@ final class OpenBackends implements AutoCloseable {
     }
   }
 
-  private record Open(Plan plan, Resources resources, long sinceNanos) {}
+  /** Its secrets are those that it was opened with, and its plan is the latest that fits it. */
+  private record Open(Plan plan, BackendSecrets secrets, Resources resources, long sinceNanos) {}
 
   private final Node node;
   private final Opener opener;
@@ -69,8 +71,9 @@ final class OpenBackends implements AutoCloseable {
   }
 
   /**
-   * Opens and closes backends to match. An open one keeps its source: reopening it would empty it
-   * on every server at once, and fetch again the keys that are in flight.
+   * Opens and closes backends to match. An open one takes new secrets, but keeps its source:
+   * reopening it would empty it on every server at once, and fetch again the keys that are in
+   * flight.
    */
   synchronized void match(Map<String, Plan> plans) {
     for (Open each : List.copyOf(open.values())) {
@@ -81,12 +84,10 @@ final class OpenBackends implements AutoCloseable {
         each.resources().close();
         LOG.info("Closed backend {}", name);
       } else if (plan.opensLike(each.plan())) {
-        // This file may show that the backend's text was whole.
-        open.put(name, new Open(plan, each.resources(), each.sinceNanos()));
+        takeSecrets(each, plan);
       } else if (wasHalfWritten(each, plan)) {
         LOG.info("The text of backend {} has grown, so it starts afresh from that", name);
-        open.remove(name);
-        open(plan, (grown, wiring) -> opener.reopen(grown, wiring, wiring.own(each.resources())));
+        reopen(each, plan);
       } else {
         LOG.warn("The new source or feed of {} takes effect at the next restart", name);
       }
@@ -94,6 +95,26 @@ final class OpenBackends implements AutoCloseable {
     plans.values().stream()
         .filter(plan -> !open.containsKey(plan.config().name()))
         .forEach(plan -> open(plan, opener));
+  }
+
+  private void takeSecrets(Open was, Plan now) {
+    String name = now.config().name();
+    BackendSecrets edited = now.config().secrets();
+    if (!was.secrets().inDataset().equals(edited.inDataset())) {
+      LOG.info("The new secret of {} may select other data, so it starts afresh", name);
+      reopen(was, now);
+      return;
+    }
+    if (was.secrets().follow(edited)) {
+      LOG.info("Backend {} has taken its new secret", name);
+    }
+    // This file may show that the backend's text was whole.
+    open.put(name, new Open(now, was.secrets(), was.resources(), was.sinceNanos()));
+  }
+
+  private void reopen(Open was, Plan now) {
+    open.remove(now.config().name());
+    open(now, (plan, wiring) -> opener.reopen(plan, wiring, wiring.own(was.resources())));
   }
 
   /**
@@ -116,7 +137,7 @@ final class OpenBackends implements AutoCloseable {
       resources.close();
       throw e;
     }
-    open.put(name, new Open(plan, resources, node.scheduler().nanos()));
+    open.put(name, new Open(plan, plan.config().secrets(), resources, node.scheduler().nanos()));
   }
 
   @Override

@@ -12,6 +12,7 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +27,17 @@ public final class Tls {
   /** While a handshake waits its turn, Netty would keep all that the other end cares to send. */
   private static final int MAX_UNREAD_BYTES = 128 << 10;
 
-  private final SslContext listening;
-  private final SslContext dialling;
+  private record Contexts(SslContext listening, SslContext dialling) {}
 
-  private Tls(SslContext listening, SslContext dialling) {
-    this.listening = listening;
-    this.dialling = dialling;
+  private final Supplier<Contexts> contexts;
+
+  private Tls(Supplier<Contexts> contexts) {
+    this.contexts = contexts;
+  }
+
+  /** Returns settings that give each new connection the latest. The supplier must not block. */
+  public static Tls following(Supplier<Tls> latest) {
+    return new Tls(() -> latest.get().contexts.get());
   }
 
   /**
@@ -59,7 +65,8 @@ public final class Tls {
             "other nodes would refuse %s (%s); give a current certificate that %s covers"
                 .formatted(certificate, refusal, trusted));
       }
-      return new Tls(listening, dialling);
+      Contexts both = new Contexts(listening, dialling);
+      return new Tls(() -> both);
     } catch (SSLException e) {
       throw new IllegalArgumentException("cannot use " + certificate + ": " + e.getMessage(), e);
     }
@@ -108,7 +115,7 @@ public final class Tls {
   SslHandler newServerHandler(Channel channel, Executor handshakes) {
     AcceptedHandshake handshake = new AcceptedHandshake(channel, handshakes);
     SslHandler handler =
-        new SslHandler(listening.newEngine(channel.alloc()), handshake) {
+        new SslHandler(contexts.get().listening().newEngine(channel.alloc()), handshake) {
           @Override
           public void handlerAdded(ChannelHandlerContext context) throws Exception {
             super.handlerAdded(context);
@@ -128,7 +135,7 @@ public final class Tls {
   }
 
   SslHandler newClientHandler(ByteBufAllocator allocator) {
-    return closingAtOnce(dialling.newHandler(allocator));
+    return closingAtOnce(contexts.get().dialling().newHandler(allocator));
   }
 
   /**

@@ -82,7 +82,12 @@ public final class BackendConfig {
         : settings.withFetchLifetimeNanos(fetchLifetimeNanos);
   }
 
-  /** Returns whether both have the same type, source section and feed. */
+  /** Returns the secrets that {@link #connector} has found. */
+  public BackendSecrets secrets() {
+    return new BackendSecrets(item);
+  }
+
+  /** Returns whether both have the same type, source section and feed, but for those secrets. */
   public boolean hasSourceOf(BackendConfig other) {
     return feed.namesFeedOf(other.feed)
         && Stream.of("type", "source")

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
@@ -31,6 +32,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Field implements Setting {
   private static final Pattern VARIABLE = Pattern.compile("\\$\\$\\{|\\$\\{(?:(\\w+)})?");
+  private static final Pattern SECRET_FILE = Pattern.compile("(?<!\\$)\\$\\{file:([^}]+)}");
   private static final Pattern NUMBER =
       Pattern.compile("[+-]?(\\d[\\d_]{0,30}\\.?\\d{0,30}|\\.\\d{1,30})([eE][+-]?\\d{1,2})?");
 
@@ -74,6 +76,8 @@ public final class Field implements Setting {
   private String hint = "";
   private boolean deferred;
   private boolean readStandIn;
+  private @Nullable SecretText secret;
+  private boolean secretInDataset;
 
   Field(Origin origin, String path, int line, @Nullable Object content) {
     this.origin = origin;
@@ -142,9 +146,64 @@ public final class Field implements Setting {
 
   @Override
   public String text() {
+    if (origin.environment() != null && SECRET_FILE.matcher(typed()).find()) {
+      throw error("only a password or token can be read from a file; write this value here");
+    }
+    return withVariables(typed());
+  }
+
+  @Override
+  public Supplier<String> secret() {
+    return secretText();
+  }
+
+  SecretText secretText() {
+    if (secret == null) {
+      secret =
+          new SecretText(
+              secretParts(
+                  path ->
+                      build(() -> SecretText.inFile(Path.of(origin.file()).resolveSibling(path)))));
+    }
+    return secret;
+  }
+
+  @Override
+  public String secretAsWritten() {
+    secretInDataset = true;
+    return new SecretText(secretParts(path -> () -> "${file:" + path + "}")).get();
+  }
+
+  boolean isSecret() {
+    return secret != null;
+  }
+
+  boolean isSecretInDataset() {
+    return secretInDataset;
+  }
+
+  /** Splits the text at each file that it names. */
+  private List<Supplier<String>> secretParts(Function<String, Supplier<String>> fileAt) {
+    List<Supplier<String>> parts = new ArrayList<>();
+    Matcher files = SECRET_FILE.matcher(typed());
+    for (String between : SECRET_FILE.split(typed(), -1)) {
+      String text = withVariables(between);
+      parts.add(() -> text);
+      if (files.find()) {
+        parts.add(fileAt.apply(files.group(1).strip()));
+      }
+    }
+    return parts;
+  }
+
+  private String typed() {
     if (!(required().content instanceof String typed)) {
       throw error("expected a single value, not a list or mapping");
     }
+    return typed;
+  }
+
+  private String withVariables(String typed) {
     Map<String, String> environment = origin.environment();
     if (environment == null) {
       return typed;
@@ -299,12 +358,21 @@ public final class Field implements Setting {
 
   /** Returns the variables that this, or any field under it, names and that are not set. */
   Stream<String> unsetVariables() {
+    return leaves().flatMap(Field::ownUnsetVariables);
+  }
+
+  /** Returns the single values in or under this field, whatever order a mapping was written in. */
+  Stream<Field> leaves() {
     if (content instanceof Mapping mapping) {
-      return mapping.fields().values().stream().flatMap(Field::unsetVariables);
+      return new TreeMap<>(mapping.fields()).values().stream().flatMap(Field::leaves);
     }
     if (content instanceof Sequence sequence) {
-      return sequence.items().stream().flatMap(Field::unsetVariables);
+      return sequence.items().stream().flatMap(Field::leaves);
     }
+    return Stream.of(this);
+  }
+
+  private Stream<String> ownUnsetVariables() {
     Map<String, String> environment = origin.environment();
     if (environment == null || !(content instanceof String typed)) {
       return Stream.empty();
@@ -324,7 +392,10 @@ public final class Field implements Setting {
     return path;
   }
 
-  /** Returns the content as plain lists, maps and strings, to tell whether an edit changed it. */
+  /**
+   * Returns the content as plain lists, maps and strings, to tell whether an edit changed more than
+   * its secrets.
+   */
   Object plain() {
     if (content instanceof Mapping mapping) {
       Map<String, Object> plain = new LinkedHashMap<>();
@@ -334,7 +405,7 @@ public final class Field implements Setting {
     if (content instanceof Sequence sequence) {
       return sequence.items().stream().map(Field::plain).toList();
     }
-    return String.valueOf(content);
+    return isSecret() ? SecretText.class : String.valueOf(content);
   }
 
   /**

@@ -5,6 +5,7 @@ import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Security;
 import io.tailblame.cluster.link.Tls;
+import io.tailblame.sources.support.Reread;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
@@ -159,7 +160,10 @@ public record Fleet(
     Path certificate = pem(tls.get("certificate"), file);
     Path key = pem(tls.get("key"), file);
     Path trust = pem(tls.get("trust"), file);
-    return security.withTls(tls.build(() -> Tls.fromPem(certificate, key, trust)));
+    List<Path> files = List.of(certificate, key, trust);
+    var latest =
+        tls.build(() -> Reread.of(files, contents -> Tls.fromPem(certificate, key, trust)));
+    return security.withTls(Tls.following(latest));
   }
 
   private static Path pem(Field field, Path file) {

@@ -42,7 +42,7 @@ public final class PostgresPlugin implements SourcePlugin {
     source.find("role").ifPresent(role -> backend.role(role.text()));
     source.find("time_zone").ifPresent(zone -> backend.timeZone(zone.text()));
     source.find("feed_url").ifPresent(url -> url.parseSecret(backend::feedUrl, EXAMPLE_URL));
-    source.find("password").ifPresent(password -> backend.password(password.text()));
+    source.find("password").ifPresent(password -> backend.password(password.secret()));
     source
         .find("connections")
         .ifPresent(count -> backend.connections((int) count.integer(1, 1024)));

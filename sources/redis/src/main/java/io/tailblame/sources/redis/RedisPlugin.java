@@ -4,6 +4,7 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import io.tailblame.sources.support.ClientTls;
 
 /**
  * {@code type: redis}. Its feed serves no other source, since only this one sees a key expire in
@@ -19,7 +20,11 @@ public final class RedisPlugin implements SourcePlugin {
   public ConfiguredSource configure(Setting source) {
     RedisBackend backend = source.get("url").parseSecret(RedisBackend::at, "redis://host");
     source.find("user").ifPresent(user -> backend.user(user.text()));
-    source.find("password").ifPresent(password -> backend.password(password.text()));
+    source.find("password").ifPresent(password -> backend.password(password.secret()));
+    source
+        .find("tls")
+        .ifPresent(
+            section -> source.get("url").parseSecret(url -> backend.tls(ClientTls.from(section))));
     source.find("prefix").ifPresent(prefix -> backend.prefix(prefix.text()));
     source
         .find("connections")

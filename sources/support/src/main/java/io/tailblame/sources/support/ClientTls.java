@@ -1,5 +1,6 @@
 package io.tailblame.sources.support;
 
+import io.tailblame.plugin.Setting;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
@@ -66,6 +67,18 @@ public final class ClientTls {
                         ? null
                         : PemFiles.identity(
                             certificate, pems.get(last - 1), key, pems.get(last)))));
+  }
+
+  /** Reads a {@code tls} section of the fleet file, as {@link #of} does. It may be absent. */
+  public static ClientTls from(Setting section) {
+    Path trusted = section.find("trust").map(Setting::file).orElse(null);
+    Path certificate = section.find("certificate").map(Setting::file).orElse(null);
+    Path key = section.find("key").map(Setting::file).orElse(null);
+    try {
+      return of(trusted, certificate, key);
+    } catch (IllegalArgumentException e) {
+      throw section.error(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Returns the client's end of a new connection. */

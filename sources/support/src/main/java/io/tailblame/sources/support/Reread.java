@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  *
  * @param <T> what the files hold
  */
-final class Reread<T> implements Supplier<T> {
+public final class Reread<T> implements Supplier<T> {
   private static final Logger LOG = LoggerFactory.getLogger(Reread.class);
   private static final long POLL_MILLIS = 250;
   private static final int MAX_BYTES = 1 << 20;
@@ -60,7 +60,7 @@ final class Reread<T> implements Supplier<T> {
    *
    * @throws IllegalArgumentException if a file cannot be read, or the parser throws that
    */
-  static <T> Supplier<T> of(List<Path> files, Function<List<byte[]>, T> parser) {
+  public static <T> Supplier<T> of(List<Path> files, Function<List<byte[]>, T> parser) {
     Reread<T> reread = new Reread<>(files, parser);
     pollLater(new WeakReference<>(reread));
     return reread;
