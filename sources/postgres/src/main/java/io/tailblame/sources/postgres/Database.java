@@ -124,8 +124,9 @@ final class Database {
   }
 
   /** See {@link Hosts#requirePrimary}. */
-  void requirePrimary(Standing reached, long beganNanos) throws Refusal {
-    hosts.requirePrimary(reached, beganNanos, this::connectTo);
+  void requirePrimary(Connection connection, Standing reached, long beganNanos)
+      throws SQLException, Refusal {
+    hosts.requirePrimary(connection, reached, beganNanos, this::connectTo);
   }
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */

@@ -15,9 +15,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Properties;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
@@ -38,6 +36,9 @@ final class Hosts {
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
   private static final long PROBE_EVERY_NANOS = MILLISECONDS.toNanos(50);
 
+  private static final String STANDBYS =
+      "SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL";
+
   /** Connects to one host. */
   @FunctionalInterface
   interface Login {
@@ -54,6 +55,7 @@ final class Hosts {
     final HostSpec address;
     final Lookout<Standing> probes = new Lookout<>(PROBE_EVERY_NANOS, this::probe);
     volatile boolean silent;
+    private @Nullable Standing asPrimary;
 
     Host(HostSpec address) {
       this.address = address;
@@ -65,8 +67,17 @@ final class Hosts {
         reached.connection().close();
         return reached.standing();
       } catch (SQLException e) {
-        return Standing.UNREACHED;
+        return standingAfter(e);
       }
+    }
+
+    private synchronized void noteTimeline(Standing standing) {
+      if (standing.rank() < NO_PRIMARY) {
+        var unused = timelines.latestWith(standing);
+      } else if (asPrimary != null) {
+        timelines.noteDemotion(asPrimary, standing);
+      }
+      asPrimary = standing.rank() < NO_PRIMARY ? standing : null;
     }
 
     Reached reach(Login login) throws SQLException {
@@ -75,13 +86,13 @@ final class Hosts {
       try {
         connection = login.at(address);
         Standing standing = Standing.of(connection);
-        var unused = latestTimelineWith(standing);
+        noteTimeline(standing);
         probes.saw(standing, beganNanos);
         silent = false;
         return new Reached(connection, standing);
       } catch (SQLException e) {
         Database.closeQuietly(connection);
-        probes.saw(Standing.UNREACHED, beganNanos);
+        probes.saw(standingAfter(e), beganNanos);
         if (Clock.SYSTEM.nanos() - beganNanos > SLOW_NANOS) {
           silent = true; // Only a login clears it, since a dead host can also fail at once.
         }
@@ -92,7 +103,7 @@ final class Hosts {
 
   private final List<Host> hosts;
   private final boolean shuffled;
-  private final Map<String, Long> latestTimelines = new ConcurrentHashMap<>();
+  private final Timelines timelines = new Timelines();
 
   /** That of the last backend to connect, since each has its own password and may be closed. */
   private volatile Login probeLogin;
@@ -114,29 +125,36 @@ final class Hosts {
   }
 
   /** Throws unless the server behind a connection that began to open then is the one primary. */
-  void requirePrimary(Standing reached, long beganNanos, Login probe) throws Refusal {
+  void requirePrimary(Connection connection, Standing reached, long beganNanos, Login probe)
+      throws SQLException, Refusal {
     if (reached.rank() == NO_PRIMARY) {
       throw new Refusal(Fault.UNREACHED, Database.STANDBY);
     }
     if (hosts.size() > 1) {
       probeLogin = probe;
-      requireNoRival(reached, beganNanos);
+      requireNoRival(connection, reached, beganNanos);
     }
-    long latestTimeline = latestTimelineWith(reached);
+    long latestTimeline = timelines.latestWith(reached);
     if (reached.timeline() < latestTimeline) {
       throw new Refusal(
           Fault.UNREACHED,
           ("this PostgreSQL is an old primary, on timeline %d after a failover to timeline %d;"
-                  + " make it a standby. If it is meant to be the primary, restart this process")
+                  + " lead the URL to its successor. If the failover was undone on purpose, restart"
+                  + " this process")
               .formatted(reached.timeline(), latestTimeline));
     }
   }
 
-  private long latestTimelineWith(Standing standing) {
-    return latestTimelines.merge(standing.cluster(), standing.timeline(), Math::max);
+  private static Standing standingAfter(SQLException error) {
+    boolean refused = String.valueOf(error.getSQLState()).matches("28.*|53300|42501|55000");
+    return refused ? Standing.REFUSING : Standing.UNREACHED;
   }
 
-  private void requireNoRival(Standing reached, long beganNanos) throws Refusal {
+  /** A host that refuses logins passes for a standby only if this primary streams to enough. */
+  private void requireNoRival(Connection connection, Standing reached, long beganNanos)
+      throws SQLException, Refusal {
+    HostSpec refusing = null;
+    int running = 0;
     for (Host host : hosts) {
       try {
         host.probes.checkSince(beganNanos - PROBE_EVERY_NANOS);
@@ -152,6 +170,14 @@ final class Hosts {
                 + host.address
                 + "; stop the old primary, or make it a standby");
       }
+      refusing = other.equals(Standing.REFUSING) ? host.address : refusing;
+      running += other.rank() == NO_PRIMARY && !other.equals(Standing.UNREACHED) ? 1 : 0;
+    }
+    if (refusing != null && Integer.parseInt(Database.ask(connection, STANDBYS)) < running) {
+      throw new Refusal(
+          Fault.UNREACHED,
+          refusing
+              + " refuses logins, and may be the primary; let this user in, or stop that host");
     }
   }
 

@@ -1,5 +1,7 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
@@ -13,12 +15,14 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
 
   /**
    * PostgreSQL has no count of refused logins as such. But each login looks up its user by name,
-   * and only a login that is let in goes on to look up its database.
+   * and only a login that is let in goes on to look up its database. A login that the database
+   * itself refuses counts as a fatal session.
    */
   private static final String REFUSED_LOGINS =
       """
       SELECT pg_stat_get_numscans('pg_catalog.pg_authid_rolname_index'::regclass)
         - pg_stat_get_numscans('pg_catalog.pg_database_datname_index'::regclass)
+        + pg_stat_get_db_sessions_fatal((pg_stat_get_activity(pg_backend_pid())).datid)
       """;
 
   /**
@@ -44,7 +48,7 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   /** Identifies the server behind a connection that began to open then, if it is the primary. */
   Sighting identify(Connection connection, long beganNanos) throws SQLException, Refusal {
     Standing standing = Standing.of(connection);
-    database.requirePrimary(standing, beganNanos);
+    database.requirePrimary(connection, standing, beganNanos);
     Sighting sighting = new Sighting(standing.run(), standing.dateStyle());
     watch.saw(sighting, beganNanos);
     return sighting;
@@ -76,6 +80,12 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   @Override
   public boolean wasRefused(Exception failure) {
     return failure instanceof SQLException error && Database.isFromServer(error);
+  }
+
+  /** PostgreSQL counts a refusal just after it has sent it. */
+  @Override
+  public long countedWithinNanos() {
+    return MILLISECONDS.toNanos(25);
   }
 
   @Override

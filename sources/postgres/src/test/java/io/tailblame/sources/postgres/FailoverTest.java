@@ -18,6 +18,7 @@ import io.tailblame.sources.testkit.ScratchPostgres;
 import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -149,13 +150,18 @@ class FailoverTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"CONNECTION LIMIT 0", "NOLOGIN"})
+  @ValueSource(
+      strings = {
+        "ROLE cache CONNECTION LIMIT 0",
+        "ROLE cache NOLOGIN",
+        "DATABASE postgres CONNECTION LIMIT 0"
+      })
   void aPrimaryThatItselfRefusesLoginsIsStillReadAndFollowed(String rule) {
     try (OpenSource limited = asAnOrdinaryUser().openSource();
         OpenFeed staying = named().user("cache").openFeed()) {
       assertThat(Outcomes.of("1").from(limited)).containsExactly("old");
       FeedReader reader = FeedReader.caughtUp(staying);
-      old.sql("ALTER ROLE cache " + rule);
+      old.sql("ALTER " + rule);
       letTheBoundPass();
       old.sql("UPDATE p SET v = 'later' WHERE id = 1");
 
@@ -216,6 +222,56 @@ class FailoverTest {
       letTheBoundPass();
 
       assertThat(cache.tryGet("1")).contains("hosts are primaries");
+    }
+  }
+
+  @Test
+  void aListedHostThatRefusesLoginsMayBeThePrimary() {
+    var unused = asAnOrdinaryUser();
+    promoted.sql("ALTER ROLE cache CONNECTION LIMIT 0");
+    try (OpenSource listed = listing(old.port(), promoted.port()).user("cache").openSource()) {
+      assertThat(Outcomes.of("1").from(listed).get(0)).contains("may be the primary");
+    }
+  }
+
+  @Test
+  void aStreamingStandbyThatRefusesLoginsFailsNothing() throws IOException {
+    var unused = asAnOrdinaryUser();
+    try (ScratchPostgres standby = startAStandby()) {
+      Files.writeString(
+          standby.directory().resolve("data/pg_hba.conf"), "host all postgres 127.0.0.1/32 trust");
+      standby.sql("SELECT pg_reload_conf(), pg_sleep(0.3)");
+      try (OpenSource listed = listing(old.port(), standby.port()).user("cache").openSource()) {
+        assertThat(Outcomes.of("1").from(listed)).containsExactly("old");
+      }
+    }
+  }
+
+  @Test
+  void aFailoverIsForgottenOnceItsHostIsRebuiltAsAStandby() {
+    try (ScratchPostgres drilled = promoteAStandbyAndWriteToIt();
+        OpenSource listed = listing(old.port(), drilled.port()).openSource()) {
+      assertThat(Outcomes.of("1").from(listed).get(0)).contains("hosts are primaries");
+      drilled.shutDown();
+      drilled.copy("backup", "data");
+      drilled.restartAsStandby();
+
+      eventually().until(() -> Outcomes.of("1").from(listed), List.of("old")::equals);
+    }
+  }
+
+  @Test
+  void aBackupFromBeforeAFailoverIsReadOnceItIsRestored() {
+    try (ScratchPostgres standby = promoteAStandbyAndWriteToIt()) {
+      old.sql("INSERT INTO p SELECT i, 'more' FROM generate_series(5, 5000) i");
+      letTheBoundPass();
+      name.moveTo(standby);
+      eventually().until(() -> Outcomes.of("1").from(source), List.of("new")::equals);
+      standby.shutDown();
+      standby.copy("backup", "data");
+      standby.restart();
+
+      eventually().until(() -> Outcomes.of("1").from(source), List.of("old")::equals);
     }
   }
 
@@ -306,17 +362,23 @@ class FailoverTest {
     }
   }
 
-  private ScratchPostgres promoteAStandbyAndWriteToIt() {
+  private ScratchPostgres startAStandby() {
     ScratchPostgres standby = new ScratchPostgres();
     standby.shutDown();
     old.shutDown();
     standby.copy(old.directory().resolve("data").toString(), "data");
+    standby.copy("data", "backup");
     old.restart();
     standby.restartAsStandby();
     String primary = "host=127.0.0.1 port=%d user=%s".formatted(old.port(), ScratchPostgres.USER);
     Shop.set(standby, "primary_conninfo", primary);
     old.sql("INSERT INTO p VALUES (4, 'streamed')");
     eventually().until(() -> standby.sql("SELECT v FROM p WHERE id = 4"), "streamed"::equals);
+    return standby;
+  }
+
+  private ScratchPostgres promoteAStandbyAndWriteToIt() {
+    ScratchPostgres standby = startAStandby();
     eventually().until(() -> Outcomes.of("1").from(source), List.of("old")::equals);
     standby.sql("SELECT pg_promote()");
     standby.sql("UPDATE p SET v = 'new'");

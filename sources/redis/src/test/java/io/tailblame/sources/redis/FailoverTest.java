@@ -18,6 +18,8 @@ import io.tailblame.sources.testkit.ScratchRedis;
 import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -195,6 +197,25 @@ class FailoverTest {
 
       admin.configSet(setting, good);
       assertThat(cache.get("a")).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void otherClientsThatTheOldPrimaryRefusesDoNotHideTheMove() throws Exception {
+    try (OpenFeed feed = backend.openFeed();
+        TestCache cache = new TestCache(source, feed);
+        Jedis first = new Jedis("127.0.0.1", old.port());
+        Jedis second = new Jedis("127.0.0.1", promoted.port())) {
+      cache.awaitCached(Map.of("a", "old"));
+      first.configSet("maxclients", "1");
+      second.configSet("maxclients", "1");
+      name.moveTo(promoted);
+      for (int login = 0; login < 150; login++) {
+        new Socket(InetAddress.getLoopbackAddress(), old.port()).close();
+        Thread.sleep(20);
+      }
+
+      assertThat(cache.tryGet("a")).startsWith("failed: ");
     }
   }
 

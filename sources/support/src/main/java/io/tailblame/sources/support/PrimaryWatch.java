@@ -19,7 +19,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A login that is refused names no server. But a server counts the logins that it refuses, and
  * an open connection can read that count. If the count rises with each of several logins in a row,
- * they reached that connection's server. So a full server or a changed password fails no fetch.
+ * they reached that connection's server. So a changed password fails no fetch, and nor do most
+ * limits on connections. A server that refuses other clients without pause can pass that trial
+ * wrongly.
  *
  * @param <T> names one run of a server
  */
@@ -32,11 +34,8 @@ public final class PrimaryWatch<T> {
   private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
   private static final long TRIAL_EVERY_NANOS = MILLISECONDS.toNanos(300);
 
-  /** PostgreSQL counts a refusal just after it has sent it. */
-  private static final long COUNTED_WITHIN_NANOS = MILLISECONDS.toNanos(50);
-
-  private static final int SHORTEST_TRIAL = 2;
-  private static final int LONGEST_TRIAL = 8;
+  private static final int SHORTEST_TRIAL = 3;
+  private static final int LONGEST_TRIAL = 24;
   private static final long WARN_EVERY_NANOS = MINUTES.toNanos(1);
 
   /**
@@ -50,6 +49,11 @@ public final class PrimaryWatch<T> {
 
     /** Returns whether a look failed because some server refused the login. */
     boolean wasRefused(Exception failure);
+
+    /** Returns how long after a refusal the server may take to count it. */
+    default long countedWithinNanos() {
+      return 0;
+    }
   }
 
   /**
@@ -203,7 +207,9 @@ public final class PrimaryWatch<T> {
         sightings.forFetches.confirm(own, beganNanos);
       }
       sightings.trialLength =
-          left == 0 ? SHORTEST_TRIAL : Math.min(sightings.trialLength + 1, LONGEST_TRIAL);
+          left == 0
+              ? Math.max(sightings.trialLength - 1, SHORTEST_TRIAL)
+              : Math.min(2 * sightings.trialLength, LONGEST_TRIAL);
       sightings.nextTrialNanos = Clock.SYSTEM.nanos() + TRIAL_EVERY_NANOS;
     }
   }
@@ -214,9 +220,9 @@ public final class PrimaryWatch<T> {
       if (!isNextLoginRefused()) {
         return false;
       }
-      long giveUpNanos = Clock.SYSTEM.nanos() + COUNTED_WITHIN_NANOS;
+      long giveUpNanos = Clock.SYSTEM.nanos() + login.countedWithinNanos();
       while (refusals.call() <= before) {
-        if (Clock.SYSTEM.nanos() > giveUpNanos) {
+        if (Clock.SYSTEM.nanos() >= giveUpNanos) {
           return false;
         }
         LockSupport.parkNanos(MILLISECONDS.toNanos(2));
