@@ -192,6 +192,19 @@ public final class Page implements AutoCloseable {
     void close();
   }
 
+  /**
+   * Takes the page's latency now, though it stays open. Call it when a response turns into a stream
+   * or a long poll, which would otherwise count as a slow page.
+   */
+  public void stopTiming() {
+    Round gathered;
+    synchronized (trace) {
+      gathered = takeRound();
+      trace.stopTiming();
+    }
+    send(gathered);
+  }
+
   /** Ends the page. Lookups under way still complete, but a new one throws. */
   @Override
   public void close() {

@@ -10,10 +10,11 @@ import java.util.List;
  */
 public final class Page implements AutoCloseable {
   private final Engine engine;
-  private final PageTrace trace;
   private final long startedNanos;
   private final List<Round> unattributed = new ArrayList<>(1);
+  private PageTrace trace;
   private boolean hasRound;
+  private boolean timed = true;
   private boolean failed;
   private boolean closed;
 
@@ -72,15 +73,35 @@ public final class Page implements AutoCloseable {
   }
 
   /**
-   * Ends the page. Lookups that are still waiting go on, but are not blamed. A page with no round
-   * and no failure, such as a health check, is not recorded, or it would water down the
-   * percentiles.
+   * Records the page as it stands. Later lookups are counted, but take no blame. Lookups that are
+   * still waiting go on, but are not blamed. A page with no round and no failure, such as a health
+   * check, is not recorded, or it would water down the percentiles.
    */
+  public void stopTiming() {
+    if (timed && !closed) {
+      timed = false;
+      record();
+      unattributed.clear();
+      trace = trace.sequel();
+    }
+  }
+
+  /** Ends the page, and records it as {@link #stopTiming} does, unless that has been called. */
   @Override
   public void close() {
-    boolean toRecord = !closed && (hasRound || failed);
+    if (closed) {
+      return;
+    }
     closed = true;
-    if (!toRecord) {
+    if (timed) {
+      record();
+    } else {
+      trace.finishUntimed();
+    }
+  }
+
+  private void record() {
+    if (!hasRound && !failed) {
       return;
     }
     for (int i = 0; i < unattributed.size(); i++) {

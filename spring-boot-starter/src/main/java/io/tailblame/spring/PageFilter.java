@@ -6,14 +6,20 @@ import jakarta.servlet.AsyncEvent;
 import jakarta.servlet.AsyncListener;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.IOException;
+import java.io.PrintWriter;
+import org.springframework.http.MediaType;
+import org.springframework.util.StringUtils;
 import org.springframework.web.filter.OncePerRequestFilter;
 
 /**
  * Makes each web request one page, bound to whichever container thread is handling it. An
- * asynchronous request keeps its page until its last dispatch, or until it completes without one.
+ * asynchronous request keeps its page until its last dispatch, or until it completes without one. A
+ * stream is timed only until it begins.
  */
 final class PageFilter extends OncePerRequestFilter {
   private static final String ATTRIBUTE = Page.class.getName();
@@ -36,7 +42,7 @@ final class PageFilter extends OncePerRequestFilter {
     Page page = request.getAttribute(ATTRIBUTE) instanceof Page open ? open : cache.openPage();
     request.setAttribute(ATTRIBUTE, page);
     try (Page.Binding binding = page.bind()) {
-      chain.doFilter(request, response);
+      chain.doFilter(request, new StreamWatch(request, response, page));
     } finally {
       if (request.isAsyncStarted()) {
         request.getAsyncContext().addListener(new CloseAtEnd(page));
@@ -44,9 +50,48 @@ final class PageFilter extends OncePerRequestFilter {
       // Spring's own test also covers a dispatch that has been asked for and has yet to run.
       if (request.isAsyncStarted() || isAsyncStarted(request)) {
         page.send();
+        if (response.isCommitted() || isEventStream(response)) {
+          page.stopTiming();
+        }
       } else {
         request.removeAttribute(ATTRIBUTE);
         page.close();
+      }
+    }
+  }
+
+  /** Such a stream may have nothing to send for a long time. */
+  private static boolean isEventStream(HttpServletResponse response) {
+    return StringUtils.startsWithIgnoreCase(
+        response.getContentType(), MediaType.TEXT_EVENT_STREAM_VALUE);
+  }
+
+  /** Takes a body that is written while its request is asynchronous for a stream. */
+  private static final class StreamWatch extends HttpServletResponseWrapper {
+    private final HttpServletRequest request;
+    private final Page page;
+
+    StreamWatch(HttpServletRequest request, HttpServletResponse response, Page page) {
+      super(response);
+      this.request = request;
+      this.page = page;
+    }
+
+    @Override
+    public ServletOutputStream getOutputStream() throws IOException {
+      stopTimingAStream();
+      return super.getOutputStream();
+    }
+
+    @Override
+    public PrintWriter getWriter() throws IOException {
+      stopTimingAStream();
+      return super.getWriter();
+    }
+
+    private void stopTimingAStream() {
+      if (request.isAsyncStarted()) {
+        page.stopTiming();
       }
     }
   }

@@ -10,6 +10,8 @@ import io.tailblame.Tailblame;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.mock.web.MockHttpServletRequest;
 import org.springframework.mock.web.MockHttpServletResponse;
 
@@ -35,6 +37,36 @@ class PageFilterTest {
 
       request.getAsyncContext().complete();
       assertThatThrownBy(() -> page.get().get(echo, "a")).hasMessageContaining("closed");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"text/event-stream, 1", "application/x-ndjson, 0"})
+  void aStreamIsTimedOnlyUntilItBegins(String type, int pagesBeforeItsFirstByte) throws Exception {
+    try (Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      BackendCache<String> echo =
+          cache.backend("echo", Codec.utf8()).deadline(Duration.ofMillis(1500)).build(key -> key);
+      MockHttpServletRequest request = new MockHttpServletRequest();
+      request.setAsyncSupported(true);
+      AtomicReference<Page> page = new AtomicReference<>();
+
+      new PageFilter(cache)
+          .doFilter(
+              request,
+              new MockHttpServletResponse(),
+              (handled, response) -> {
+                page.set(cache.currentPage().orElseThrow());
+                echo.get("a");
+                response.setContentType(type);
+                handled.startAsync(handled, response);
+              });
+      assertThat(cache.engine().measure().pages().sum()).isEqualTo(pagesBeforeItsFirstByte);
+      request.getAsyncContext().getResponse().getOutputStream().print("a");
+      assertThat(cache.engine().measure().pages().sum()).isOne();
+
+      assertThat(page.get().get(echo, "b").join()).contains("b");
+      request.getAsyncContext().complete();
+      assertThat(cache.engine().measure().pages().sum()).isOne();
     }
   }
 }

@@ -126,6 +126,16 @@ public final class PageTrace {
     }
   }
 
+  /** Returns a trace for the lookups that the page makes after it has been recorded. */
+  public PageTrace sequel() {
+    return recorder.startPage();
+  }
+
+  /** Counts the lookups, but no page. Call it once, in place of {@link #finish}. */
+  public void finishUntimed() {
+    recorder.stripe().addLookups(lookups);
+  }
+
   /** Returns the wait that blocked the page longest, or null if more time was lost outside. */
   private @Nullable Wait longestWait(long latencyNanos) {
     long unexplainedNanos = latencyNanos;
