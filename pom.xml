@@ -25,7 +25,9 @@
     <module>cluster</module>
     <module>sources/testkit</module>
     <module>sources/support</module>
+    <module>sources/templates</module>
     <module>sources/http</module>
+    <module>sources/grpc</module>
     <module>sources/postgres</module>
     <module>sources/redis</module>
     <module>server</module>

@@ -17,7 +17,7 @@
 Two simpler designs were rejected on paper. A reset at the new log's position is invisible to a relay's readers that are already there. Failing the polls until the old process ends tells the source nothing,
 and after a rollback would renew entries over the writes that the new process took.
 
-**Cost.** A connection, and with TLS a handshake, for each poll: ten a second from a relay, or four from a server with no relay. During a drain, and for 15 s after it or after any restart that loses the log, entries last under 2 s.
+**Cost.** A connection, and with TLS a handshake, for each poll: ten a second from a relay, or four from a server with no relay. The extra round trip ages the evidence: with a 1.5 s deadline and a service 150 ms away, hits fell from 96% to 55% in one run. At 80 ms away they did not fall. During a drain, and for 15 s after it or after any restart that loses the log, entries last under 2 s.
 If new connections reach both processes in turn, that goes on for 15 s to 5 minutes after. A write that the old process finishes later still is found only by spot checks.
 
 **Test.** `DeployTest`.

@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tailblame</groupId>
-      <artifactId>tailblame-source-support</artifactId>
+      <artifactId>tailblame-source-templates</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

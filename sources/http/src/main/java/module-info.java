@@ -10,6 +10,7 @@ module tailblame.source.http {
   requires io.netty.resolver;
   requires io.netty.transport;
   requires org.slf4j;
+  requires tailblame.source.templates;
   requires static org.jspecify;
 
   exports io.tailblame.sources.http;

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.netty.util.AsciiString;
 import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.HeaderValue;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -165,7 +166,7 @@ final class AccessTokens {
       }
       String text = members.getOrDefault("access_token", "");
       if (text.isEmpty()
-          || !CommonHeaders.isPrintable(text)
+          || !HeaderValue.isPrintable(text)
           || !members.getOrDefault("token_type", "bearer").equalsIgnoreCase("bearer")) {
         throw new Refusal("its reply is not JSON with a bearer access_token");
       }

@@ -18,9 +18,17 @@ import org.slf4j.LoggerFactory;
  * whether it has changed. Any thread may call it.
  *
  * <p>A tag that stays the same when its value changes would keep the old value for good. So these
- * are not used: a weak tag, unless it was asked for; and the tag of a value modified in the last 2
- * s, since servers such as nginx make tags from the time in whole seconds. Each value is also
- * fetched whole once a minute. If its bytes have changed and its tag has not, no tag is used again.
+ * are not used:
+ *
+ * <ul>
+ *   <li>The tag of a value modified in the last 2 s, since nginx makes tags from whole seconds.
+ *   <li>By default, a weak tag, which promises nothing about the bytes.
+ *   <li>By default, a plain number, since a row that is deleted and made again repeats its
+ *       versions.
+ * </ul>
+ *
+ * <p>Each value is also fetched whole once a minute. If its bytes have changed and its tag has not,
+ * no tag is used again.
  */
 final class EntityTags {
   private static final Logger LOG = LoggerFactory.getLogger(EntityTags.class);
@@ -29,6 +37,7 @@ final class EntityTags {
   private static final int SLOTS = 1 << 14;
 
   private static final Pattern FORM = Pattern.compile("(W/)?\"[\\x21\\x23-\\x7e]{1,100}\"");
+  private static final Pattern MAY_REPEAT = Pattern.compile("W/.*|\"\\d{1,10}\"");
   private static final long SETTLED_MILLIS = 2000;
   private static final long USE_FOR_NANOS = SECONDS.toNanos(60);
 
@@ -63,7 +72,7 @@ final class EntityTags {
     String tag = use == Revalidation.NONE ? null : headers.get(HttpHeaderNames.ETAG);
     if (tag == null
         || !FORM.matcher(tag).matches()
-        || (tag.startsWith("W/") && use != Revalidation.WEAK)) {
+        || (use != Revalidation.ANY && MAY_REPEAT.matcher(tag).matches())) {
       return null;
     }
     return !headers.contains(HttpHeaderNames.LAST_MODIFIED) || hasSettled(headers) ? tag : null;

@@ -10,6 +10,7 @@ import io.tailblame.source.Position;
 import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.WantedKey;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Set;
@@ -119,17 +120,17 @@ abstract class FetchExchange extends Exchange {
     } else {
       fetch.send(replacement);
     }
-    fetch.requestEnded();
+    fetch.open.ended();
   }
 
   @Override
   final void onFailure(Refusal refusal, boolean lost) {
     if (lost) {
-      fetch.noteLoss(Refusal.reasonFor(refusal));
+      fetch.open.noteLoss(Refusal.reasonFor(refusal));
     } else {
       failUnanswered(refusal);
     }
-    fetch.requestEnded();
+    fetch.open.ended();
   }
 
   @Override

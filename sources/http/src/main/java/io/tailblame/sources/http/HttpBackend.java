@@ -1,6 +1,5 @@
 package io.tailblame.sources.http;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonPointer;
@@ -10,17 +9,19 @@ import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.ClientTls;
 import io.tailblame.sources.support.OpenFeed;
 import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.templates.BodyTemplate;
+import io.tailblame.sources.templates.HeaderSettings;
+import io.tailblame.sources.templates.KeyFormat;
+import io.tailblame.sources.templates.KeyPlaces;
+import io.tailblame.sources.templates.Placeholder;
 import io.tailblame.time.Clock;
 import java.net.URI;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -53,21 +54,14 @@ import org.jspecify.annotations.Nullable;
  * ChangeEndpoint}.
  */
 public final class HttpBackend {
-  private static final String AUTHORIZATION = "Authorization";
   private static final String ACCEPT_ENCODING = "Accept-Encoding";
   private static final int USUAL_MAX_KEYS = 50;
-  private static final Set<String> FRAMING_HEADERS =
-      Set.of("content-length", "transfer-encoding", "connection", "upgrade", "expect", "range");
 
   private final String url;
   private final UrlTemplate urlTemplate;
   private final @Nullable BodyTemplate body;
 
-  /** Each header's value, or the name that stands for a value that rotates. */
-  private final NavigableMap<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-
-  private final Map<String, Supplier<String>> rotating =
-      new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+  final HeaderSettings headers = new HeaderSettings();
 
   /** The other settings that decide the values, as they were written. */
   private final NavigableMap<String, Object> shape = new TreeMap<>();
@@ -181,17 +175,7 @@ public final class HttpBackend {
 
   /** Adds a header to every request. One that holds a part of the key does not go to the feed. */
   public HttpBackend header(String name, String value) {
-    if (!name.matches("[\\w!#$%&'*+.^`|~-]+")) {
-      throw new IllegalArgumentException("a header's name cannot hold spaces or separators");
-    }
-    if (FRAMING_HEADERS.contains(name.toLowerCase(Locale.ROOT))) {
-      throw new IllegalArgumentException("the " + name + " header cannot be set; remove it");
-    }
-    if (!CommonHeaders.isPrintable(value)) {
-      throw new IllegalArgumentException("a header's value must be printable ASCII, on one line");
-    }
     headers.put(name, value);
-    rotating.remove(name);
     return this;
   }
 
@@ -203,8 +187,7 @@ public final class HttpBackend {
    * @param value called for each request, so it must not block
    */
   public HttpBackend rotatingHeader(String name, String account, Supplier<String> value) {
-    header(name, account);
-    rotating.put(name, value);
+    headers.putRotating(name, account, value);
     return this;
   }
 
@@ -283,56 +266,44 @@ public final class HttpBackend {
 
   /** Returns every setting that decides the values. */
   public String dataset() {
-    return Arrays.asList(request(), batchUrl, feedUrl, credential()).toString();
+    return Arrays.asList(request(), batchUrl, feedUrl, headers.credential()).toString();
   }
 
   /** Returns the settings on which a server and the relay that it reads must agree. */
   public String feedDataset() {
-    return Arrays.asList(request(), feedUrl, credential()).toString();
+    return Arrays.asList(request(), feedUrl, headers.credential()).toString();
   }
 
   /** Its text must not change between releases, or their servers would not pool in an upgrade. */
   private List<Object> request() {
-    NavigableMap<String, String> named = new TreeMap<>(headers);
-    named.remove(AUTHORIZATION);
-    return Stream.concat(Stream.of("http", url, named), shape.entrySet().stream()).toList();
-  }
-
-  /**
-   * A credential can select a tenant, so its digest counts unless a {@code Tailblame-Dataset}
-   * header names the data instead.
-   */
-  private UUID credential() {
-    String credential =
-        headers.containsKey(Protocol.DATASET_HEADER) ? "" : headers.getOrDefault(AUTHORIZATION, "");
-    return UUID.nameUUIDFromBytes(credential.getBytes(US_ASCII));
+    return Stream.concat(Stream.of("http", url, headers.inDataset()), shape.entrySet().stream())
+        .toList();
   }
 
   /** Checks that the settings fit together. */
   HttpSettings settings() {
     Map<String, TextTemplate> keyed = new HashMap<>();
-    NavigableMap<String, Supplier<String>> common = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
-    headers.forEach(
-        (name, value) -> {
-          if (!rotating.containsKey(name) && holdsPartOfKey(value)) {
-            keyed.put(name, TextTemplate.of(value));
-          } else {
-            common.put(name, rotating.getOrDefault(name, () -> value));
-          }
-        });
+    NavigableMap<String, Supplier<String>> common = headers.suppliers();
+    for (String name : List.copyOf(common.keySet())) {
+      String value = headers.constant(name);
+      if (value != null && holdsPartOfKey(value)) {
+        keyed.put(name, TextTemplate.of(value));
+        common.remove(name);
+      }
+    }
     NavigableMap<String, Supplier<String>> plain = new TreeMap<>(common);
     plain.remove(ACCEPT_ENCODING);
 
     RequestTemplate requests = new RequestTemplate(key, urlTemplate, body, keyed, separator);
-    checkBatching(requests.listed());
-    if (oauth != null && headers.containsKey(AUTHORIZATION)) {
+    checkBatching(requests.places());
+    if (oauth != null && common.containsKey(HeaderSettings.AUTHORIZATION)) {
       throw new IllegalArgumentException("oauth sets the Authorization header; remove one of them");
     }
     if (!tls.equals(ClientTls.JVM) && !usesTls()) {
       throw new IllegalArgumentException(
           "tls is set, but no URL uses it; start them with https://");
     }
-    boolean lists = !requests.listed().isEmpty();
+    boolean lists = requests.places().listsKeys();
     // A batch's values come plain, and a key must have the same bytes however it is fetched.
     boolean single = !lists && batchUrl == null;
     return new HttpSettings(
@@ -347,7 +318,8 @@ public final class HttpBackend {
         buster,
         lists || body != null || feedUrl != null ? Revalidation.NONE : revalidation,
         single
-            ? Codings.listedIn(headers.getOrDefault(ACCEPT_ENCODING, Codings.IDENTITY))
+            ? Codings.listedIn(
+                requireNonNullElse(headers.constant(ACCEPT_ENCODING), Codings.IDENTITY))
             : Codings.NONE,
         dataset(),
         feedDataset());
@@ -363,8 +335,8 @@ public final class HttpBackend {
         .anyMatch(place -> !key.isWhole() || place.name().equals(Placeholder.KEY));
   }
 
-  private void checkBatching(List<String> listed) {
-    if (listed.isEmpty()) {
+  private void checkBatching(KeyPlaces places) {
+    if (!places.listsKeys()) {
       if (Stream.of("items", "key_field", "separator").anyMatch(shape::containsKey)
           || (maxKeys != null && batchUrl == null)) {
         throw new IllegalArgumentException(
@@ -373,10 +345,8 @@ public final class HttpBackend {
       }
     } else if (batchUrl != null) {
       throw new IllegalArgumentException("the request already lists its keys; remove batch_url");
-    } else if (Math.max(1, keyFields.size()) != listed.size()) {
-      throw new IllegalArgumentException(
-          "give one key_field for each part that the request lists, in this order: "
-              + String.join(", ", listed));
+    } else {
+      places.checkKeyFields(keyFields.size());
     }
   }
 }

@@ -1,15 +1,14 @@
 package io.tailblame.sources.http;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.source.Batch;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
+import io.tailblame.sources.templates.OpenRequests;
 import io.tailblame.time.Clock;
 import java.util.BitSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** One batch's requests, and what was known as it began. Any thread may call it. */
@@ -19,23 +18,21 @@ final class HttpFetch {
   final HttpSource source;
   final Batch batch;
   final Job job;
+  final OpenRequests open;
   final long deadlineNanos;
   final @Nullable Position feed;
 
   /** See {@link ServiceLog#unsettled}. */
   final BitSet unsettled;
 
-  /** The requests under way, and one more until all the first have been sent. */
-  private final AtomicInteger open = new AtomicInteger(1);
-
   private volatile Positions.Floor floor;
   private volatile boolean floorIsHead;
-  private volatile @Nullable String loss;
 
   HttpFetch(HttpSource source, Batch batch) {
     this.source = source;
     this.batch = batch;
     this.job = Job.of(batch);
+    this.open = new OpenRequests(batch);
     this.deadlineNanos = Clock.SYSTEM.nanos() + batch.lifetimeNanos();
     this.feed = batch.notBefore();
     this.floor = source.log.floorAt(feed);
@@ -74,18 +71,7 @@ final class HttpFetch {
   }
 
   void send(FetchExchange exchange) {
-    open.incrementAndGet();
+    open.began();
     source.client.authorize(exchange, exchange.url.pool::send);
-  }
-
-  /** A loss ends the whole batch, so it is told only after the last request. */
-  void requestEnded() {
-    if (open.decrementAndGet() == 0 && loss != null) {
-      batch.lose(requireNonNull(loss));
-    }
-  }
-
-  void noteLoss(String reason) {
-    loss = reason;
   }
 }

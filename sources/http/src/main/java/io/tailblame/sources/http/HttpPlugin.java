@@ -4,8 +4,12 @@ import io.tailblame.plugin.ConfiguredFeed;
 import io.tailblame.plugin.ConfiguredSource;
 import io.tailblame.plugin.Setting;
 import io.tailblame.plugin.SourcePlugin;
+import io.tailblame.sources.support.ClientTls;
+import io.tailblame.sources.templates.BodyTemplate;
+import io.tailblame.sources.templates.KeyPlaces;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** {@code type: http}. */
 public final class HttpPlugin implements SourcePlugin {
@@ -71,18 +75,18 @@ public final class HttpPlugin implements SourcePlugin {
     source.find("items").ifPresent(path -> path.parse(backend::items));
     source
         .find("key_field")
-        .ifPresent(paths -> paths.parse(text -> backend.keyField(text.split("\\s*,\\s*", -1))));
+        .ifPresent(paths -> paths.parse(text -> backend.keyField(KeyPlaces.keyFieldsIn(text))));
     source.find("separator").ifPresent(text -> text.parse(backend::separator));
     source.find("max_keys").ifPresent(count -> backend.maxKeys((int) count.integer(1, 10_000)));
   }
 
   private static ClientCredentials readOauth(Setting oauth) {
     String clientId = oauth.get("client_id").text();
-    String secret = oauth.get("client_secret").text();
+    Supplier<String> secret = oauth.get("client_secret").secret();
     ClientCredentials credentials =
         oauth
             .get("token_url")
-            .parseSecret(url -> ClientCredentials.of(url, clientId, () -> secret), "http://host/");
+            .parseSecret(url -> ClientCredentials.of(url, clientId, secret), "http://host/");
     for (String name : List.of("scope", "audience", "resource")) {
       if (oauth.get(name).present()) {
         credentials = credentials.withParameter(name, oauth.get(name).text());
@@ -95,9 +99,7 @@ public final class HttpPlugin implements SourcePlugin {
 
   static void readCredentials(Setting section, HttpBackend backend) {
     section.find("oauth").ifPresent(oauth -> backend.oauth(readOauth(oauth)));
-    section
-        .get("headers")
-        .entries()
-        .forEach((name, value) -> value.parseSecret(text -> backend.header(name, text)));
+    backend.tls(ClientTls.from(section.get("tls")));
+    backend.headers.read(section.get("headers"));
   }
 }

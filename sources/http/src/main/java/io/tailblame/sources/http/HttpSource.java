@@ -10,6 +10,8 @@ import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.ItemMatcher;
+import io.tailblame.sources.templates.WantedKey;
 import io.tailblame.time.Clock;
 import java.net.URI;
 import java.util.ArrayList;
@@ -46,7 +48,10 @@ final class HttpSource implements OpenSource {
     URI example = requests.example();
     this.tags = new EntityTags(example.getRawAuthority(), settings.revalidation(), Clock.SYSTEM);
     JsonSplitter splitter = settings.splitter();
-    this.replies = splitter == null ? null : new JsonBatchExchange.Replies(splitter);
+    this.replies =
+        splitter == null
+            ? null
+            : new JsonBatchExchange.Replies(splitter, new ItemMatcher(requests.places()));
 
     Pool pool = newPool(example);
     URI batches = requireNonNullElse(settings.batchUrl(), example);
@@ -90,7 +95,7 @@ final class HttpSource implements OpenSource {
         fetch.send(new OneKeyExchange(fetch, url, key, url.usualNonce(), tag));
       }
     }
-    fetch.requestEnded();
+    fetch.open.ended();
   }
 
   /** Fails the keys that cannot be asked for, and returns the rest. */

@@ -4,14 +4,17 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonToken;
+import io.tailblame.data.Value;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.ItemMatcher.ReplyItem;
+import io.tailblame.sources.templates.ReplySigns;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,29 +25,7 @@ import org.jspecify.annotations.Nullable;
  * configured. No message quotes the reply.
  */
 final class JsonSplitter {
-  private static final Pattern ERRORS = Pattern.compile("(?i)errors?|failed|failures?");
-  private static final Pattern SUCCESS = Pattern.compile("(?i)ok|success");
   private static final Set<String> NOTHING = Set.of("", "null", "false", "0");
-  private static final Pattern PAGING =
-      Pattern.compile("(?i)next|more|cursor|pag(e|in)|total|limit|link|meta|trunc|unprocessed");
-
-  /**
-   * One item.
-   *
-   * @param id its member's name, or its key fields as text
-   * @param from where it starts in the reply
-   * @param to where it ends
-   * @param isNull whether the service wrote null for it
-   */
-  record Piece(List<String> id, int from, int to, boolean isNull) {}
-
-  /**
-   * A reply's items, and what the members around them say.
-   *
-   * @param hasErrors whether they report an error
-   * @param isPaged whether they suggest that the service answers a page at a time
-   */
-  record Pieces(List<Piece> all, boolean hasErrors, boolean isPaged) {}
 
   private final JsonPointer items;
   private final List<JsonPointer> keyFields;
@@ -71,7 +52,8 @@ final class JsonSplitter {
     return path;
   }
 
-  Pieces split(byte[] reply, int length) throws Refusal {
+  /** Returns the items, and notes in {@code signs} what the members around them say. */
+  List<ReplyItem> split(byte[] reply, int length, ReplySigns signs) throws Refusal {
     // A factory remembers members' names, which here can be keys, so each reply has its own.
     JsonFactory json =
         JsonFactory.builder().disable(JsonFactory.Feature.INTERN_FIELD_NAMES).build();
@@ -79,7 +61,7 @@ final class JsonSplitter {
       if (in.nextToken() == null || in.currentTokenLocation().getByteOffset() < 0) {
         throw notJson();
       }
-      Walk walk = new Walk(in);
+      Walk walk = new Walk(in, reply, signs);
       walk.descend(items);
       if (in.nextToken() != null) {
         throw notJson();
@@ -97,28 +79,31 @@ final class JsonSplitter {
   /** One pass over a reply. Each method starts on a value's first token, and ends on its last. */
   private final class Walk {
     private final JsonParser in;
-    private final List<Piece> pieces = new ArrayList<>();
+    private final byte[] reply;
+    private final ReplySigns signs;
+    private final List<ReplyItem> pieces = new ArrayList<>();
     private boolean reachedItems;
-    private boolean hasErrors;
-    private boolean isPaged;
 
-    Walk(JsonParser in) {
+    Walk(JsonParser in, byte[] reply, ReplySigns signs) {
+      this.reply = reply;
+      this.signs = signs;
       this.in = in;
     }
 
-    Pieces result() throws Refusal {
+    List<ReplyItem> result() throws Refusal {
       if (!reachedItems) {
         throw new Refusal(
-            hasErrors
+            signs.hasErrors()
                 ? "the reply reports an error, and has no items"
                 : "the reply has no array or object at %s; set items to where they are"
                     .formatted(items.matches() ? "its top" : items));
       }
-      return new Pieces(pieces, hasErrors, isPaged);
+      return pieces;
     }
 
     void descend(JsonPointer rest) throws IOException, Refusal {
       if (!in.currentToken().isStructStart()) {
+        reachedItems |= rest.matches() && in.hasToken(JsonToken.VALUE_NULL); // Go's empty list.
         return;
       }
       if (rest.matches()) {
@@ -133,23 +118,43 @@ final class JsonSplitter {
           }
         }
       } else {
-        for (String name; (name = in.nextFieldName()) != null; ) {
-          in.nextToken();
-          if (rest.matchesProperty(name)) {
-            descend(rest.tail());
-          } else {
-            readNeighbour(name);
-          }
-        }
+        descendInObject(rest);
       }
     }
 
-    private void readNeighbour(String name) throws IOException {
-      hasErrors |= in.hasToken(JsonToken.VALUE_FALSE) && SUCCESS.matcher(name).matches();
-      if (saysAnything()) {
-        hasErrors |= ERRORS.matcher(name).matches();
-        isPaged |= PAGING.matcher(name).find();
+    /** Protobuf's JSON leaves an empty list out, so an object that says nothing has no items. */
+    private void descendInObject(JsonPointer rest) throws IOException, Refusal {
+      boolean says = false;
+      for (String name; (name = in.nextFieldName()) != null; ) {
+        in.nextToken();
+        if (rest.matchesProperty(name)) {
+          says = true;
+          descend(rest.tail());
+        } else {
+          says |= readNeighbour(name);
+        }
       }
+      reachedItems |= !says;
+    }
+
+    /** Notes a member and those within it, and returns whether it says anything. */
+    private boolean readNeighbour(String name) throws IOException {
+      String text = in.currentToken().isScalarValue() ? in.getText() : null;
+      boolean says = false;
+      if (in.hasToken(JsonToken.VALUE_FALSE)) {
+        signs.noteFalse(name);
+      } else if (in.hasToken(JsonToken.START_OBJECT)) {
+        for (String inner; (inner = in.nextFieldName()) != null; ) {
+          in.nextToken();
+          says |= readNeighbour(inner);
+        }
+      } else {
+        says = saysAnything();
+      }
+      if (says) {
+        signs.noteFilled(name, text);
+      }
+      return says;
     }
 
     /** Returns whether a value holds more than nulls, falses, zeroes and empty strings. */
@@ -167,6 +172,9 @@ final class JsonSplitter {
 
     private void readItems() throws IOException, Refusal {
       boolean inArray = in.hasToken(JsonToken.START_ARRAY);
+      if (in.nextToken().isStructEnd()) {
+        return; // PHP writes an empty map as an array.
+      }
       if (inArray == keyFields.isEmpty()) {
         throw new Refusal(
             inArray
@@ -174,7 +182,7 @@ final class JsonSplitter {
                 : "the reply has an object where an array was expected; set items to where the array"
                     + " is or, if the members' names are the keys, remove key_field");
       }
-      while (!in.nextToken().isStructEnd()) {
+      for (; !in.currentToken().isStructEnd(); in.nextToken()) {
         if (!inArray) {
           readMember();
         } else if (!in.hasToken(JsonToken.VALUE_NULL)) {
@@ -188,7 +196,7 @@ final class JsonSplitter {
       boolean isNull = in.nextToken() == JsonToken.VALUE_NULL;
       int from = start();
       in.skipChildren().finishToken();
-      pieces.add(new Piece(id, from, end(), isNull));
+      pieces.add(new ReplyItem(id, isNull ? Value.NOT_FOUND : since(from)));
     }
 
     private void readElement() throws IOException, Refusal {
@@ -205,7 +213,7 @@ final class JsonSplitter {
         }
         id.add(text);
       }
-      pieces.add(new Piece(id, from, end(), false));
+      pieces.add(new ReplyItem(id, since(from)));
     }
 
     /** Takes the rest of each key field's path from here, or null for one that is elsewhere. */
@@ -248,8 +256,10 @@ final class JsonSplitter {
       return (int) in.currentTokenLocation().getByteOffset();
     }
 
-    private int end() {
-      return (int) in.currentLocation().getByteOffset();
+    /** Returns the bytes from there to the end of the current token. */
+    private Value since(int from) {
+      return Value.wrap(
+          Arrays.copyOfRange(reply, from, (int) in.currentLocation().getByteOffset()));
     }
   }
 }

@@ -6,6 +6,7 @@ import io.netty.handler.codec.http.HttpResponse;
 import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.WantedKey;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;

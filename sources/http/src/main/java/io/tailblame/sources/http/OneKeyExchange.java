@@ -10,6 +10,7 @@ import io.tailblame.data.Value;
 import io.tailblame.sources.http.EntityTags.Tagged;
 import io.tailblame.sources.http.FetchUrl.Nonce;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.WantedKey;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

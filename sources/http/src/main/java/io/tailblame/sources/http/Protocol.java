@@ -21,7 +21,6 @@ final class Protocol {
   static final String POSITION_HEADER = "Tailblame-Position";
   static final String KEY_HEADER = "Tailblame-Key";
   static final String PROVISIONAL_HEADER = "Tailblame-Provisional";
-  static final String DATASET_HEADER = "Tailblame-Dataset";
   static final String VERSION_HEADER = "Tailblame-Version";
 
   /** Says {@link #VALUES} if the reply may carry versions and values, which 0.6.0 cannot read. */

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.tailblame.source.Fault;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.WantedKey;
 import io.tailblame.time.Clock;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.tailblame.sources.http;
 
+import io.tailblame.sources.templates.Placeholder;
+import io.tailblame.sources.templates.WantedKey;
 import java.util.List;
 import java.util.function.UnaryOperator;
 

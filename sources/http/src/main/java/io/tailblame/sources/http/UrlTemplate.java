@@ -1,6 +1,8 @@
 package io.tailblame.sources.http;
 
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.Placeholder;
+import io.tailblame.sources.templates.WantedKey;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;

@@ -23,12 +23,14 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no feed, a source asks whether the value that its server holds has changed. */
 class EntityTagsTest {
   private final List<Integer> statuses = new CopyOnWriteArrayList<>();
   private volatile String value = "old";
-  private volatile String tag = "\"1\"";
+  private volatile String tag = "\"a1\"";
   private volatile boolean justModified;
   private volatile Value held;
 
@@ -70,7 +72,7 @@ class EntityTagsTest {
       letTheBoundPass();
       assertThat(cache.get("a")).isEqualTo("old");
       value = "new";
-      tag = "\"2\"";
+      tag = "\"b2\"";
       letTheBoundPass();
 
       assertThat(cache.get("a")).isEqualTo("new");
@@ -89,10 +91,11 @@ class EntityTagsTest {
     assertThat(statuses).containsExactly(200, 304, 200, 304, 200);
   }
 
-  @Test
-  void aWeakTagIsUsedOnlyIfAskedFor() {
-    tag = "W/\"1\"";
-    try (OpenSource lenient = backend.etags(Revalidation.WEAK).openSource()) {
+  @ParameterizedTest
+  @ValueSource(strings = {"W/\"a1\"", "\"0\""})
+  void aWeakTagOrARowsVersionIsUsedOnlyIfAskedFor(String mayRepeat) {
+    tag = mayRepeat;
+    try (OpenSource lenient = backend.etags(Revalidation.ANY).openSource()) {
       List.of(source, source, lenient, lenient).forEach(this::fetch);
     }
 

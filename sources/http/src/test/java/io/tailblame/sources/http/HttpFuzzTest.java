@@ -14,6 +14,7 @@ import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.WantedKey;
 import io.tailblame.sources.testkit.Outcomes;
 import java.net.URI;
 import java.nio.ByteBuffer;

@@ -227,6 +227,43 @@ class JsonBatchTest {
   }
 
   @Test
+  void aReplyThatSaysItHasMoreIsBelievedThoughAnEarlierOneWasLonger() {
+    HttpBackend backend =
+        listing(
+                query ->
+                    "{\"has_more\":true,\"rows\":"
+                        + itemsFor(idsIn(query).limit(asked.size() == 1 ? 3 : 1))
+                        + "}")
+            .items("rows")
+            .keyField("id");
+    try (OpenSource source = backend.openSource()) {
+      Outcomes.of(numbered(3)).from(source);
+
+      assertThat(Outcomes.of(numbered(2)).from(source)).containsExactly(item("1"), item("2"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{}", "{'rows':null}", "{'rows':[]}", "{'rows':{},'status':'OK','next':null}"})
+  void eachUsualFormOfAnEmptyListMeansNotFound(String reply) {
+    assertThat(fetch(replying(reply).items("rows"), "a")).containsExactly(NOT_FOUND);
+  }
+
+  @Test
+  void aCodeThatHasComeWithItemsMeansSuccess() {
+    HttpBackend backend =
+        listing(
+                query ->
+                    json("{'code':10000,'rows':" + (query.equals("ids=a") ? "{'a':1}}" : "{}}")))
+            .items("rows");
+    try (OpenSource source = backend.openSource()) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly("1");
+      assertThat(Outcomes.of("b").from(source)).containsExactly(NOT_FOUND);
+    }
+  }
+
+  @Test
   void onceALongerReplyHasBeenSeenAnAbsentKeyCostsNoSecondRequest() {
     HttpBackend backend =
         listing(query -> itemsFor(idsIn(query).filter(id -> !id.equals("1")))).keyField("id");
@@ -248,17 +285,20 @@ class JsonBatchTest {
           ``                                     |      | id | not one whole JSON value
           [{'id':'b'}                            |      | id | not one whole JSON value
           [] []                                  |      | id | not one whole JSON value
-          null                                   |      |    | no array or object at its top
           {'prices':[]}                          |      | id | set items to where the array is
           {'prices':{}}                          |      |    | not asked for
           {'error':'hunter2'}                    |      |    | not asked for
-          []                                     |      |    | set key_field
-          {'prices':[]}                          | rows | id | no array or object at /rows
-          {'rows':null}                          | rows | id | no array or object at /rows
+          {'prices':[1]}                         | rows | id | no array or object at /rows
           {'errors':['hunter2']}                 | rows | id | reports an error
           {'rows':[],'error':{'why':'hunter2'}}  | rows | id | reports an error
           {'success':false,'rows':[]}            | rows | id | reports an error
           {'rows':{'a':null},'errors':[1]}       | rows |    | reports an error
+          [{'id':'a'}]                           |      |    | set key_field
+          {'status':'error','rows':[]}           | rows | id | reports an error
+          {'_shards':{'failed':1},'rows':[]}     | rows | id | reports an error
+          {'code':500,'rows':null}               | rows | id | may be an error's
+          {'code':-1,'rows':[]}                  | rows | id | may be an error's
+          {'rows':[],'page':{'hasNext':true}}    | rows | id | says that there are more
           [{'sku':'a'}]                          |      | id | no string or number at /id
           [{'id':{'id':'a'}}]                    |      | id | no string or number at /id
           ['a']                                  |      | id | no string or number at /id
@@ -317,7 +357,7 @@ class JsonBatchTest {
         "{lang} is no part of the key",
         () -> HttpBackend.at(url + "/{sku}/{lang}").key("{sku}:{locale}"));
     wrong.put(
-        "put {locale} in the URL", () -> HttpBackend.at(url + "/{sku}").key("{sku}:{locale}"));
+        "put {locale} in the request", () -> HttpBackend.at(url + "/{sku}").key("{sku}:{locale}"));
     wrong.put("put a separator between", () -> HttpBackend.at(url + "/{key}").key("{sku}{locale}"));
     wrong.put("with three dots", () -> HttpBackend.at(url + "?ids={key}").keyField("id"));
     wrong.put("cannot also have {key}", () -> HttpBackend.at(url + "/{key}?ids={key...}"));

@@ -10,6 +10,11 @@ import io.tailblame.data.Key;
 import io.tailblame.fuzz.Fuzzer;
 import io.tailblame.sources.support.Job.Item;
 import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.templates.BodyTemplate;
+import io.tailblame.sources.templates.ItemMatcher.ReplyItem;
+import io.tailblame.sources.templates.Placeholder;
+import io.tailblame.sources.templates.ReplySigns;
+import io.tailblame.sources.templates.WantedKey;
 import io.tailblame.sources.testkit.Outcomes;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -44,13 +49,12 @@ class JsonFuzzTest {
         .refusingWith(Refusal.class)
         .run(
             input -> {
-              for (JsonSplitter.Piece piece : whole.split(input, input.length).all()) {
-                String text =
-                    new String(input, piece.from(), piece.to() - piece.from(), ISO_8859_1);
-                byte[] array = ("[" + text + "]").getBytes(ISO_8859_1);
-                assertThat(alone.split(array, array.length).all())
-                    .containsExactly(
-                        new JsonSplitter.Piece(piece.id(), 1, array.length - 1, false));
+              for (ReplyItem item : whole.split(input, input.length, new ReplySigns())) {
+                byte[] array =
+                    ("[" + new String(item.value().bytes(), ISO_8859_1) + "]").getBytes(ISO_8859_1);
+                List<ReplyItem> again = alone.split(array, array.length, new ReplySigns());
+                assertThat(again).extracting(ReplyItem::id).containsExactly(item.id());
+                assertThat(again.get(0).value().bytes()).isEqualTo(item.value().bytes());
               }
             });
   }
@@ -73,7 +77,8 @@ class JsonFuzzTest {
             input -> {
               WantedKey wanted = template.read(new Item(new Outcomes(List.of(Key.wrap(input))), 0));
               byte[] body = template.fill(List.of(wanted)).posted().bytes();
-              assertThat(assertDoesNotThrow(() -> splitter.split(body, body.length)).all())
+              assertThat(
+                      assertDoesNotThrow(() -> splitter.split(body, body.length, new ReplySigns())))
                   .extracting(piece -> String.join(":", piece.id()))
                   .containsExactly(new String(input, UTF_8));
             });

@@ -1,4 +1,4 @@
-package io.tailblame.sources.http;
+package io.tailblame.sources.templates;
 
 import io.tailblame.sources.support.Refusal;
 import java.util.HashMap;
@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.Set;
 
 /** How a key is cut into named parts, as in {@code {sku}:{locale}}. Safe to share among threads. */
-final class KeyFormat {
-  static final KeyFormat WHOLE = new KeyFormat("{key}");
+public final class KeyFormat {
+  public static final KeyFormat WHOLE = new KeyFormat("{key}");
 
   private final String format;
   private final List<String> names;
   private final List<String> around;
 
-  KeyFormat(String format) {
+  public KeyFormat(String format) {
     this.format = format;
     List<Placeholder> places = Placeholder.allIn(format);
     names = places.stream().map(Placeholder::name).toList();
@@ -33,7 +33,7 @@ final class KeyFormat {
     }
   }
 
-  boolean isWhole() {
+  public boolean isWhole() {
     return format.equals("{key}");
   }
 
@@ -45,7 +45,7 @@ final class KeyFormat {
    * Returns each part by its name, and the whole as {@code key}. A part ends where its separator
    * first appears, and the last part takes the rest.
    */
-  Map<String, String> split(String key) throws Refusal {
+  public Map<String, String> split(String key) throws Refusal {
     if (isWhole()) {
       return Map.of(Placeholder.KEY, key);
     }

@@ -1,4 +1,4 @@
-package io.tailblame.sources.http;
+package io.tailblame.sources.templates;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -9,6 +9,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,7 @@ import java.util.regex.Pattern;
  * In quotes, as in {@code "{sku}"}, it is sent as a string. With none it is sent as a number. The
  * innermost array element around a listed placeholder is repeated for each key.
  */
-final class BodyTemplate {
+public final class BodyTemplate {
   private static final JsonFactory JSON = new JsonFactory();
 
   /** A JSON string, or a placeholder outside one. */
@@ -36,8 +37,11 @@ final class BodyTemplate {
 
   /** Writes one JSON value. */
   private interface Node {
-    /** Takes all the request's keys, and the one that placeholders now stand for. */
-    void write(JsonGenerator out, List<WantedKey> keys, WantedKey key) throws IOException;
+    /**
+     * Takes the parts of all the request's keys, and of the one that placeholders now stand for.
+     */
+    void write(JsonGenerator out, List<Map<String, String>> keys, Map<String, String> key)
+        throws IOException;
   }
 
   /** Goes before a placeholder that had no quotes, so that the template can be parsed as JSON. */
@@ -50,7 +54,7 @@ final class BodyTemplate {
   /** While parsing, how many listed placeholders no array has yet claimed. */
   private int unclaimed;
 
-  BodyTemplate(String template) {
+  public BodyTemplate(String template) {
     String json = STRING_OR_BARE.matcher(template).replaceAll(this::quoted);
     try (JsonParser in = JSON.createParser(json)) {
       if (in.nextToken() == null) {
@@ -122,7 +126,7 @@ final class BodyTemplate {
 
   private static Node repeated(Node element) {
     return (out, keys, unused) -> {
-      for (WantedKey each : keys) {
+      for (Map<String, String> each : keys) {
         element.write(out, List.of(each), each);
       }
     };
@@ -138,18 +142,26 @@ final class BodyTemplate {
     places.add(place);
     unclaimed += place.listed() ? 1 : 0;
     if (!number) {
-      return (out, keys, key) -> out.writeString(key.part(place.name()));
+      return (out, keys, key) -> out.writeString(key.get(place.name()));
     }
     numbers.add(place);
-    return (out, keys, key) -> out.writeNumber(key.part(place.name()));
+    return (out, keys, key) -> out.writeNumber(key.get(place.name()));
   }
 
-  List<Placeholder> places() {
+  public List<Placeholder> places() {
     return places;
   }
 
+  /** Returns a body with this text for each string's placeholder, and 1 for each number's. */
+  public byte[] sample(String text) {
+    Map<String, String> parts = new HashMap<>();
+    places.forEach(place -> parts.put(place.name(), text));
+    numbers.forEach(place -> parts.put(place.name(), "1"));
+    return write(List.of(parts));
+  }
+
   /** Refuses a key that this template cannot carry. */
-  void check(WantedKey key) throws Refusal {
+  public void check(WantedKey key) throws Refusal {
     for (Placeholder place : numbers) {
       if (!NUMBER.matcher(key.part(place.name())).matches()) {
         throw new Refusal(
@@ -160,7 +172,11 @@ final class BodyTemplate {
   }
 
   /** Returns the body for keys that have passed {@link #check}. */
-  byte[] fill(List<WantedKey> keys) {
+  public byte[] fill(List<WantedKey> keys) {
+    return write(keys.stream().map(WantedKey::parts).toList());
+  }
+
+  private byte[] write(List<Map<String, String>> keys) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     try (JsonGenerator out = JSON.createGenerator(bytes)) {
       root.write(out, keys, keys.get(0));

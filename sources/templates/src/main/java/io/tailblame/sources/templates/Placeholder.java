@@ -1,4 +1,4 @@
-package io.tailblame.sources.http;
+package io.tailblame.sources.templates;
 
 import java.util.List;
 import java.util.regex.MatchResult;
@@ -9,22 +9,22 @@ import java.util.regex.Pattern;
  *
  * @param listed whether it is written {@code {name...}}, and stands for all the keys of a batch
  */
-record Placeholder(String name, boolean listed) {
+public record Placeholder(String name, boolean listed) {
   /** The name of the whole key. */
-  static final String KEY = "key";
+  public static final String KEY = "key";
 
-  static final Pattern FORM = Pattern.compile("\\{([A-Za-z_]\\w*)(\\.\\.\\.)?}");
+  public static final Pattern FORM = Pattern.compile("\\{([A-Za-z_]\\w*)(\\.\\.\\.)?}");
 
   static Placeholder of(MatchResult match) {
     return new Placeholder(match.group(1), match.group(2) != null);
   }
 
-  static List<Placeholder> allIn(String template) {
+  public static List<Placeholder> allIn(String template) {
     return FORM.matcher(template).results().map(Placeholder::of).toList();
   }
 
   /** Returns the text before, between and after the placeholders. */
-  static List<String> textAround(String template) {
+  public static List<String> textAround(String template) {
     return List.of(FORM.split(template, -1));
   }
 

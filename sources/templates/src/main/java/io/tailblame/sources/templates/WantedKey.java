@@ -1,4 +1,4 @@
-package io.tailblame.sources.http;
+package io.tailblame.sources.templates;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,12 +11,12 @@ import java.util.Map;
  * @param item where its answer goes
  * @param parts the text for each placeholder's name
  */
-record WantedKey(Item item, Map<String, String> parts) {
-  String text() {
+public record WantedKey(Item item, Map<String, String> parts) {
+  public String text() {
     return part(Placeholder.KEY);
   }
 
-  String part(String name) {
+  public String part(String name) {
     return requireNonNull(parts.get(name));
   }
 }

@@ -1,0 +1,93 @@
+package io.tailblame.sources.grpc;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.UnknownFieldSet;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A field of a message, or of the messages within it, as in {@code product.sku}.
+ *
+ * <p>Replies are read as bare fields, with no schema, so that each item keeps its exact bytes.
+ *
+ * @param parents the singular messages on the way
+ */
+record FieldPath(List<FieldDescriptor> parents, FieldDescriptor last) {
+  static FieldPath of(Descriptor type, String path) {
+    List<FieldDescriptor> parents = new ArrayList<>();
+    String[] names = path.split("\\.", -1);
+    FieldDescriptor field = field(type, names[0]);
+    for (int i = 1; i < names.length; i++) {
+      if (field.isRepeated() || field.getType() != FieldDescriptor.Type.MESSAGE) {
+        throw new IllegalArgumentException(
+            field.getFullName() + " is not one message, so it has no " + names[i]);
+      }
+      parents.add(field);
+      field = field(field.getMessageType(), names[i]);
+    }
+    return new FieldPath(parents, field);
+  }
+
+  /** Returns the path to a field that can hold a key. */
+  static FieldPath toKey(Descriptor type, String path) {
+    FieldPath found = of(type, path);
+    boolean fits =
+        switch (found.last.getJavaType()) {
+          case STRING, INT, LONG -> !found.last.isRepeated();
+          default -> false;
+        };
+    if (!fits) {
+      throw new IllegalArgumentException(
+          found.last.getFullName() + " must be one string or integer, to hold a key");
+    }
+    return found;
+  }
+
+  private static FieldDescriptor field(Descriptor type, String name) {
+    for (FieldDescriptor field : type.getFields()) {
+      if (field.getName().equals(name) || field.getJsonName().equals(name)) {
+        return field;
+      }
+    }
+    throw new IllegalArgumentException(
+        "%s has no field %s, only %s"
+            .formatted(
+                type.getFullName(),
+                name,
+                type.getFields().stream().map(FieldDescriptor::getName).toList()));
+  }
+
+  /** Returns a singular message's bytes. If it comes in several pieces, they are merged. */
+  static ByteString message(UnknownFieldSet in, FieldDescriptor field) {
+    return ByteString.copyFrom(in.getField(field.getNumber()).getLengthDelimitedList());
+  }
+
+  /** Returns the key that a message holds here, as text. */
+  String keyIn(UnknownFieldSet message) throws InvalidProtocolBufferException {
+    UnknownFieldSet inner = message;
+    for (FieldDescriptor parent : parents) {
+      inner = UnknownFieldSet.parseFrom(message(inner, parent));
+    }
+    UnknownFieldSet.Field field = inner.getField(last.getNumber());
+    long varint = lastOf(field.getVarintList(), 0L);
+    return switch (last.getType()) {
+      case INT32, INT64 -> Long.toString(varint);
+      case UINT32, UINT64 -> Long.toUnsignedString(varint);
+      case SINT32, SINT64 -> Long.toString(CodedInputStream.decodeZigZag64(varint));
+      case FIXED32 -> Integer.toUnsignedString(lastOf(field.getFixed32List(), 0));
+      case SFIXED32 -> Integer.toString(lastOf(field.getFixed32List(), 0));
+      case FIXED64 -> Long.toUnsignedString(lastOf(field.getFixed64List(), 0L));
+      case SFIXED64 -> Long.toString(lastOf(field.getFixed64List(), 0L));
+      default -> lastOf(field.getLengthDelimitedList(), ByteString.EMPTY).toStringUtf8();
+    };
+  }
+
+  /** A field that has its default value is not sent. */
+  private static <T> T lastOf(List<T> values, T usual) {
+    return values.isEmpty() ? usual : values.get(values.size() - 1);
+  }
+}

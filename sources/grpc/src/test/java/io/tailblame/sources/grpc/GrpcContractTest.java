@@ -1,0 +1,68 @@
+package io.tailblame.sources.grpc;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.grpc.Status;
+import io.tailblame.source.Source;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.SourceContract;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AutoClose;
+
+/** A single key's reply is kept as its bytes, so here a row's text stands for the message. */
+class GrpcContractTest implements SourceContract {
+  private final Map<Object, String> rows = new ConcurrentHashMap<>();
+  @AutoClose private final PriceServer server = new PriceServer();
+  @AutoClose private final OpenSource source = backend().openSource();
+  @AutoClose private final OpenSource same = backend().openSource();
+  @AutoClose private final OpenSource other = backend().header("tenant", "other").openSource();
+
+  GrpcContractTest() {
+    server.handler =
+        (ask, replies) -> {
+          String row = rows.get(PriceServer.field(ask, "sku"));
+          if (row == null) {
+            replies.onError(Status.NOT_FOUND.asException());
+          } else {
+            PriceServer.send(replies, row.getBytes(UTF_8));
+          }
+        };
+  }
+
+  private GrpcBackend backend() {
+    return GrpcBackend.at("grpc://127.0.0.1:" + server.port())
+        .method("shop.Prices/Get")
+        .request("{\"sku\": \"{key}\"}");
+  }
+
+  @Override
+  public Source source() {
+    return source;
+  }
+
+  @Override
+  public Source sameSource() {
+    return same;
+  }
+
+  @Override
+  public Source otherSource() {
+    return other;
+  }
+
+  @Override
+  public void write(String key, String value) {
+    rows.put(key, value);
+  }
+
+  @Override
+  public void delete(String key) {
+    rows.remove(key);
+  }
+
+  @Override
+  public void stop() {
+    server.close();
+  }
+}
