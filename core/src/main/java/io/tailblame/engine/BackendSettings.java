@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param deadlineNanos a lookup is answered, or fails, within this time
  * @param maxFetches the most keys outstanding at the backend from this server. Further misses wait.
  * @param fetchLifetimeNanos how long the backend may work on a fetch before it is given up
- * @param pooled whether its keys and values may go to other servers
+ * @param pooled whether its keys and values may go to other servers. Set it to false unless the
+ *     source names its {@linkplain Source#dataset dataset}.
  * @param refresh whether entries that have changed, or will soon expire, are fetched ahead of need.
  *     Spot checks are made either way.
  * @param maxStalenessNanos once this long has passed since a write was acknowledged, no older value

@@ -146,7 +146,7 @@ public final class FeedFollower {
 
   /** Logs when the feed's evidence has run out, and when it is back. */
   private synchronized void logSilence(long ageNanos) {
-    if (silent == ageNanos > Lease.NANOS) {
+    if (silent == ageNanos > freshness.leaseNanos()) {
       return;
     }
     silent = !silent;

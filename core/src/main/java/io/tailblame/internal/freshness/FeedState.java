@@ -74,9 +74,9 @@ public record FeedState(
   }
 
   /** Attaches that evidence to the entry's value. */
-  Evidenced vouchFor(Value value, long stamp, long ownNanos) {
+  Evidenced vouchFor(Value value, long stamp, long bestNanos) {
     boolean everyChangeAnnounced = renews(stamp) && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
     Position goodAt = everyChangeAnnounced && trust == Trust.BELIEVED ? position : null;
-    return new Evidenced(value, evidenceFor(stamp, ownNanos), goodAt);
+    return new Evidenced(value, bestNanos, goodAt);
   }
 }

@@ -321,27 +321,50 @@ public final class Freshness {
     }
   }
 
+  /** Every hit passes here, so the rare cases are kept in other methods. */
   private Reading reading(Key key, FeedState before, long stored) {
-    if (groups != null
-        && stored != Partition.ABSENT
-        && drops.lateWildcardBars(key, Lease.evidenceNanos(stored))) {
-      return new Reading(before, Partition.ABSENT);
+    long stamp =
+        (groups == null || stored == Partition.ABSENT)
+            ? stored
+            : underWildcards(key, before, stored);
+    long evidenceNanos = before.evidenceFor(stamp);
+    boolean vouchedForGood =
+        evidenceNanos > Lease.evidenceNanos(stamp)
+            && Lease.renewalLimitNanos(stamp) == Lease.FOREVER;
+    if (!vouchedForGood && stamp != Partition.ABSENT) {
+      stamp = underDoubts(before, stamp);
+      evidenceNanos = evidenceUnderLag(before, stamp);
     }
-    long stamp = underGroups(key, before, stored);
+    return new Reading(before, stamp, evidenceNanos);
+  }
+
+  private long underWildcards(Key key, FeedState before, long stamp) {
+    return drops.lateWildcardBars(key, Lease.evidenceNanos(stamp))
+        ? Partition.ABSENT
+        : underGroups(key, before, stamp);
+  }
+
+  private long underDoubts(FeedState before, long stamp) {
     long ownNanos = Lease.evidenceNanos(stamp);
-    boolean unvouched = stamp != Partition.ABSENT && before.evidenceFor(stamp) == ownNanos;
-    if (unvouched && source.doubts(ownNanos)) {
-      return new Reading(before, Lease.stamp(Lease.NO_EVIDENCE, 0));
+    if (before.evidenceFor(stamp) == ownNanos && source.doubts(ownNanos)) {
+      return Lease.stamp(Lease.NO_EVIDENCE, 0);
     }
     // A time to live may have run out while the clock stood still.
     boolean mayHaveEnded =
-        stamp != Partition.ABSENT
-            && Lease.renewable(stamp)
+        Lease.renewable(stamp)
             && Lease.renewalLimitNanos(stamp) != Lease.FOREVER
             && isFromBeforeWaking(ownNanos);
-    long asOfNanos =
-        unvouched && ownNanos <= unlaggedNanos.get() ? source.asOfNanos(ownNanos) : ownNanos;
-    return new Reading(before, mayHaveEnded ? Lease.stamp(ownNanos, 0) : stamp, asOfNanos);
+    return mayHaveEnded ? Lease.stamp(ownNanos, 0) : stamp;
+  }
+
+  /** Allows for lag that the source has found since the entry's fetch. */
+  private long evidenceUnderLag(FeedState before, long stamp) {
+    long evidenceNanos = before.evidenceFor(stamp);
+    boolean undated =
+        evidenceNanos == Lease.evidenceNanos(stamp) && evidenceNanos <= unlaggedNanos.get();
+    return undated
+        ? before.evidenceFor(stamp, Math.min(evidenceNanos, source.asOfNanos(evidenceNanos)))
+        : evidenceNanos;
   }
 
   /** Returns whether the clock has stood still since this reading of it. */

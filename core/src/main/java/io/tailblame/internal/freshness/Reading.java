@@ -9,11 +9,11 @@ import org.jspecify.annotations.Nullable;
  * What a read of one key found: its entry's stamp, with the feed's state from just before.
  *
  * @param stamp is {@link Partition#ABSENT} if there was no entry
- * @param ownNanos its evidence without the feed: the stamp's, unless its backend lags
+ * @param evidenceNanos the best evidence for an entry that is present
  */
-public record Reading(FeedState feed, long stamp, long ownNanos) {
+public record Reading(FeedState feed, long stamp, long evidenceNanos) {
   Reading(FeedState feed, long stamp) {
-    this(feed, stamp, Lease.evidenceNanos(stamp));
+    this(feed, stamp, feed.evidenceFor(stamp));
   }
 
   public boolean present() {
@@ -22,12 +22,7 @@ public record Reading(FeedState feed, long stamp, long ownNanos) {
 
   /** Returns whether there is an entry, and its evidence is no older than this. */
   public boolean satisfies(long oldestNanos) {
-    return present() && evidenceNanos() >= oldestNanos;
-  }
-
-  /** Returns the best evidence for an entry that is present. */
-  public long evidenceNanos() {
-    return feed.evidenceFor(stamp, ownNanos);
+    return present() && evidenceNanos >= oldestNanos;
   }
 
   /** Returns whether there is an entry, and the feed's next answer would renew it. */
@@ -42,7 +37,7 @@ public record Reading(FeedState feed, long stamp, long ownNanos) {
 
   /** Attaches that evidence to the entry's value. */
   public Evidenced vouchFor(Value value) {
-    return feed.vouchFor(value, stamp, ownNanos);
+    return feed.vouchFor(value, stamp, evidenceNanos);
   }
 
   /** Returns a feed position up to which the entry reflects every change, if one is known. */
