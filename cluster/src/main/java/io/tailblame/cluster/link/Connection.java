@@ -159,10 +159,10 @@ final class Connection extends ByteToMessageDecoder implements Link {
       }
       return;
     }
-    Pulse.Need need = pulse.beat();
-    if (need == Pulse.Need.CLOSING) {
+    Pulse.Duty need = pulse.beat();
+    if (need == Pulse.Duty.CLOSING) {
       fail("the other end fell silent");
-    } else if (need == Pulse.Need.HEARTBEAT) {
+    } else if (need == Pulse.Duty.HEARTBEAT) {
       write(handshake.version(), newFrame(0));
     }
   }

@@ -19,7 +19,7 @@ final class Pulse {
   private static final int IDLE_BEATS = 15;
   private static final int MAX_SILENT_BEATS = IDLE_BEATS + 5;
 
-  enum Need {
+  enum Duty {
     NOTHING,
     HEARTBEAT,
     CLOSING
@@ -51,18 +51,18 @@ final class Pulse {
     }
   }
 
-  Need beat() {
+  Duty beat() {
     quietBeats = sentSinceBeat ? 0 : quietBeats + 1;
     sentSinceBeat = false;
     if (++silentBeats >= MAX_SILENT_BEATS
         || (unanswered && ++unansweredBeats >= MAX_UNANSWERED_BEATS)) {
-      return Need.CLOSING;
+      return Duty.CLOSING;
     }
     if (quietBeats >= IDLE_BEATS || (owing && ++owingBeats >= ANSWER_BEATS)) {
       quietBeats = 0;
       owing = false;
-      return Need.HEARTBEAT;
+      return Duty.HEARTBEAT;
     }
-    return Need.NOTHING;
+    return Duty.NOTHING;
   }
 }

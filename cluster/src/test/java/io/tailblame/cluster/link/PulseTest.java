@@ -2,7 +2,7 @@ package io.tailblame.cluster.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tailblame.cluster.link.Pulse.Need;
+import io.tailblame.cluster.link.Pulse.Duty;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
@@ -11,12 +11,12 @@ class PulseTest {
 
   /** Runs a beat at one end of a sound link, and returns how many heartbeats it sent. */
   private int beat(int end) {
-    Need need = ends[end].beat();
-    assertThat(need).isNotEqualTo(Need.CLOSING);
-    if (need == Need.HEARTBEAT) {
+    Duty need = ends[end].beat();
+    assertThat(need).isNotEqualTo(Duty.CLOSING);
+    if (need == Duty.HEARTBEAT) {
       ends[1 - end].heard(false);
     }
-    return need == Need.HEARTBEAT ? 1 : 0;
+    return need == Duty.HEARTBEAT ? 1 : 0;
   }
 
   private int beatsToClose(boolean sending) {
@@ -24,7 +24,7 @@ class PulseTest {
       if (sending) {
         ends[0].sent();
       }
-      if (ends[0].beat() == Need.CLOSING) {
+      if (ends[0].beat() == Duty.CLOSING) {
         return beats;
       }
     }
