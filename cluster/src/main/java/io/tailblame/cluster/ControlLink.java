@@ -7,7 +7,9 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tailblame.cluster.control.ControlCodec;
+import io.tailblame.cluster.control.ControllerId;
 import io.tailblame.cluster.control.Directive;
+import io.tailblame.cluster.control.FleetMap;
 import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
@@ -59,6 +61,9 @@ final class ControlLink implements AutoCloseable {
   /** A disk that hangs keeps it waiting no longer than this. */
   private static final long SAVE_NANOS = SECONDS.toNanos(1);
 
+  /** A controller sends a map of the fleet every 5 s. */
+  private static final long MAPPER_SILENT_NANOS = SECONDS.toNanos(12);
+
   private final Engine engine;
   private final PolicyKeeper keeper;
   private final Reporter reporter;
@@ -72,6 +77,10 @@ final class ControlLink implements AutoCloseable {
   private final Dialer dialer;
   private final CompletableFuture<@Nullable Void> caughtUp = new CompletableFuture<>();
   private boolean left;
+
+  // Whose map of the fleet it last followed, and when. Only the links' loop uses them.
+  private @Nullable ControllerId mapper;
+  private long mappedNanos;
 
   /** Starts to dial, and will close the keeper. The cell is told of each peer that is named. */
   ControlLink(
@@ -177,6 +186,22 @@ final class ControlLink implements AutoCloseable {
     }
   }
 
+  /** Controllers that only observe have no leader and may differ, so it keeps to one of them. */
+  private void followMap(Directive directive) {
+    FleetMap map = directive.map();
+    long nowNanos = Clock.SYSTEM.nanos();
+    boolean followed =
+        directive.leads() > 0
+            || mapper == null
+            || mapper.equals(directive.controller())
+            || nowNanos - mappedNanos > MAPPER_SILENT_NANOS;
+    if (cell != null && map != null && followed) {
+      mapper = directive.controller();
+      mappedNanos = nowNanos;
+      cell.follow(map);
+    }
+  }
+
   private void discover(ServerId peer) {
     Address address = peer.peerAddress();
     if (cell != null && address != null) {
@@ -217,6 +242,7 @@ final class ControlLink implements AutoCloseable {
       if (directive.informed()) {
         keeper.directed(ControlLink.this::catchUp);
       }
+      followMap(directive);
       directive.cell().forEach(ControlLink.this::discover);
     }
 

@@ -9,8 +9,10 @@ import io.tailblame.allocator.plan.AllocatorSettings;
 import io.tailblame.allocator.plan.BackendRule;
 import io.tailblame.cluster.control.ControlCodec;
 import io.tailblame.cluster.control.ControllerSettings;
+import io.tailblame.cluster.control.FleetMap;
 import io.tailblame.cluster.control.Report;
 import io.tailblame.cluster.control.Role;
+import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.control.Status;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.LinkHandler;
@@ -45,6 +47,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -262,6 +265,54 @@ class FleetTest {
     Server again =
         new Server("q", controllers, CellSettings.of("east", q.member.cell().advertised()));
     Await.until("it is taken back", () -> p.sees("p", "q") && again.sees("p", "q"));
+  }
+
+  @Test
+  void zonesReadFromEachOtherAndGoOnWithNoController() {
+    ControllerNode controller = controller("c", 0.5);
+    List<Address> controllers = List.of(controller.address());
+    Server p = new Server("p", controllers, EAST.inZone("1a"));
+    Server q = new Server("q", controllers, EAST.inZone("1b"));
+    Await.until("each fetches for the other", () -> p.readsFrom(q) && q.readsFrom(p));
+    assertThat(p.member.cell().members()).containsExactly("p");
+    assertThat(p.member.cell().zoneBytes()).isPositive();
+
+    controller.close();
+    List<Address> seeds = List.of(p.member.cell().advertised());
+    Server late = new Server("r", controllers, EAST.inZone("1a").withSeeds(seeds));
+    Await.until("its peer gives it the map", () -> late.member.cell().zoneBytes() > 0);
+    p.member.close();
+    Await.until("it reads from the other zone", () -> late.readsFrom(q));
+  }
+
+  @Test
+  void aZoneThatIsCutInTwoPartsItsServersAndJoinsThemAgain() {
+    String other =
+        Stream.of("q", "r", "s", "t", "u", "v")
+            .filter(name -> FleetMap.partOf(name, 2) != FleetMap.partOf("p", 2))
+            .findFirst()
+            .orElseThrow();
+    Server p = new Server("p", List.of(), EAST);
+    Server q = new Server(other, List.of(), EAST.withSeeds(List.of(p.member.cell().advertised())));
+    Await.until("the cell forms", () -> p.readsFrom(q) && q.readsFrom(p));
+
+    var ofP =
+        new FleetMap.Listing(
+            "0", 1, List.of(new ServerId("p", 1, "east", p.member.cell().advertised())));
+    var ofQ =
+        new FleetMap.Listing(
+            "1", 1, List.of(new ServerId(other, 1, "east", q.member.cell().advertised())));
+    p.member.cell().follow(new FleetMap(2, List.of(new FleetMap.Listing("0", 1, List.of()), ofQ)));
+    q.member.cell().follow(new FleetMap(2, List.of(new FleetMap.Listing("1", 1, List.of()), ofP)));
+    assertThat(p.sees("p") && q.sees(other)).isTrue();
+    Await.until("the two cells fetch as one", () -> p.readsFrom(q) && q.readsFrom(p));
+    assertThat(p.member.cell().zoneBytes()).isZero();
+
+    var whole = new FleetMap(1, List.of(new FleetMap.Listing("0", 1, List.of())));
+    p.member.cell().follow(whole);
+    q.member.cell().follow(whole);
+    p.member.cell().discover(other, q.member.cell().advertised());
+    Await.until("they are one cell", () -> p.sees("p", other) && q.sees("p", other));
   }
 
   @Test

@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * pass {@code -Dseed.first=N -Dseed.count=M}.
  */
 class CellSimulationTest {
-  private static final List<String> NAMES = List.of("a", "b", "c", "d");
+
   private static final long FAULTS_NANOS = 25 * SECOND;
   private static final int KEYS = 300;
   private static final int GROUPS = 20;
@@ -55,6 +55,8 @@ class CellSimulationTest {
   private long policies;
   private boolean ownEpochs;
   private boolean cleanStops;
+  private boolean inCells;
+  private List<String> names = List.of("a", "b", "c", "d");
 
   /** Whether feeds have several logs, name groups and carry values, and bounds differ. */
   private boolean richFeeds;
@@ -76,7 +78,7 @@ class CellSimulationTest {
     maxFetches = any(List.of(4, 32, 256));
     longestDeadlineNanos = any(List.of(100, 500, 1200)) * MS;
     origins.forEach(origin -> relay.put(origin, ChangeLog.mirror(time::now, 1 << 19)));
-    NAMES.forEach(this::start);
+    names.forEach(this::start);
 
     List<Read> reads = new ArrayList<>();
     repeat(3 * MS, FAULTS_NANOS, () -> reads.addAll(sendPage()));
@@ -117,6 +119,43 @@ class CellSimulationTest {
     keepsThePromisesAndRecovers(seed);
   }
 
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void threeCellsThatFetchAsOneKeepThePromisesAndRecover(long seed) {
+    inCells = true;
+    names = List.of("a1", "a2", "b1", "b2", "c1", "c2");
+    cleanStops = seed % 3 == 0;
+    ownEpochs = seed % 4 == 0;
+    richFeeds = seed % 2 == 1;
+    keepsThePromisesAndRecovers(seed);
+
+    herd("first"); // A home that was late is doubted until it has been in time once.
+    long before = fetchesForLookups();
+    herd("second");
+    assertThat(fetchesForLookups() - before).isEqualTo(100);
+  }
+
+  private void herd(String prefix) {
+    String[] keys = IntStream.range(0, 100).mapToObj(rank -> prefix + rank).toArray(String[]::new);
+    cell.servers.values().forEach(server -> server.send(origins.get(0), keys));
+    time.pass(90 * MS);
+  }
+
+  private long fetchesForLookups() {
+    return cell.servers.values().stream()
+        .map(server -> server.engine.measure().backends().get("direct"))
+        .mapToLong(backend -> backend.count(Counter.FETCHES) - backend.count(Counter.REFETCHES))
+        .sum();
+  }
+
+  private void place(Server server, List<String> known) {
+    if (inCells) {
+      server.placeAmong(known);
+    } else {
+      server.pool.setMembers(known);
+    }
+  }
+
   private List<Runnable> faults() {
     Server server = anyServer();
     Origin origin = any(origins);
@@ -126,14 +165,14 @@ class CellSimulationTest {
         () -> spoil(server.fetchRequests),
         () -> spoil(server.fetchReplies),
         () -> spoil(relayWire),
-        () -> spoil(cell.peerWire(server.name, any(NAMES))),
-        () -> NAMES.forEach(to -> spoil(cell.peerWire(server.name, to))),
+        () -> spoil(cell.peerWire(server.name, any(names))),
+        () -> names.forEach(to -> spoil(cell.peerWire(server.name, to))),
         () -> forAWhile(on -> server.refused = on ? random.nextDouble() : 0),
         () -> forAWhile(on -> server.broken = on ? random.nextDouble() : 0),
         () -> forAWhile(on -> pause(server, on)),
-        () -> forAWhile(on -> server.pool.setMembers(on ? someNames() : NAMES)),
+        () -> forAWhile(on -> place(server, on ? someNames() : names)),
         () -> forAWhile(on -> routeFeeds(server, on ? origin : cell.origins.get("relayed"))),
-        () -> server.host.run(() -> server.pool.unreachable(any(NAMES))),
+        () -> server.host.run(() -> server.pool.unreachable(any(names))),
         () -> start(server.name),
         () -> relay.put(origin, ChangeLog.mirror(time::now, 1 << 19)),
         origin::restart,
@@ -147,7 +186,7 @@ class CellSimulationTest {
     Server server = cell.start(name, clockSpeed, store, this::settings);
     routeFeeds(server, cell.origins.get("relayed"));
     cell.origins.values().forEach(origin -> server.grant(origin, 100));
-    server.pool.setMembers(NAMES);
+    place(server, names);
   }
 
   private BackendSettings settings(BackendSettings defaults) {
@@ -274,7 +313,7 @@ class CellSimulationTest {
               Terms.guaranteeing(share, Share.WHOLE)));
     }
     PolicyVersion version =
-        new PolicyVersion(++policies - random.nextInt(20), any(NAMES), policies);
+        new PolicyVersion(++policies - random.nextInt(20), any(names), policies);
     Map<String, Float> budgets =
         policies % 3 == 0 ? Map.of(any(origins).name, policies % 7 + 0.1f) : Map.of();
     offer(
@@ -314,7 +353,7 @@ class CellSimulationTest {
         assertThat(server.read(origin, "new").content).isEqualTo("v0");
         time.pass(3 * SECOND / 2);
       }
-      assertThat(server.peersAsked).hasSize(NAMES.size() - 1);
+      assertThat(server.peersAsked).hasSize(inCells ? 1 : names.size() - 1);
     }
   }
 
@@ -356,11 +395,11 @@ class CellSimulationTest {
   }
 
   private List<String> someNames() {
-    return NAMES.stream().filter(unused -> random.nextBoolean()).toList();
+    return names.stream().filter(unused -> random.nextBoolean()).toList();
   }
 
   private Server anyServer() {
-    return cell.servers.get(any(NAMES));
+    return cell.servers.get(any(names));
   }
 
   /** Returns low numbers far more often than high ones. */

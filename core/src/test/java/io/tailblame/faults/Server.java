@@ -1,5 +1,9 @@
 package io.tailblame.faults;
 
+import static java.util.Objects.requireNonNullElse;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -9,6 +13,7 @@ import io.tailblame.engine.Engine;
 import io.tailblame.engine.Miss;
 import io.tailblame.engine.Page;
 import io.tailblame.engine.Round;
+import io.tailblame.internal.peer.CellMap;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.Pool;
@@ -26,12 +31,14 @@ import io.tailblame.source.Source;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -94,7 +101,9 @@ final class Server {
   final Set<MessageKind> lostFrames = EnumSet.noneOf(MessageKind.class);
 
   int fetches;
+
   int asksSent;
+  int framesToOtherCells;
   final Set<String> peersAsked = new HashSet<>();
   long lastPingNanos;
 
@@ -314,6 +323,7 @@ final class Server {
           "one fetch of a key at a time",
           name + " " + slot);
       fetches++;
+
       fetchRequests.carry(
           () -> {
             Value value = origin.value(key);
@@ -351,6 +361,38 @@ final class Server {
                       changes -> feedReplies.carry(() -> host.run(() -> reply.complete(changes))));
         });
     return reply;
+  }
+
+  /** Makes one cell of the servers whose names start alike, and gives this server its place. */
+  void placeAmong(Collection<String> fleet) {
+    placeAmong(fleet, 1);
+  }
+
+  /** Does the same, where every other cell weighs 1. */
+  void placeAmong(Collection<String> fleet, int ownWeight) {
+    Map<String, List<String>> cells =
+        fleet.stream().collect(groupingBy(each -> each.substring(0, 1), TreeMap::new, toList()));
+    String own = name.substring(0, 1);
+    List<String> members = requireNonNullElse(cells.remove(own), List.of());
+    int place = Math.max(0, members.indexOf(name));
+    Map<String, Integer> weights = new HashMap<>(Map.of(own, ownWeight));
+    cells.keySet().forEach(other -> weights.put(other, 1));
+    cells.replaceAll(
+        (other, all) ->
+            Stream.of(place, place + 1).map(nth -> all.get(nth % all.size())).distinct().toList());
+    pool.setMembers(members);
+    pool.setCells(new CellMap(own, weights, cells), this::sendToOtherCell);
+  }
+
+  private void sendToOtherCell(String server, Frame frame) {
+    ByteBuffer message = ByteBuffer.wrap(Arrays.copyOf(frame.array(), frame.length()));
+    framesToOtherCells++;
+    cell.peerWire(name, server)
+        .carry(
+            () -> {
+              Server to = cell.servers.get(server);
+              to.host.run(() -> to.pool.receiveFromOtherCell(name, message));
+            });
   }
 
   private void sendToPeer(String peer, Frame frame) {

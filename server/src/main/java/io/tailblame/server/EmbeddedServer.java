@@ -77,9 +77,14 @@ public final class EmbeddedServer implements AutoCloseable {
     return cache;
   }
 
-  /** Returns the bytes that it has sent to the other servers of its cell. */
+  /** Returns the bytes that it has sent to other servers. */
   public long peerBytesSent() {
     return server.peerBytesSent();
+  }
+
+  /** Returns how many of those bytes went to other zones. */
+  public long zoneBytesSent() {
+    return server.zoneBytesSent();
   }
 
   /** Hands its entries over, which may take 15 s, and closes the backends and the cache. */

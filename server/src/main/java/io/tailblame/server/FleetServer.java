@@ -81,6 +81,11 @@ final class FleetServer {
     return cell == null ? 0 : cell.sentBytes();
   }
 
+  long zoneBytesSent() {
+    Cell cell = member.cell();
+    return cell == null ? 0 : cell.zoneBytes();
+  }
+
   /** Puts an edit of the file in force. Backends that an app has added are left as they are. */
   void apply(Fleet fleet) {
     backends.match(OpenBackends.plan(node, fleet));

@@ -37,7 +37,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
                 Rehearsal.ANY_PORT,
                 engine,
                 MAX_CONNECTIONS,
-                each -> ServerStatus.of(BACKEND, engine, each, 0).info())
+                each -> ServerStatus.of(BACKEND, engine, each, 0, 0).info())
             .address();
   }
 

@@ -62,7 +62,8 @@ final class ServerRole implements Role {
   }
 
   private ServerStatus status(Clients clients) {
-    return ServerStatus.of(node.id(), server.engine(), clients, server.peerBytesSent());
+    return ServerStatus.of(
+        node.id(), server.engine(), clients, server.peerBytesSent(), server.zoneBytesSent());
   }
 
   @Override

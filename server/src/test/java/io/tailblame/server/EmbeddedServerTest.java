@@ -73,8 +73,9 @@ class EmbeddedServerTest {
     EmbeddedServer byCall =
         running.own(EmbeddedServer.builder(file(), "by-call").zone("west").open());
 
-    eventually(() -> byCall.peerBytesSent() > 0);
-    assertThat(byFile.peerBytesSent()).isZero();
+    eventually(() -> byCall.peerBytesSent() > byCall.zoneBytesSent());
+    eventually(() -> byFile.zoneBytesSent() > 0);
+    eventually(() -> byFile.zoneBytesSent() == byFile.peerBytesSent());
     assertThatThrownBy(() -> EmbeddedServer.builder(file(), "app").zone("a b").open())
         .isInstanceOf(ConfigException.class)
         .hasMessageStartingWith("cannot use the zone 'a b'");

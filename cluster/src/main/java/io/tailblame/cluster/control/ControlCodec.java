@@ -83,6 +83,9 @@ public final class ControlCodec {
     Wire.writeOptional(out, directive.learned(), (to, it) -> writeLearned(to, it, format));
     out.writeBoolean(directive.wantsLearned());
     Wire.writeList(out, directive.cell(), ControlCodec::writeServer);
+    if (format >= 5) {
+      Wire.writeOptional(out, directive.map(), FleetMap::write);
+    }
     writeHttp(out, directive.http(), format);
     if (format >= 4) {
       out.writeBoolean(directive.informed());
@@ -104,6 +107,7 @@ public final class ControlCodec {
         Wire.readOptional(in, from -> readLearned(from, format)),
         in.readBoolean(),
         Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer),
+        format >= 5 ? Wire.<FleetMap>readOptional(in, FleetMap::read) : null,
         readHttp(in, format),
         format >= 4 ? in.readBoolean() : leads > 0,
         format >= 5 ? readByBackend(in) : Map.of());
@@ -194,13 +198,13 @@ public final class ControlCodec {
     return new Report.Applied(readVersion(in), agoNanos);
   }
 
-  private static void writeServer(ByteBuf out, ServerId server) {
+  static void writeServer(ByteBuf out, ServerId server) {
     Wire.writeText(out, server.name());
     Wire.writeText(out.writeLong(server.incarnation()), server.cell());
     Wire.writeOptional(out, server.peerAddress(), Wire::writeAddress);
   }
 
-  private static ServerId readServer(ByteBuf in) {
+  static ServerId readServer(ByteBuf in) {
     return new ServerId(
         Wire.readText(in),
         in.readLong(),

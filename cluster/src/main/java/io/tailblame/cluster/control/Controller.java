@@ -59,6 +59,7 @@ public final class Controller {
   /** The last policy of another controller that this one went on from. */
   private PolicyVersion inherited = PolicyVersion.NONE;
 
+  private CellPlan cellPlan = CellPlan.EMPTY;
   private boolean wasLed;
   private long rounds;
   private long roundNanos;
@@ -145,8 +146,7 @@ public final class Controller {
         arrivedNanos);
     if (roster.add(report, ageNanos, arrivedNanos)) {
       boolean wantsLearned = report.learnedSteps() > learner.steps();
-      direct(
-          server, report.applied().version(), null, wantsLearned, roster.cells(nowNanos), nowNanos);
+      direct(server, report.applied().version(), null, wantsLearned, planCells(nowNanos), nowNanos);
     }
   }
 
@@ -183,7 +183,8 @@ public final class Controller {
     if (election.role() != before || rounds % roundsPerDecision == 0) {
       decide(nowNanos);
     }
-    directAll(nowNanos);
+    directAll(
+        /* listCells= */ election.role() != before || rounds % ROUNDS_A_CELL_LIST == 0, nowNanos);
     return true;
   }
 
@@ -230,7 +231,7 @@ public final class Controller {
         : new Policy(inForce.version(), inForce.allocation().withFetchBudgets(Map.of()));
   }
 
-  private void directAll(long nowNanos) {
+  private void directAll(boolean listCells, long nowNanos) {
     List<Roster.Entry> heard = roster.heard(nowNanos);
     ServerId keeper =
         heard.isEmpty() || election.role() == Role.LISTENING
@@ -242,8 +243,7 @@ public final class Controller {
             .max(comparingLong(Roster.Entry::learnedSteps))
             .map(Roster.Entry::id)
             .orElse(null);
-    Map<String, List<ServerId>> cells =
-        rounds % ROUNDS_A_CELL_LIST == 0 ? roster.cells(nowNanos) : Map.of();
+    CellPlan cells = listCells ? planCells(nowNanos) : CellPlan.EMPTY;
     for (Roster.Entry entry : roster.all()) {
       Learned learned =
           entry.id().equals(keeper) ? learner.learned(roster.sightings(nowNanos)) : null;
@@ -251,12 +251,17 @@ public final class Controller {
     }
   }
 
+  private CellPlan planCells(long nowNanos) {
+    cellPlan = cellPlan.next(roster.pooling(nowNanos), nowNanos);
+    return cellPlan;
+  }
+
   private void direct(
       ServerId server,
       PolicyVersion applied,
       @Nullable Learned learned,
       boolean wantsLearned,
-      Map<String, List<ServerId>> cells,
+      CellPlan cells,
       long nowNanos) {
     Role role = election.role();
     // A standby passes the leader's policies on, for a server that the leader cannot reach.
@@ -265,7 +270,7 @@ public final class Controller {
     // An observer moves nothing, but gives a server that has just started what the others run.
     boolean greets = role == Role.OBSERVING && roster.hasJustJoined(server, nowNanos);
     boolean informed = role == Role.LEADING || passesOn || greets;
-    List<ServerId> cell = server.peerAddress() == null ? null : cells.get(server.cell());
+
     outbox.send(
         server.name(),
         new Directive(
@@ -276,7 +281,8 @@ public final class Controller {
             informed && inForce.version().isAfter(applied) ? inForce : null,
             learned,
             wantsLearned,
-            cell == null ? List.of() : cell,
+            cells.cellOf(server),
+            role == Role.LEADING || role == Role.OBSERVING ? cells.mapFor(server) : null,
             role == Role.LEADING ? http : null,
             informed,
             role == Role.LEADING ? status.decision().grants() : Map.of()));

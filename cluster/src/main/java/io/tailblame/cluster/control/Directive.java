@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param learned something for the server to keep
  * @param wantsLearned whether the server should hand over what it keeps
  * @param cell servers of the same cell; empty in most directives
+ * @param map the fleet's cells; null in most directives
  * @param http where the controller serves its dashboard, if it leads
  * @param informed whether the controller knows the policy in force, so that a server which is sent
  *     none is not behind
@@ -33,6 +34,7 @@ public record Directive(
     @Nullable Learned learned,
     boolean wantsLearned,
     List<ServerId> cell,
+    @Nullable FleetMap map,
     @Nullable Address http,
     boolean informed,
     Map<String, Float> grants) {

@@ -9,7 +9,6 @@ import io.tailblame.cluster.control.Learned.Sighting;
 import io.tailblame.cluster.control.Report.Echo;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.policy.PolicyVersion;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -247,18 +246,9 @@ final class Roster {
         .toList();
   }
 
-  /** Returns the servers that pool and have been heard lately, by cell. */
-  Map<String, List<ServerId>> cells(long nowNanos) {
-    Map<String, List<ServerId>> cells = new HashMap<>();
-    for (Entry entry : entries.values()) {
-      if (entry.id().peerAddress() != null && entry.heard(nowNanos)) {
-        List<ServerId> cell = cells.computeIfAbsent(entry.id().cell(), name -> new ArrayList<>());
-        if (cell.size() < MAX_CELL_LISTED) {
-          cell.add(entry.id());
-        }
-      }
-    }
-    return cells;
+  /** Returns the servers that pool and have been heard lately, in order of name. */
+  List<ServerId> pooling(long nowNanos) {
+    return heard(nowNanos).stream().map(Entry::id).filter(id -> id.peerAddress() != null).toList();
   }
 
   List<Status.Server> status(Predicate<String> heard, long nowNanos) {

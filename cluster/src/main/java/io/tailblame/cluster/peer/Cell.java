@@ -9,6 +9,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.control.ControlCodec;
+import io.tailblame.cluster.control.FleetMap;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
@@ -54,10 +55,12 @@ public final class Cell implements AutoCloseable {
   private final Router router;
   private final Pool pool;
   private final Membership membership;
+  private final GatewayLinks gateways;
   private final Listener listener;
   private final Address advertised;
   private final Future<?> sweeps;
   private volatile List<String> members;
+  private volatile @Nullable FleetMap map;
 
   private Cell(
       Engine engine,
@@ -76,6 +79,7 @@ public final class Cell implements AutoCloseable {
     // Handlers take this lock before they use anything that is set below.
     synchronized (this) {
       pool = engine.joinCell(self, router, timersOn(loop, engine.scheduler()));
+      gateways = new GatewayLinks(network, router, pool, self, settings.name());
       try {
         listener = network.listen(loop, settings.listen(), protocol, self, new Links(false));
       } catch (RuntimeException e) {
@@ -159,13 +163,46 @@ public final class Cell implements AutoCloseable {
 
   /** Returns the bytes of all the messages sent to peers so far. */
   public long sentBytes() {
-    return router.sentBytes();
+    return router.sentBytes() + gateways.sentBytes();
+  }
+
+  /** Returns how many of those bytes went to other zones. */
+  public long zoneBytes() {
+    return gateways.zoneBytes();
+  }
+
+  /** Links with the fleet's other cells, and parts from any peer that is now in one of them. */
+  public synchronized void follow(FleetMap next) {
+    FleetMap before = map;
+    map = next;
+    if (next.parts() != (before == null ? 1 : before.parts())) {
+      LOG.info("This server's zone now has {} cells", next.parts());
+      membership.keepOnly(this::isOfThisCell);
+      router.keepOnly(this::isOfThisCell);
+      updateMembers();
+    }
+    gateways.follow(next);
+  }
+
+  /** With no map, its drops would not reach the cells that its peers read from. */
+  private synchronized void followIfLost(FleetMap peers) {
+    if (map == null) {
+      follow(peers);
+    }
+  }
+
+  private boolean isOfThisCell(String server) {
+    FleetMap current = map;
+    return current == null
+        || FleetMap.partOf(server, current.parts()) == FleetMap.partOf(self, current.parts());
   }
 
   /** Says where a peer can be dialled. */
   public void discover(String name, Address address) {
-    pool.expect(name);
-    membership.discover(name, address);
+    if (isOfThisCell(name)) {
+      pool.expect(name);
+      membership.discover(name, address);
+    }
   }
 
   /** Returns the server through which its requests go, or null if they go direct. */
@@ -207,6 +244,7 @@ public final class Cell implements AutoCloseable {
     engine.leaveCell();
     sweeps.cancel(false);
     membership.close();
+    gateways.close();
     listener.close();
   }
 
@@ -240,16 +278,7 @@ public final class Cell implements AutoCloseable {
     public void received(Link link, ByteBuf frame) {
       PeerLink from = requireNonNull(open.get(link));
       from.heardNanos = Clock.SYSTEM.nanos();
-      while (frame.isReadable()) {
-        byte kind = frame.readByte();
-        long number = frame.readLong();
-        int length = frame.readInt();
-        if (length < 0 || length > frame.readableBytes()) {
-          throw new IllegalArgumentException("a record runs past the end of its frame");
-        }
-        handle(from, kind, number, frame, length);
-        frame.skipBytes(length);
-      }
+      Records.forEach(frame, (kind, number, length) -> handle(from, kind, number, frame, length));
     }
 
     private void handle(PeerLink link, byte kind, long number, ByteBuf frame, int length) {
@@ -260,6 +289,8 @@ public final class Cell implements AutoCloseable {
             pool.receive(sender, frame.nioBuffer(frame.readerIndex(), length));
           }
         }
+        case Records.BETWEEN_CELLS -> gateways.visited(link, number, frame, length);
+        case Records.MAP -> followIfLost(FleetMap.read(frame.slice(frame.readerIndex(), length)));
         case Records.PROBE -> router.probed(link, number);
         case Records.ECHO, Records.FULL_ECHO ->
             router.echoed(link, number, kind == Records.FULL_ECHO);
@@ -268,8 +299,10 @@ public final class Cell implements AutoCloseable {
         case Records.MEMBER -> {
           ByteBuf member = frame.slice(frame.readerIndex(), length);
           String name = Wire.readText(member);
-          membership.hearOf(name, Wire.readAddress(member));
-          pool.expect(name);
+          if (isOfThisCell(name)) {
+            membership.hearOf(name, Wire.readAddress(member));
+            pool.expect(name);
+          }
         }
         case Records.POLICY ->
             peerPolicies.accept(
@@ -290,10 +323,19 @@ public final class Cell implements AutoCloseable {
         }
       }
       link.advertised = address;
+      FleetMap known = map;
+      if (known != null
+          && link.link.format() >= GatewayLinks.FIRST_FORMAT
+          && isOfThisCell(link.peer.name)) {
+        ByteBuf bytes = Unpooled.buffer();
+        FleetMap.write(bytes, known);
+        router.send(link, Records.MAP, 0, bytes);
+      }
     }
 
     @Override
     public void closed(Link link) {
+      gateways.left(link);
       router.closed(requireNonNull(open.remove(link)));
       if (dialled) {
         // First, since the pool ignores news of a server that is no longer a member.

@@ -1,5 +1,6 @@
 package io.tailblame.cluster.peer;
 
+import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 public record CellSettings(
     String name, Address listen, @Nullable Address advertise, List<Address> seeds) {
   private static final int MAX_NAME_CHARS = 255;
-  private static final char ZONE_MARK = '@';
 
   public CellSettings {
     if (name.length() > MAX_NAME_CHARS) {
@@ -40,7 +40,7 @@ public record CellSettings(
       throw new IllegalArgumentException(
           "a zone's name needs 1 to 63 letters, digits, '-', '_', '.' or ':'");
     }
-    return new CellSettings(name + ZONE_MARK + zone, listen, advertise, seeds);
+    return new CellSettings(name + ServerId.ZONE_MARK + zone, listen, advertise, seeds);
   }
 
   public CellSettings withAdvertise(Address address) {

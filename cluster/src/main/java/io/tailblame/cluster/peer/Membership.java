@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,6 +83,11 @@ final class Membership {
     if (known == null || known.open == 0) {
       discover(name, address);
     }
+  }
+
+  /** Stops dialling the servers that it was told of and that fail this test. */
+  synchronized void keepOnly(Predicate<String> kept) {
+    List.copyOf(discovered.keySet()).stream().filter(kept.negate()).forEach(this::forget);
   }
 
   void forgetDeparted() {

@@ -1,5 +1,6 @@
 package io.tailblame.cluster.peer;
 
+import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.link.Protocol;
 import io.tailblame.internal.peer.Frame;
 
@@ -39,12 +40,42 @@ final class Records {
   /** The policy that the sender runs. Each end sends it as a link opens. */
   static final byte POLICY = 8;
 
+  /**
+   * A message between the pools of two cells, since format 3. The number is 1 if it crosses zones.
+   */
+  static final byte BETWEEN_CELLS = 9;
+
+  /**
+   * The sender's map of the fleet, for a peer that hears no controller. It answers a hello, since
+   * format 3.
+   */
+  static final byte MAP = 10;
+
   static final int FORMAT = 3;
 
   /** That of release 0.6.0. */
   private static final int OLDEST_FORMAT = 2;
 
+  /** Takes a record whose bytes are next in its frame, and leaves the frame's position alone. */
+  @FunctionalInterface
+  interface RecordReader {
+    void read(byte kind, long number, int length);
+  }
+
   private Records() {}
+
+  static void forEach(ByteBuf frame, RecordReader reader) {
+    while (frame.isReadable()) {
+      byte kind = frame.readByte();
+      long number = frame.readLong();
+      int length = frame.readInt();
+      if (length < 0 || length > frame.readableBytes()) {
+        throw new IllegalArgumentException("a record runs past the end of its frame");
+      }
+      reader.read(kind, number, length);
+      frame.skipBytes(length);
+    }
+  }
 
   /** Names the cell, so that the handshake refuses a server from any other. */
   static Protocol protocol(String cell) {

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,7 @@ final class Router implements PeerNetwork {
   private final Runnable flush = this::flush;
   private final LoopMeter meter = new LoopMeter();
   private LoopLoad load = LoopLoad.IDLE;
+  private Predicate<String> ofThisCell = name -> true;
   private boolean reviewing;
   private long requests;
   private long forwards;
@@ -97,8 +99,18 @@ final class Router implements PeerNetwork {
     }
   }
 
+  /**
+   * Says which servers are of this cell. A seed may be linked, and yet be of another in the zone.
+   */
+  synchronized void keepOnly(Predicate<String> members) {
+    ofThisCell = members;
+    hubs.setPeers(dialledPeers(), clock.nanos());
+  }
+
   synchronized List<Neighbour> dialledPeers() {
-    return byName.values().stream().filter(peer -> !peer.dialled.isEmpty()).toList();
+    return byName.values().stream()
+        .filter(peer -> !peer.dialled.isEmpty() && ofThisCell.test(peer.name))
+        .toList();
   }
 
   synchronized long sentBytes() {

@@ -127,6 +127,11 @@ class ControlCodecTest {
             LEARNED,
             true,
             List.of(SERVER),
+            new FleetMap(
+                2,
+                List.of(
+                    new FleetMap.Listing("own", 3, List.of()),
+                    new FleetMap.Listing("other", 4, List.of(SERVER)))),
             Address.loopback(7401),
             true,
             Map.of("stock", 2.5f, "tax", 0f));

@@ -12,7 +12,6 @@ import io.tailblame.internal.refresh.RefillLimiter;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
-import io.tailblame.internal.store.Tier;
 import io.tailblame.source.Concurrency;
 import io.tailblame.source.Source;
 import io.tailblame.time.Clock;
@@ -465,7 +464,7 @@ public final class Fetcher {
   /** Starts a granted refetch, if this server has no other fetch at the backend. */
   private void refetchIfIdle(Dispatch dispatch) {
     if (fetchesInFlight == 0 && !limiter.isOn() && limits.refresh() && headroom.allowsRefetch()) {
-      Key key = refetcher.take(this::isHome);
+      Key key = refetcher.take(homes::isFleetHome);
       if (key != null) {
         headroom.spendRefetch();
         refetch(key, dispatch);
@@ -478,10 +477,6 @@ public final class Fetcher {
       recorder.count(Counter.REFETCHES);
       startInBackground(key, dispatch);
     }
-  }
-
-  private boolean isHome(Key key) {
-    return homes.tierOf(key) == Tier.HOME;
   }
 
   private int mostInFlight() {

@@ -8,6 +8,9 @@ public interface KeyHomes {
   /** Returns whether this server is the key's home or keeps only a copy. It takes no lock. */
   Tier tierOf(Key key);
 
+  /** Returns whether this server fetches the key for the whole fleet. It takes no lock. */
+  boolean isFleetHome(Key key);
+
   /** Notes that the backend's answer has been stored here. Called with no lock held. */
   void fetched(Key key, int sizeBytes);
 }

@@ -383,6 +383,11 @@ public final class Freshness {
         : FetchCause.CHANGE;
   }
 
+  /** Returns whether the key has no entry, and could get one only in the place of another. */
+  public boolean wouldDisplaceFor(Key key) {
+    return partition.isFull() && partition.stamp(key) == Partition.ABSENT;
+  }
+
   /** See {@link Partition#holdsCopy}. */
   public boolean holdsCopy(Key key) {
     return partition.holdsCopy(key);

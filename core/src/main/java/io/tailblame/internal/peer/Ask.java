@@ -130,7 +130,8 @@ final class Ask {
     return new Need(
         (sentNanos - search.oldestNanos) / 101 * 100,
         search.expiresNanos - sentNanos,
-        search.isOptional());
+        search.isOptional(),
+        search.isFromOtherCell());
   }
 
   /**

@@ -46,7 +46,7 @@ final class Deputies {
         Cursor cursor = peer.drops.get(section);
         if (cursor != null
             && (log == held || peer.needsDeputies())
-            && (members.get(peer.name) == null || due.test(cursor))
+            && (members.listener(peer.name) == null || due.test(cursor))
             && Math.max(cursor.heard, cursor.lodged) < section.newest) {
           behind.add(peer);
           after = Math.min(after, Math.max(cursor.heard, cursor.lodged));

@@ -15,6 +15,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The latest drops that this server has to pass on, by backend. Guarded by the pool's lock. */
+@SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
 final class DropLog {
   private static final int MAX_BYTES = 4 << 20;
 
@@ -27,16 +28,28 @@ final class DropLog {
   /** By then, the servers that heard at once will soon store a home's value again. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(500);
 
-  /** A repeat is made for a peer that heard late, and is not itself repeated. */
-  record Drop(Key key, long nanos, boolean repeat) {
+  /** How a drop came to be in the log, in the order of their numbers on the wire. */
+  enum Cause {
+    CALLED,
+    /** It is made again for a peer that heard late, and is not itself repeated. */
+    REPEATED,
+    /** It came from another cell, and goes no further than this one. */
+    IMPORTED
+  }
+
+  record Drop(Key key, long nanos, Cause cause) {
     /** Returns whether it must be made again, if a home that held its key hears no sooner. */
     boolean needsRepeat(long nowNanos) {
-      return !repeat && nowNanos - nanos > LATE_NANOS;
+      return cause != Cause.REPEATED && nowNanos - nanos > LATE_NANOS;
+    }
+
+    boolean goesTo(Peer peer) {
+      return cause != Cause.IMPORTED || !peer.isCell();
     }
 
     void write(Frame frame, long nowNanos) {
       frame.putKey(key).putLong(nowNanos - nanos);
-      frame.room(1).put((byte) (repeat ? 1 : 0));
+      frame.room(1).put((byte) cause.ordinal());
     }
   }
 
@@ -98,6 +111,13 @@ final class DropLog {
       return cursor;
     }
 
+    /** Returns the cursor of one who is owed only the drops since this instant. */
+    Cursor cursorSince(long nanos) {
+      long owed =
+          drops.descendingMap().values().stream().takeWhile(it -> it.nanos >= nanos).count();
+      return new Cursor(newest - owed);
+    }
+
     /** Counts drops that an earlier process had already lost, if it has had none of its own. */
     void beginAfter(long count, long nanos) {
       if (newest == start) {
@@ -134,9 +154,9 @@ final class DropLog {
     return sections.computeIfAbsent(backendId, id -> new Section(id, start));
   }
 
-  Section add(long backendId, Key key, boolean repeat, long nanos) {
+  Section add(long backendId, Key key, Cause cause, long nanos) {
     Section section = open(backendId);
-    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nanos, repeat));
+    section.drops.put(++section.newest, new Drop(Key.wrap(key.toBytes()), nanos, cause));
     order.add(section);
     bytes += DROP_BYTES + key.length();
     while (bytes > MAX_BYTES) {
@@ -164,7 +184,11 @@ final class DropLog {
   void read(long backendId, ByteBuffer in, long nowNanos) {
     Key key = Frame.readKey(in);
     long nanos = nowNanos - in.getLong();
-    add(backendId, key, /* repeat= */ in.get() != 0, nanos);
+    int cause = in.get();
+    if (cause < 0 || cause >= Cause.values().length) {
+      throw new IllegalArgumentException("a drop is damaged");
+    }
+    add(backendId, key, Cause.values()[cause], nanos);
   }
 
   @Nullable Section section(long backendId) {

@@ -1,10 +1,12 @@
 package io.tailblame.internal.peer;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.freshness.Freshness;
+import io.tailblame.internal.peer.DropLog.Cause;
 import io.tailblame.internal.peer.DropLog.Cursor;
 import io.tailblame.internal.peer.DropLog.Drop;
 import io.tailblame.internal.peer.DropLog.Section;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 
 /**
  * Passes this server's drops on to the whole cell. If the feed does not name a dropped key, any
@@ -27,6 +30,9 @@ import java.util.function.LongConsumer;
  *
  * <p>The drops that this server holds as one of another's {@link Deputies} go out in the same way.
  * A clean stop keeps both kinds, as {@link KeptDrops}.
+ *
+ * <p>Each of the {@link OtherCells} is told as if it were one more peer, or it would hand the old
+ * value back. Its gateway <em>imports</em> the drop, and tells its own cell.
  */
 final class DropNews {
   /** Drops that come closer together than this share frames. */
@@ -39,6 +45,9 @@ final class DropNews {
 
   private static final byte LOST = 1;
   private static final byte LOST_BEFORE_MET = 2;
+
+  /** A cell that has just formed is told of the drops of this long before. */
+  private static final long NEW_CELL_NANOS = MINUTES.toNanos(1);
 
   private final Members members;
   private final PeerNetwork network;
@@ -77,16 +86,31 @@ final class DropNews {
     }
   }
 
-  void dropped(PooledBackend backend, Key key, long nowNanos) {
-    announce(backend.id, key, /* repeat= */ false, nowNanos);
+  /**
+   * Spares the cells that have formed since this server first knew the fleet from its whole log.
+   * Their servers have just started, or have heard the older drops in their last cell.
+   */
+  void meetNewCells(long nowNanos) {
+    for (Section section : log.sections()) {
+      members.listeners().stream()
+          .filter(Peer::isCell)
+          .forEach(
+              cell ->
+                  cell.drops.computeIfAbsent(
+                      section, it -> it.cursorSince(nowNanos - NEW_CELL_NANOS)));
+    }
   }
 
-  private void announce(long backendId, Key key, boolean repeat, long nowNanos) {
+  void dropped(PooledBackend backend, Key key, long nowNanos) {
+    announce(backend.id, key, Cause.CALLED, nowNanos);
+  }
+
+  private void announce(long backendId, Key key, Cause cause, long nowNanos) {
     if (log.section(backendId) == null) {
       // Servers that have left are owed these drops too.
       members.known().forEach(peer -> cursorOf(peer, log.open(backendId)));
     }
-    Section section = log.add(backendId, key, repeat, nowNanos);
+    Section section = log.add(backendId, key, cause, nowNanos);
     if (nowNanos >= nextFlushNanos || section.newest % Frame.MAX_KEYS == 0) {
       flush(nowNanos);
     } else if (!flushDue) {
@@ -143,14 +167,14 @@ final class DropNews {
 
   private void forEachCursor(CursorAction action) {
     for (Section section : log.sections()) {
-      for (Peer peer : members.peers()) {
+      for (Peer peer : members.listeners()) {
         if (peer.hasSpoken()) {
           action.run(section, peer, cursorOf(peer, section));
         }
       }
     }
     for (Section section : deputies.held.sections()) {
-      for (Peer peer : members.peers()) {
+      for (Peer peer : members.listeners()) {
         Cursor cursor = peer.drops.get(section);
         if (cursor != null && peer.hasSpoken()) {
           action.run(section, peer, cursor);
@@ -178,7 +202,11 @@ final class DropNews {
           .putLong(nowNanos - nanos.getMax())
           .putLong(nowNanos - nanos.getMin())
           .put(lossOf(section, cursor));
-      drops.forEach(drop -> frame.putKey(drop.key()));
+      for (Drop drop : drops) {
+        if (drop.goesTo(peer)) {
+          frame.putKey(drop.key());
+        }
+      }
       network.send(peer.name, frame);
       cursor.sent = through;
     }
@@ -214,6 +242,45 @@ final class DropNews {
         .put((byte) (backend.cacheWasKept ? 1 : 0));
     handedOut.forEach(number -> frame.room(Long.BYTES).putLong(number));
     network.send(from, frame);
+  }
+
+  /** Imports another cell's drops, and answers through {@code back}. */
+  void onImport(
+      String from, PeerNetwork back, ByteBuffer in, BackendTable backends, long nowNanos) {
+    PooledBackend backend = backends.get(in.getLong());
+    long after = in.getLong();
+    long through = in.getLong();
+    if (backend == null) {
+      return;
+    }
+    if (in.hasRemaining()) {
+      importAll(in, backend, nowNanos);
+    }
+    begin(MessageKind.DROPS_HEARD, backend.id, after, through).putLong(0).put((byte) 0);
+    back.send(from, frame);
+  }
+
+  /**
+   * It passes on even what is too old to bear on its own entries, since its peers' may be older.
+   */
+  private void importAll(ByteBuffer in, PooledBackend backend, long nowNanos) {
+    long unusedNewestAge = in.getLong();
+    long droppedNanos = nowNanos - in.getLong();
+    if (in.get() == LOST) {
+      importOne(backend, Wildcards.EVERYTHING, droppedNanos, nowNanos);
+    }
+    for (int count = 0; in.hasRemaining(); count++) {
+      Frame.checkCount(count);
+      importOne(backend, Frame.readKey(in), droppedNanos, nowNanos);
+    }
+    if (flushDue) {
+      flush(nowNanos); // The other cell stops trying once it has the answer.
+    }
+  }
+
+  private void importOne(PooledBackend backend, Key key, long droppedNanos, long nowNanos) {
+    backend.freshness.droppedByPeer(key, droppedNanos);
+    announce(backend.id, key, Cause.IMPORTED, nowNanos);
   }
 
   /** Returns the numbers of the drops whose old values it may have given to others. */
@@ -262,7 +329,7 @@ final class DropNews {
     long through = in.getLong();
     long cacheId = in.getLong();
     boolean cacheWasKept = in.get() != 0;
-    Peer peer = members.get(from);
+    Peer peer = members.listener(from);
     Section own = log.section(backendId, through);
     Section section = own != null ? own : deputies.held.section(backendId, through);
     Cursor cursor = peer == null || section == null ? null : peer.drops.get(section);
@@ -275,7 +342,17 @@ final class DropNews {
       peer.drops.put(section, cursor);
     }
     cursor.cacheId = cacheId;
+    List<Long> handedOut = new ArrayList<>();
+    while (in.hasRemaining()) {
+      Frame.checkCount(handedOut.size());
+      handedOut.add(in.getLong());
+    }
     if (after <= cursor.heard && cursor.heard < through && through <= cursor.sent) {
+      if (peer.isCell()) {
+        // Any of its servers may have held any of them.
+        LongStream.rangeClosed(Math.max(cursor.heard, section.lost) + 1, through)
+            .forEach(handedOut::add);
+      }
       cursor.heard = through;
       cursor.waitingSinceNanos = nowNanos;
     }
@@ -291,10 +368,9 @@ final class DropNews {
       peer.drops.remove(section);
     }
     PooledBackend backend = backends.get(backendId);
-    for (int count = 0; backend != null && in.hasRemaining(); count++) {
-      Frame.checkCount(count);
-      Drop drop = section.get(in.getLong());
-      if (drop != null && drop.needsRepeat(nowNanos)) {
+    for (long number : handedOut) {
+      Drop drop = section.get(number);
+      if (backend != null && drop != null && drop.goesTo(peer) && drop.needsRepeat(nowNanos)) {
         repeat(backend, drop.key(), nowNanos);
       }
     }
@@ -318,6 +394,6 @@ final class DropNews {
 
   private void repeat(PooledBackend backend, Key key, long nowNanos) {
     backend.freshness.droppedByPeer(key, nowNanos);
-    announce(backend.id, key, /* repeat= */ true, nowNanos);
+    announce(backend.id, key, Cause.REPEATED, nowNanos);
   }
 }

@@ -1,6 +1,7 @@
 package io.tailblame.internal.peer;
 
 import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,6 +40,10 @@ final class Members {
   private final Map<String, Peer> departed = new LinkedHashMap<>();
 
   private Map<String, Peer> peers = Map.of();
+
+  /** The fleet's {@link OtherCells}. They hold no keys here, but are told of drops and verdicts. */
+  private Map<String, Peer> otherCells = Map.of();
+
   private Ranking ranking;
   private volatile Placement holders;
   private Placement receivers;
@@ -87,15 +94,24 @@ final class Members {
     return peers.values();
   }
 
-  /** Returns the peers, and the servers that were peers and may come back. */
+  /** Returns those who are told of drops and verdicts: the peers, and the other cells. */
+  List<Peer> listeners() {
+    return Stream.concat(peers.values().stream(), otherCells.values().stream()).toList();
+  }
+
+  @Nullable Peer listener(String name) {
+    return peers.getOrDefault(name, otherCells.get(name));
+  }
+
+  /** Returns the listeners, and those that were listeners and may come back. */
   List<Peer> known() {
-    return Stream.concat(peers.values().stream(), departed.values().stream()).toList();
+    return Stream.concat(listeners().stream(), departed.values().stream()).toList();
   }
 
   /** Returns as many of those as it could remember if all had left, the peers last. */
   List<Peer> latestKnown() {
-    return Stream.concat(departed.values().stream(), peers.values().stream())
-        .skip(Math.max(0, departed.size() + peers.size() - Ranking.MAX_SERVERS))
+    return Stream.concat(departed.values().stream(), listeners().stream())
+        .skip(Math.max(0, departed.size() + listeners().size() - Ranking.MAX_SERVERS))
         .toList();
   }
 
@@ -115,12 +131,17 @@ final class Members {
 
   /** Replaces the peers. */
   void set(Collection<String> names, long nowNanos) {
+    set(names, name -> requireNonNullElse(departed.remove(name), new Peer(name)), nowNanos);
+  }
+
+  /** Does the same, and takes each new peer from {@code newcomers}. */
+  void set(Collection<String> names, Function<String, Peer> newcomers, long nowNanos) {
     Map<String, Peer> before = peers;
     peers = new LinkedHashMap<>();
     for (String name : new TreeSet<>(names)) {
       Peer peer = before.get(name);
       if (peer == null) {
-        peer = requireNonNullElse(departed.remove(name), new Peer(name));
+        peer = newcomers.apply(name);
         peer.prompt = false;
         ping(peer, nowNanos);
       }
@@ -133,10 +154,25 @@ final class Members {
     place(nowNanos);
   }
 
+  void setOtherCells(Collection<Peer> cells) {
+    departed.putAll(otherCells);
+    otherCells = new LinkedHashMap<>();
+    cells.forEach(cell -> otherCells.put(cell.name, cell));
+    departed.keySet().removeAll(otherCells.keySet());
+    trimDeparted();
+  }
+
+  /** Replaces what every member has said of its capacity. */
+  void weigh(ToIntFunction<Peer> weights, long nowNanos) {
+    self.capacityBytes = weights.applyAsInt(self);
+    peers.values().forEach(peer -> peer.capacityBytes = weights.applyAsInt(peer));
+    place(nowNanos);
+  }
+
   /** Returns the server of this name, which is taken to have left if it has never been met. */
   Peer remember(String name) {
     Peer peer =
-        peers.containsKey(name) ? peers.get(name) : departed.computeIfAbsent(name, Peer::new);
+        requireNonNullElseGet(listener(name), () -> departed.computeIfAbsent(name, Peer::new));
     trimDeparted();
     return peer;
   }

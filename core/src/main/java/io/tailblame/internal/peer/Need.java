@@ -16,8 +16,9 @@ import java.nio.ByteBuffer;
  * @param remainingNanos how long the asker would still wait as it sent the ask, or {@link #UNKNOWN}
  *     from format 2
  * @param background whether no page is waiting for it
+ * @param fromOtherCell whether a gateway is passing it on, so that it must not leave this cell
  */
-record Need(long maxAgeNanos, long remainingNanos, boolean background) {
+record Need(long maxAgeNanos, long remainingNanos, boolean background, boolean fromOtherCell) {
   static final long UNKNOWN = -1;
 
   private static final long MARK = 0b10;
@@ -28,16 +29,18 @@ record Need(long maxAgeNanos, long remainingNanos, boolean background) {
   private static final long MAX_REMAINING_STEPS = 0xffff;
   private static final long REMAINING_STEP_NANOS = 100_000;
   private static final long BACKGROUND = 1L << 56;
+  private static final long FROM_OTHER_CELL = 1L << 57;
 
   static Need read(ByteBuffer in) {
     long word = in.getLong();
     if (word >>> MARK_SHIFT != MARK) {
-      return new Need(Math.max(0, word), UNKNOWN, false);
+      return new Need(Math.max(0, word), UNKNOWN, false, false);
     }
     return new Need(
         (word & MAX_AGE_STEPS) * AGE_STEP_NANOS,
         ((word >>> AGE_BITS) & MAX_REMAINING_STEPS) * REMAINING_STEP_NANOS,
-        (word & BACKGROUND) != 0);
+        (word & BACKGROUND) != 0,
+        (word & FROM_OTHER_CELL) != 0);
   }
 
   /** Returns whether the asker can read a reply in format 3. */
@@ -57,6 +60,7 @@ record Need(long maxAgeNanos, long remainingNanos, boolean background) {
     }
     return MARK << MARK_SHIFT
         | (background ? BACKGROUND : 0)
+        | (fromOtherCell ? FROM_OTHER_CELL : 0)
         | steps(remainingNanos, REMAINING_STEP_NANOS, MAX_REMAINING_STEPS) << AGE_BITS
         | steps(maxAgeNanos, AGE_STEP_NANOS, MAX_AGE_STEPS);
   }

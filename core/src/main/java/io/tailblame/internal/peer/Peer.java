@@ -55,6 +55,11 @@ final class Peer {
     this.name = name;
   }
 
+  /** Returns whether it stands for one of the {@link OtherCells}, and not for a server. */
+  boolean isCell() {
+    return OtherCells.isCell(name);
+  }
+
   /** Returns whether misses are sent to it. */
   boolean holdsKeys() {
     return prompt && phase.holds();

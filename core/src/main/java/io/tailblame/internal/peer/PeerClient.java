@@ -12,7 +12,9 @@ import io.tailblame.internal.stats.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The asking half of the pool: it sends misses to their homes, and decides when to stop waiting.
@@ -42,6 +44,7 @@ final class PeerClient {
   private final PeerNetwork network;
   private final Frame frame;
   private final LongConsumer watchIn;
+  private final Function<Search, @Nullable PeerClient> beyond;
   private final AskTable asks;
   private final List<Ask> forming = new ArrayList<>();
   private final List<Ask> awaited = new ArrayList<>();
@@ -52,8 +55,19 @@ final class PeerClient {
   /** When the latest ask that any peer has acknowledged was sent. */
   private long overtakenNanos;
 
-  /** Takes what calls {@link #watch} after a delay. */
-  PeerClient(Members members, PeerNetwork network, Frame frame, LongConsumer watchIn) {
+  /**
+   * Starts with no asks.
+   *
+   * @param watchIn calls {@link #watch} after a delay
+   * @param beyond gives the client that goes on with a search which is at home here, if any does
+   */
+  PeerClient(
+      Members members,
+      PeerNetwork network,
+      Frame frame,
+      LongConsumer watchIn,
+      Function<Search, @Nullable PeerClient> beyond) {
+    this.beyond = beyond;
     this.members = members;
     this.network = network;
     this.frame = frame;
@@ -64,7 +78,10 @@ final class PeerClient {
   /** Lines a search up for its key's home, or fetches here if there is no other. */
   void askHome(Search search, long nowNanos, Dispatch dispatch) {
     Peer home = members.homeOf(search.key);
-    if (home == null) {
+    PeerClient next = home == null ? beyond.apply(search) : null;
+    if (next != null) {
+      next.askHome(search, nowNanos, dispatch);
+    } else if (home == null) {
       search.fetchHere(dispatch);
     } else {
       search.pooled.recorder.count(Counter.PEER_ASKS);
@@ -216,7 +233,10 @@ final class PeerClient {
     // If the clock has stood still since the ask, the time that the peer took says nothing.
     long latestNanos =
         search.pooled.freshness.isFromBeforeWaking(ask.sentNanos) ? ask.sentNanos : nowNanos;
-    Evidenced answer = search.keep(ask.arrival(value, outcome, latestNanos));
+    Evidenced arrival = ask.arrival(value, outcome, latestNanos);
+    boolean passedOver =
+        ask.peer.isCell() && search.takes(arrival) && search.pooled.passesOverCellCopy(search.key);
+    Evidenced answer = passedOver ? arrival : search.keep(arrival);
     if (!search.takes(answer)) {
       return false;
     }

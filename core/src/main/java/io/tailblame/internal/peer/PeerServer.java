@@ -11,12 +11,13 @@ import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answering half of the pool. It answers from the store or the backend, never from another
- * peer, and whether or not it takes itself for the key's home. So two servers that each take the
- * other for home cannot deadlock. Guarded by the pool's lock.
+ * The answering half of the pool. It answers a peer from the store, one of the {@link OtherCells}
+ * or the backend. It never asks another peer, whether or not it takes itself for the key's home. So
+ * two servers that each take the other for home cannot deadlock. Guarded by the pool's lock.
  */
 final class PeerServer {
   /** A reply that has grown to this is sent, and the rest follows in another. */
@@ -30,25 +31,44 @@ final class PeerServer {
   /** The ask that is being answered. */
   private record Request(String from, long id, MessageKind kind, long arrivedNanos) {}
 
+  /** Says where an ask goes next. */
+  @FunctionalInterface
+  interface Onward {
+    /** Returns the client that would pass it on, or null if this server would fetch. */
+    @Nullable PeerClient of(PooledBackend backend, Key key);
+  }
+
   private final Object lock;
   private final Clock clock;
   private final PeerNetwork network;
   private final Frame frame;
   private final Outcome.Writer out;
   private final Spares spares;
+  private final boolean gateway;
+  private final Onward onward;
 
   /** Until then, a peer may be waiting for a fetch that this server has taken on. */
   private long owingUntilNanos;
 
   private boolean stopping;
 
-  PeerServer(Object lock, Clock clock, PeerNetwork network, Frame frame, Spares spares) {
+  /** A {@code gateway} answers other cells, and passes on whatever is not at home here. */
+  PeerServer(
+      Object lock,
+      Clock clock,
+      PeerNetwork network,
+      Frame frame,
+      Spares spares,
+      boolean gateway,
+      Onward onward) {
     this.lock = lock;
     this.clock = clock;
     this.network = network;
     this.frame = frame;
     this.out = new Outcome.Writer(frame);
     this.spares = spares;
+    this.gateway = gateway;
+    this.onward = onward;
   }
 
   /** Starts no more fetches for peers, and returns when the last will have been answered. */
@@ -99,28 +119,63 @@ final class PeerServer {
       long oldestNanos,
       Dispatch dispatch) {
     long nowNanos = request.arrivedNanos();
-    Reading entry = backend.freshness.read(key, out);
-    if (request.kind() == MessageKind.ASK && entry.satisfies(oldestNanos)) {
-      backend.recorder.peerLookup(key.hash(), out.sizeBytes());
-      found(request, entry.evidenceNanos(), entry.goodAt());
-      spares.used(backend, key, out.sizeBytes());
-      if (!need.background()) {
-        backend.refreshes.hit(key, entry, oldestNanos, nowNanos);
-      }
+    PeerClient next =
+        request.kind() == MessageKind.ASK && !need.fromOtherCell() ? onward.of(backend, key) : null;
+    boolean passing = gateway && next != null;
+    if (!passing
+        && answerFromStore(
+            request, backend, key, need, oldestNanos, /* cellCopy= */ next != null)) {
       return;
     }
-    backend.recorder.peerLookup(key.hash(), -1);
+
     Waiter waiter = new PeerWaiter(request, index, key, need, oldestNanos, backend.deadlineNanos());
     boolean stuck = request.kind() == MessageKind.SECOND_ASK && backend.fetcher().isStuck(waiter);
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
-    boolean refused =
-        stuck || leftToPeer || (need.background() && !backend.fetcher().refresh(key, dispatch));
-    if (!refused && backend.fetcher().joinForPeer(waiter, nowNanos, dispatch)) {
+    Predicate<Dispatch> fetch =
+        to ->
+            (!need.background() || backend.fetcher().refresh(key, to))
+                && backend.fetcher().joinForPeer(waiter, clock.nanos(), to);
+    boolean refused = stuck || leftToPeer;
+    if (!refused && next != null) {
+      next.askHome(
+          new Errand(backend, waiter, need.background(), gateway, fetch), nowNanos, dispatch);
+    }
+    if (!refused && (next != null || fetch.test(dispatch))) {
       owingUntilNanos = stopping ? owingUntilNanos : Math.max(owingUntilNanos, waiter.expiresNanos);
       out.omit();
     } else {
       out.declined();
     }
+  }
+
+  /** A {@code cellCopy} is an entry that another cell owns. */
+  private boolean answerFromStore(
+      Request request,
+      PooledBackend backend,
+      Key key,
+      Need need,
+      long oldestNanos,
+      boolean cellCopy) {
+    long nowNanos = request.arrivedNanos();
+    boolean overlooked = cellCopy && backend.overlooksUse();
+    Reading entry =
+        overlooked ? backend.freshness.peek(key, out) : backend.freshness.read(key, out);
+    boolean hit = request.kind() == MessageKind.ASK && entry.satisfies(oldestNanos);
+    if (overlooked) {
+      backend.recorder.unsampledPeerLookup(hit);
+    } else {
+      backend.recorder.peerLookup(key.hash(), hit ? out.sizeBytes() : -1);
+    }
+    if (hit) {
+      found(request, entry.evidenceNanos(), entry.goodAt());
+      if (!cellCopy) {
+        spares.used(backend, key, out.sizeBytes());
+      }
+      if (!need.background()) {
+        backend.refreshes.hit(key, entry, oldestNanos, nowNanos);
+      }
+    }
+    return hit;
   }
 
   /**

@@ -11,9 +11,11 @@ import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A server's part in its cell's pooled memory. Each key has ranked homes, and a local miss asks the
@@ -44,6 +46,12 @@ public final class Pool {
   private final DropNews drops;
   private final Rebalancer rebalancer;
   private final Lifecycle lifecycle;
+  private final Frame frame = new Frame();
+  private final PeerServer gatewayServer;
+  private final SplittableRandom runs;
+  private final LongSupplier lateNanos;
+  private volatile OtherCells otherCells;
+  private PeerNetwork betweenCells = (server, unsent) -> {};
   private BackendTable backends = new BackendTable(List.of());
   private boolean stepping;
   private boolean closed;
@@ -59,20 +67,60 @@ public final class Pool {
       Scheduler scheduler,
       PeerNetwork network,
       LongSupplier lateNanos) {
-    Frame frame = new Frame();
     boolean warm = store.usage().values().stream().anyMatch(usage -> usage.entries() > 0);
     this.scheduler = scheduler;
+    this.lateNanos = lateNanos;
     members =
         new Members(self, run, store.capacityBytes(), network, frame, new RoundTrips(lateNanos));
     client =
-        new PeerClient(members, network, frame, delay -> scheduler.schedule(delay, this::watch));
+        new PeerClient(
+            members,
+            network,
+            frame,
+            delay -> scheduler.schedule(delay, this::watch),
+            search -> search.isFromOtherCell() ? null : beyondCell(search.pooled, search.key));
+    runs = new SplittableRandom(run);
+    otherCells = newOtherCells("");
+    PeerNetwork toListeners =
+        (name, sent) -> (OtherCells.isCell(name) ? otherCells.gateways : network).send(name, sent);
     spares = new Spares(members, network);
-    news = new SpotCheckNews(members, network, frame);
+    news = new SpotCheckNews(members, toListeners, frame);
     drops =
-        new DropNews(members, network, frame, delay -> scheduler.schedule(delay, this::flushDrops));
-    server = new PeerServer(lock, scheduler, network, frame, spares);
+        new DropNews(
+            members, toListeners, frame, delay -> scheduler.schedule(delay, this::flushDrops));
+    server =
+        new PeerServer(
+            lock, scheduler, network, frame, spares, /* gateway= */ false, this::beyondCell);
+    gatewayServer =
+        new PeerServer(
+            lock,
+            scheduler,
+            new BetweenCells(),
+            frame,
+            spares,
+            /* gateway= */ true,
+            (backend, key) -> isHome(key) ? null : client);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
+  }
+
+  /** A new run keeps a late reply to an earlier one's ask from being taken for an answer. */
+  private OtherCells newOtherCells(String ownName) {
+    return new OtherCells(
+        ownName,
+        runs.nextLong(),
+        members,
+        new BetweenCells(),
+        frame,
+        lateNanos,
+        delay ->
+            scheduler.schedule(
+                delay,
+                () -> owned((nowNanos, dispatch) -> otherCells.client.watch(nowNanos, dispatch))));
+  }
+
+  private @Nullable PeerClient beyondCell(PooledBackend backend, Key key) {
+    return otherCells.shouldAsk(backend, key) ? otherCells.client : null;
   }
 
   /** Starts its timers. */
@@ -110,6 +158,28 @@ public final class Pool {
     }
   }
 
+  /**
+   * Names the fleet's cells, so that each key is fetched by only one of them.
+   *
+   * @param network reaches servers of other cells, which hand frames to {@link
+   *     #receiveFromOtherCell}
+   */
+  public void setCells(CellMap map, PeerNetwork network) {
+    owned(
+        (nowNanos, dispatch) -> {
+          boolean knewTheFleet = !otherCells.ownName.isEmpty();
+          betweenCells = network;
+          if (!map.own().equals(otherCells.ownName)) {
+            otherCells.client.bypassAll(nowNanos, dispatch);
+            otherCells = newOtherCells(map.own());
+          }
+          otherCells.set(map, nowNanos);
+          if (knewTheFleet) {
+            drops.meetNewCells(nowNanos);
+          }
+        });
+  }
+
   /** Names a server of the cell that this one may be unable to reach. It is owed drops too. */
   public void expect(String name) {
     synchronized (lock) {
@@ -126,7 +196,12 @@ public final class Pool {
     }
   }
 
-  /** Returns whether this server is the one to fetch a key. It takes no lock. */
+  /** Returns whether another cell fetches a key for the fleet. It takes no lock. */
+  boolean isOwnedElsewhere(Key key) {
+    return otherCells.ownerOf(key) != null;
+  }
+
+  /** Returns whether this server keeps a key for its cell. It takes no lock. */
   public boolean isHome(Key key) {
     return members.homeOf(key) == null;
   }
@@ -143,8 +218,13 @@ public final class Pool {
       for (int i = 0; i < searches.size(); i++) {
         client.askHome(searches.get(i), nowNanos, dispatch);
       }
-      client.send(nowNanos);
+      sendAsks(nowNanos);
     }
+  }
+
+  private void sendAsks(long nowNanos) {
+    client.send(nowNanos);
+    otherCells.client.send(nowNanos);
   }
 
   /**
@@ -171,20 +251,19 @@ public final class Pool {
    * @throws IllegalArgumentException if it is malformed
    */
   public void receive(String from, ByteBuffer frame) {
-    Dispatch dispatch = new Dispatch();
+    receive(from, (nowNanos, dispatch) -> handle(from, frame, nowNanos, dispatch));
+  }
+
+  /** Does the same for a frame from a server of another cell. */
+  public void receiveFromOtherCell(String from, ByteBuffer frame) {
+    receive(from, (nowNanos, dispatch) -> handleOtherCell(from, frame, nowNanos, dispatch));
+  }
+
+  private void receive(String from, Work handler) {
     try {
-      synchronized (lock) {
-        long nowNanos = scheduler.nanos();
-        try {
-          handle(from, frame, nowNanos, dispatch);
-        } finally {
-          client.send(nowNanos);
-        }
-      }
+      owned(handler);
     } catch (BufferUnderflowException e) {
       throw new IllegalArgumentException("a frame from " + from + " is cut short", e);
-    } finally {
-      dispatch.run();
     }
   }
 
@@ -198,6 +277,20 @@ public final class Pool {
       case DROPS_HEARD -> drops.onHeard(from, in, backends, nowNanos);
       case DROPS_LODGED -> drops.onLodged(in, nowNanos);
       default -> handleUpkeep(from, kind, in, nowNanos, dispatch);
+    }
+  }
+
+  private void handleOtherCell(String from, ByteBuffer in, long nowNanos, Dispatch dispatch) {
+    MessageKind kind = MessageKind.of(in.get());
+    switch (kind) {
+      case ASK -> gatewayServer.onAsk(from, kind, in, backends, nowNanos, dispatch);
+      case REPLY, FETCHED ->
+          otherCells.client.onReply(otherCells.cellNameOf(from), kind, in, nowNanos, dispatch);
+      case PING, PONG -> otherCells.onStatus(from, kind, in, nowNanos);
+      case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
+      case DROP -> drops.onImport(from, betweenCells, in, backends, nowNanos);
+      case DROPS_HEARD -> drops.onHeard(otherCells.cellNameOf(from), in, backends, nowNanos);
+      default -> throw new IllegalArgumentException("no " + kind + " passes between cells");
     }
   }
 
@@ -233,6 +326,11 @@ public final class Pool {
         });
   }
 
+  /** Does the same for a gateway to another cell. */
+  public void gatewayUnreachable(String name) {
+    owned((nowNanos, dispatch) -> otherCells.unreachable(name, nowNanos, dispatch));
+  }
+
   /** Completes when this server has taken over its keys, or has waited for that long enough. */
   public CompletionStage<Void> serving() {
     return lifecycle.serving;
@@ -254,7 +352,8 @@ public final class Pool {
   private CompletionStage<Void> finishFetches() {
     CompletableFuture<Void> finished = new CompletableFuture<>();
     synchronized (lock) {
-      long waitNanos = server.stopFetching() - scheduler.nanos();
+      long waitNanos =
+          Math.max(server.stopFetching(), gatewayServer.stopFetching()) - scheduler.nanos();
       if (closed || waitNanos <= 0) {
         finished.complete(null);
       } else {
@@ -271,6 +370,8 @@ public final class Pool {
       drops.close(backends, scheduler.nanos());
       backends = new BackendTable(List.of());
       client.bypassAll(scheduler.nanos(), dispatch);
+      otherCells.client.bypassAll(scheduler.nanos(), dispatch);
+      otherCells = newOtherCells("");
     }
     dispatch.later(() -> lifecycle.handedOver.complete(null));
   }
@@ -305,9 +406,11 @@ public final class Pool {
     scheduler.schedule(TICK_NANOS, () -> owned(this::tick));
     members.tick(nowNanos);
     client.tick(nowNanos);
+    otherCells.tick(nowNanos);
     spares.tick();
     drops.tick(backends, nowNanos);
-    backends.all.forEach(backend -> backend.redundancy.tick(members.peers().size() + 1));
+    backends.all.forEach(
+        backend -> backend.redundancy.tick(members.peers().size() + 1, otherCells.exist()));
     advance(nowNanos, dispatch);
   }
 
@@ -339,6 +442,18 @@ public final class Pool {
     keepStepping(REST_A_STEP * (scheduler.nanos() - nowNanos));
   }
 
+  private final class BetweenCells implements PeerNetwork {
+    @Override
+    public void send(String server, Frame sent) {
+      betweenCells.send(server, sent);
+    }
+
+    @Override
+    public long backlogBytes(String server) {
+      return betweenCells.backlogBytes(server);
+    }
+  }
+
   @FunctionalInterface
   private interface Work {
     void run(long nowNanos, Dispatch dispatch);
@@ -350,8 +465,11 @@ public final class Pool {
         dispatch -> {
           synchronized (lock) {
             long nowNanos = scheduler.nanos();
-            work.run(nowNanos, dispatch);
-            client.send(nowNanos);
+            try {
+              work.run(nowNanos, dispatch);
+            } finally {
+              sendAsks(nowNanos);
+            }
           }
         });
   }

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** One backend as the pool sees it. Any thread may call it. */
 public final class PooledBackend implements KeyHomes {
 
+  /** More saves fetches, and less saves bytes between zones. See journal/fleet-homes.md. */
+  private static final int CELL_COPY_DISCOUNT = 8;
+
   public final Freshness freshness;
   public final BackendRecorder recorder;
   public final Refreshes refreshes;
@@ -38,6 +41,9 @@ public final class PooledBackend implements KeyHomes {
 
   /** Whether that came from an earlier process. Guarded likewise. */
   boolean cacheWasKept;
+
+  /** Guarded likewise. */
+  private int cellCopyUses;
 
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
@@ -83,11 +89,33 @@ public final class PooledBackend implements KeyHomes {
   }
 
   @Override
+  public boolean isFleetHome(Key key) {
+    Pool current = pool;
+    return current == null || (current.isHome(key) && !current.isOwnedElsewhere(key));
+  }
+
+  @Override
   public void fetched(Key key, int sizeBytes) {
     Pool current = pool;
     if (current != null && hasFeed) {
       current.fetched(this, key, sizeBytes);
     }
+  }
+
+  /**
+   * Returns whether to hide this use of an entry that another cell owns from the store. Such an
+   * entry saves only a hop, so it must be used more often than the fleet's last copy to keep its
+   * space.
+   */
+  boolean overlooksUse() {
+    return ++cellCopyUses % CELL_COPY_DISCOUNT != 0;
+  }
+
+  /**
+   * Returns whether a value from another cell should be passed on and forgotten, for that reason.
+   */
+  boolean passesOverCellCopy(Key key) {
+    return freshness.wouldDisplaceFor(key) && overlooksUse();
   }
 
   /** Forgets a key here, and soon on every server of the cell. */

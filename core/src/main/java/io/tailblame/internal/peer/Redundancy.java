@@ -15,6 +15,9 @@ import io.tailblame.internal.stats.Counter;
 public final class Redundancy {
   static final int MAX_HOMES = 4;
 
+  /** Other cells' copies take space too. A third home then costs more misses than it saves. */
+  private static final int MAX_HOMES_AMONG_CELLS = 2;
+
   /**
    * A spare's server also reads it for its own pages. In a small cell those reads are so many that
    * the store would take spares for first homes, and they would crowd those out.
@@ -51,7 +54,7 @@ public final class Redundancy {
     return homes;
   }
 
-  void tick(int servers) {
+  void tick(int servers, boolean otherCells) {
     long allHits = recorder.total(Counter.HOME_HITS);
     long allFetches =
         recorder.total(Counter.FETCHES) + CAPACITY_MISS_WEIGHT * recorder.capacityMisses();
@@ -62,7 +65,10 @@ public final class Redundancy {
     double hitsAFetch = hits / (fetches + PRIOR_FETCHES);
     // It falls only when it is well above the need, so that it does not flap.
     int wanted = Math.max(needed(hitsAFetch), Math.min(homes, needed(2 * hitsAFetch)));
-    homes = Math.min(wanted, 1 + (servers - 1) / SERVERS_A_HOME);
+    homes =
+        Math.min(
+            otherCells ? Math.min(wanted, MAX_HOMES_AMONG_CELLS) : wanted,
+            1 + (servers - 1) / SERVERS_A_HOME);
   }
 
   /** Returns the homes that a backend needs if the pool has this many hits for each fetch. */

@@ -27,7 +27,7 @@ final class RetryGate {
   private long nextTrialNanos;
 
   void afterRefusal(Search search, Failure refusal, long nowNanos, Dispatch dispatch) {
-    if (admits(search.key.hash(), nowNanos)) {
+    if (search.mayRetry() && admits(search.key.hash(), nowNanos)) {
       search.pooled.fetcher().join(new Retry(search, nowNanos), dispatch);
     } else {
       dispatch.fail(search, refusal);

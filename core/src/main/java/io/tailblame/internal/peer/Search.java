@@ -42,6 +42,16 @@ public abstract class Search extends Waiter {
     return asks > 0 && !skipsCaches() ? FetchCause.RETRY : super.cause();
   }
 
+  /** Returns whether another cell has asked for it, so that it must not leave this cell. */
+  boolean isFromOtherCell() {
+    return false;
+  }
+
+  /** Returns whether it may be fetched here after the backend has refused it to a peer. */
+  boolean mayRetry() {
+    return true;
+  }
+
   /** Turns to the backend, as no peer will answer. */
   public void fetchHere(Dispatch dispatch) {
     pooled.fetcher().join(this, dispatch);

@@ -29,7 +29,7 @@ record SpotCheckNews(Members members, PeerNetwork network, Frame frame) {
           .put((byte) 1)
           .putLong(verdict.leftNanos() - TRANSIT_NANOS)
           .putLong(verdict.mark());
-      members.peers().forEach(peer -> network.send(peer.name, frame));
+      members.listeners().forEach(peer -> network.send(peer.name, frame));
     }
   }
 

@@ -56,11 +56,16 @@ public final class BackendRecorder {
 
   /** Notes that a peer asked this server, as home. The size is negative for a miss. */
   public void peerLookup(long keyHash, int hitSizeBytes) {
+    unsampledPeerLookup(hitSizeBytes >= 0);
+    homeKeys.use(keyHash, hitSizeBytes);
+  }
+
+  /** Counts such an ask, and leaves it out of the miss curve. */
+  public void unsampledPeerLookup(boolean hit) {
     count(Counter.HOME_LOOKUPS);
-    if (hitSizeBytes >= 0) {
+    if (hit) {
       count(Counter.HOME_HITS);
     }
-    homeKeys.use(keyHash, hitSizeBytes);
   }
 
   /** Notes that a value arrived, whether or not the store kept it. */

@@ -15,7 +15,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class OutcomeTest {
   private static final Value VALUE = Value.wrap(new byte[] {1, 2}).withVersion(7);
   private static final Position IN_TWO_LOGS = new Position(1, 2, List.of(3L));
-  private static final Need NEED = new Need(HOURS.toNanos(24), MILLISECONDS.toNanos(1500), true);
+  private static final Need NEED =
+      new Need(HOURS.toNanos(24), MILLISECONDS.toNanos(1500), true, true);
 
   private static Need sentTo(int format) {
     Peer peer = new Peer("p");
@@ -45,7 +46,7 @@ class OutcomeTest {
   void formatTwoCarriesOnlyTheAgeAndTheBytes() {
     Outcome outcome = replyTo(sentTo(2), VALUE);
 
-    assertThat(sentTo(2)).isEqualTo(new Need(NEED.maxAgeNanos(), Need.UNKNOWN, false));
+    assertThat(sentTo(2)).isEqualTo(new Need(NEED.maxAgeNanos(), Need.UNKNOWN, false, false));
     assertThat(outcome.value()).usingRecursiveComparison().isEqualTo(Value.wrap(VALUE.bytes()));
     assertThat(outcome.goodAt()).isNull();
   }

@@ -106,7 +106,7 @@ final class EmbeddedTailblame implements AppCache {
             targets,
             now.backends().values().stream().mapToLong(each -> each.usage().heldBytes()).sum(),
             server.peerBytesSent(),
-            /* zoneBytesSent= */ 0));
+            server.zoneBytesSent()));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tailblame.lab.sim;
 
+import static java.util.Comparator.comparingInt;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,16 +9,20 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The names of a cell's servers, which change when a server is replaced. */
 final class Directory {
   private final List<SimServer> servers = new ArrayList<>();
-  private final Map<String, SimServer> byName = new ConcurrentHashMap<>();
+  private final Map<String, SimServer> byName;
 
   /** What each server knows, by the servers' numbers. Only its own thread uses its entry. */
   private final Map<Integer, Map<Integer, String>> known = new HashMap<>();
+
+  /** Takes the map that all the cells share, which must be thread-safe. */
+  Directory(Map<String, SimServer> byName) {
+    this.byName = byName;
+  }
 
   /** Adds a member, before the run. */
   void add(SimServer server) {
@@ -30,8 +35,12 @@ final class Directory {
     }
   }
 
-  List<SimServer> servers() {
-    return servers;
+  /** Returns the servers of every cell, in order. */
+  List<SimServer> fleet() {
+    return byName.values().stream()
+        .distinct()
+        .sorted(comparingInt(server -> server.index))
+        .toList();
   }
 
   /** Returns the server that has this name, or once had it. */

@@ -2,11 +2,13 @@ package io.tailblame.lab.sim;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tailblame.cluster.control.FleetMap;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.Pool;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** The servers that pool their memory, and the network between them. */
@@ -17,7 +19,14 @@ final class SimCell {
   /** How long a message between zones takes. */
   private static final long ZONE_HOP_NANOS = 1_000_000;
 
-  final Directory members = new Directory();
+  final String name;
+  final Directory members;
+
+  /** Takes every server of the fleet, by each name that it has had. */
+  SimCell(String name, Map<String, SimServer> fleet) {
+    this.name = name;
+    members = new Directory(fleet);
+  }
 
   /** Adds a member, before the run. */
   void add(SimServer server) {
@@ -27,26 +36,35 @@ final class SimCell {
   Pool join(SimServer server, Engine engine) {
     Pool pool =
         engine.joinCell(
-            server.name(), (peer, frame) -> send(server, peer, frame), engine.scheduler());
+            server.name(), (peer, frame) -> send(server, peer, frame, false), engine.scheduler());
     pool.setMembers(members.names(server));
     return pool;
+  }
+
+  void follow(SimServer server, Pool pool, FleetMap map) {
+    pool.setCells(map.forPool(), (peer, frame) -> send(server, peer, frame, true));
   }
 
   /** Tells the others that their connections to a killed server have closed. */
   void disconnect(SimServer killed) {
     String name = killed.name();
-    for (SimServer other : members.servers()) {
+    for (SimServer other : members.fleet()) {
       if (other.world.setup.allocator().pooling()
           && other.index != killed.index
           && killed.reaches(other)) {
-        Consumer<SimServer.Run> closed = run -> requireNonNull(run.pool()).unreachable(name);
+        Consumer<SimServer.Run> closed =
+            run -> {
+              Pool pool = requireNonNull(run.pool());
+              pool.unreachable(name);
+              pool.gatewayUnreachable(name);
+            };
         killed.machine.send(
             Task.of(other.machine, () -> other.receive(closed)), killed.machine.nanos());
       }
     }
   }
 
-  private void send(SimServer from, String peer, Frame frame) {
+  private void send(SimServer from, String peer, Frame frame, boolean betweenCells) {
     from.tally.peerBytes += frame.sizeBytes();
     SimServer to = members.find(peer);
     if (to != null && from.reaches(to)) {
@@ -57,7 +75,7 @@ final class SimCell {
       from.sendingUntilNanos = leavesNanos + wireNanos;
       byte[] bytes = Arrays.copyOf(frame.array(), frame.length());
       from.machine.send(
-          new Delivery(from.name(), to, bytes, wireNanos),
+          new Delivery(from.name(), to, bytes, wireNanos, betweenCells),
           leavesNanos + (crossesZones ? ZONE_HOP_NANOS - VirtualTime.HOP_NANOS : 0));
     }
   }
@@ -68,13 +86,15 @@ final class SimCell {
     private final SimServer to;
     private final byte[] bytes;
     private final long wireNanos;
+    private final boolean betweenCells;
 
-    Delivery(String from, SimServer to, byte[] bytes, long wireNanos) {
+    Delivery(String from, SimServer to, byte[] bytes, long wireNanos, boolean betweenCells) {
       super(to.machine);
       this.from = from;
       this.to = to;
       this.bytes = bytes;
       this.wireNanos = wireNanos;
+      this.betweenCells = betweenCells;
     }
 
     @Override
@@ -91,7 +111,12 @@ final class SimCell {
 
     @Override
     public void accept(SimServer.Run run) {
-      requireNonNull(run.pool()).receive(from, ByteBuffer.wrap(bytes));
+      Pool pool = requireNonNull(run.pool());
+      if (betweenCells) {
+        pool.receiveFromOtherCell(from, ByteBuffer.wrap(bytes));
+      } else {
+        pool.receive(from, ByteBuffer.wrap(bytes));
+      }
     }
   }
 }

@@ -142,12 +142,17 @@ final class SimControl {
       server.offer(policy);
     }
     directive.grantTo(run.engine());
+    server.follow(directive.map());
   }
 
   void startReports(SimServer server, SimServer.Run run, long seed) {
     SplittableRandom random = Seeds.random(seed, "reports", 0);
     long everyNanos = Reporter.REPORT_EVERY_NANOS;
     Host host = run.host();
+    if (host.nanos() > 0) {
+      // A server reports as soon as its link opens. At first, no controller has anything to say.
+      report(server, run, random);
+    }
     long firstNanos = host.nanos() + random.nextLong(everyNanos);
     host.gathering(() -> host.repeat(firstNanos, everyNanos, () -> report(server, run, random)));
   }

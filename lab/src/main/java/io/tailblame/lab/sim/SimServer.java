@@ -1,5 +1,6 @@
 package io.tailblame.lab.sim;
 
+import io.tailblame.cluster.control.FleetMap;
 import io.tailblame.cluster.control.Reporter;
 import io.tailblame.cluster.control.ServerId;
 import io.tailblame.cluster.link.Address;
@@ -164,7 +165,7 @@ final class SimServer {
             .toArray(Backend[]::new);
     Pool pool = world.setup.allocator().pooling() ? cell.join(this, engine) : null;
     Address peerAddress = pool == null ? null : new Address(name, 0);
-    Reporter reporter = new Reporter(new ServerId(name, incarnation, "", peerAddress));
+    Reporter reporter = new Reporter(new ServerId(name, incarnation, cell.name, peerAddress));
     run = new Run(host, engine, added, reporter, pool);
     control.startReports(this, run, incarnation);
     audit();
@@ -292,6 +293,12 @@ final class SimServer {
 
   void abandonPages() {
     List.copyOf(open).forEach(OpenPage::abandon);
+  }
+
+  void follow(@Nullable FleetMap map) {
+    if (map != null && run != null && run.pool() != null) {
+      cell.follow(this, run.pool(), map);
+    }
   }
 
   /** Saves and applies a policy, if it is newer than the one in force. */

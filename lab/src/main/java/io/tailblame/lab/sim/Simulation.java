@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -44,10 +45,13 @@ public final class Simulation {
     for (int index = 0; index < scenario.backends().size(); index++) {
       backends.add(new SimBackend(world, time, index, workload));
     }
+    Map<String, SimServer> byName = new ConcurrentHashMap<>();
     Map<Integer, SimCell> cells = new HashMap<>();
     for (int index = 0; index < scenario.servers(); index++) {
       SimCell cell =
-          cells.computeIfAbsent(scenario.cellOf(index, CELL_SERVERS), number -> new SimCell());
+          cells.computeIfAbsent(
+              scenario.cellOf(index, CELL_SERVERS),
+              number -> new SimCell("cell-" + number, byName));
       SimServer server = new SimServer(world, time.newServer(), index, backends, cell, control);
       servers.add(server);
       cell.add(server);

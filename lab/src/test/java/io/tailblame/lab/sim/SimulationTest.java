@@ -89,6 +89,23 @@ class SimulationTest {
         .isNotEqualTo(summary);
   }
 
+  @Test
+  void zonesKeepThePromisesThroughEveryEventAndThreadsChangeNothing() {
+    Summary summary = run(EVERY_EVENT.withZones(2), true, 1);
+    assertThat(summary.verdict().evidence()).isEmpty();
+    assertThat(summary.zoneBytesPerLookup()).isPositive().isLessThan(summary.peerBytesPerLookup());
+    assertThat(run(EVERY_EVENT.withZones(2), true, 3)).isEqualTo(summary);
+  }
+
+  @Test
+  void fourZonesFetchAboutAsLittleAsOneCell() {
+    Scenario roomy = Scenarios.withEvents().scaledTo(8).withCache(32 << 20);
+    Summary oneCell = run(roomy, true, 1);
+    assertThat(oneCell.zoneBytesPerLookup()).isZero();
+    assertThat(run(roomy.withZones(4), true, 1).missRatio()).isLessThan(1.2 * oneCell.missRatio());
+    assertThat(run(roomy, false, 1).missRatio()).isGreaterThan(1.8 * oneCell.missRatio());
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void threadsChangeNothingWhileSamplesOfKeysAreThinned(boolean pooled) {

@@ -22,6 +22,7 @@ public record ServerStatus(
     long pages,
     long failedPages,
     long peerBytesSent,
+    long zoneBytesSent,
     ClientStatus clients,
     Map<String, BackendTotals> backends)
     implements Status {
@@ -100,7 +101,8 @@ public record ServerStatus(
     }
   }
 
-  public static ServerStatus of(String id, Engine engine, Clients clients, long peerBytesSent) {
+  public static ServerStatus of(
+      String id, Engine engine, Clients clients, long peerBytesSent, long zoneBytesSent) {
     Measurements now = engine.measure();
     Map<String, BackendTotals> backends = new TreeMap<>();
     now.backends().forEach((name, backend) -> backends.put(name, BackendTotals.of(backend)));
@@ -111,6 +113,7 @@ public record ServerStatus(
         now.pages().sum(),
         now.failedPages(),
         peerBytesSent,
+        zoneBytesSent,
         new ClientStatus(
             clients.connections(),
             clients.heldBytes(),
@@ -126,6 +129,7 @@ public record ServerStatus(
   public void register(MeterRegistry registry) {
     new Meters(registry)
         .counter("tailblame.peer.sent.bytes", peerBytesSent)
+        .counter("tailblame.zone.sent.bytes", zoneBytesSent)
         .gauge("tailblame.clients", clients.connections())
         .gauge("tailblame.clients.held.bytes", clients.heldBytes())
         .counter("tailblame.clients.refused", clients.refused())
@@ -144,6 +148,7 @@ public record ServerStatus(
     out.append("\r\nshed_pages:").append(clients.shedPages());
     out.append("\r\npipeline_wait_ms:").append((long) (1e3 * clients.pipelineWaitSeconds()));
     out.append("\r\npeer_bytes_sent:").append(peerBytesSent);
+    out.append("\r\nzone_bytes_sent:").append(zoneBytesSent);
     out.append("\r\npolicy_version:").append(policy.counter());
     out.append('/').append(policy.controller()).append('/').append(policy.incarnation());
     out.append("\r\ncapacity_bytes:").append(capacityBytes).append("\r\n");

@@ -1,0 +1,151 @@
+package io.tailblame.cluster.control;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
+import io.tailblame.cluster.control.FleetMap.Listing;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the servers that a controller hears into cells, and gives each its gateways to the other
+ * cells. A plan decides only where values are kept, so a wrong or old one costs nothing but
+ * fetches. Immutable.
+ */
+final class CellPlan {
+  static final CellPlan EMPTY = new CellPlan(List.of(), Map.of(), 0);
+
+  /** A zone's cells are halved when they average more servers than this. */
+  private static final int MOST_SERVERS = 64;
+
+  /** They are joined again below this. The gap keeps a deploy from doing either twice. */
+  private static final int FEWEST_SERVERS = 16;
+
+  /** Cells with this part of the largest's servers weigh the same, so a restart moves no keys. */
+  private static final double FULL_WEIGHT = 0.7;
+
+  /**
+   * A zone that appears may be empty. It owns no keys until it has read from the others for this
+   * long.
+   */
+  private static final long WARMING_NANOS = MINUTES.toNanos(1);
+
+  /**
+   * The servers that give one cell name: how many cells they make, and since when any has been
+   * heard.
+   */
+  private record Zone(int parts, long sinceNanos) {}
+
+  private record Planned(String name, Zone zone, List<ServerId> servers) {}
+
+  /** With more other cells than this, each owns so few keys that two gateways to it are enough. */
+  private static final int FEW_CELLS = 8;
+
+  private record Seat(int cell, int place) {}
+
+  private final long nowNanos;
+  private final Map<String, Zone> zones = new HashMap<>();
+  private final List<Planned> cells = new ArrayList<>();
+  private final Map<String, Seat> seats = new HashMap<>();
+
+  private CellPlan(List<ServerId> pooling, Map<String, Zone> before, long nowNanos) {
+    this.nowNanos = nowNanos;
+    pooling.stream()
+        .collect(groupingBy(ServerId::cell, TreeMap::new, toList()))
+        .forEach(
+            (name, servers) ->
+                cut(name, servers, before.getOrDefault(name, new Zone(1, nowNanos))));
+  }
+
+  /** Returns the plan for these servers, which all pool and are in order of name. */
+  CellPlan next(List<ServerId> pooling, long nanos) {
+    return new CellPlan(pooling, zones, nanos);
+  }
+
+  private void cut(String name, List<ServerId> servers, Zone before) {
+    int parts = ServerId.zoneOf(name).isEmpty() ? 1 : parts(servers.size(), before.parts);
+    Zone zone = new Zone(parts, before.sinceNanos);
+    zones.put(name, zone);
+    servers.stream()
+        .collect(
+            groupingBy(server -> FleetMap.partOf(server.name(), parts), TreeMap::new, toList()))
+        .forEach((part, members) -> add(new Planned(name + "/" + part, zone, members)));
+  }
+
+  private static int parts(int servers, int before) {
+    int parts = before;
+    while (servers > parts * MOST_SERVERS) {
+      parts *= 2;
+    }
+    while (parts > 1 && servers < parts * FEWEST_SERVERS) {
+      parts /= 2;
+    }
+    return parts;
+  }
+
+  private void add(Planned cell) {
+    for (int place = 0; place < cell.servers.size(); place++) {
+      seats.put(cell.servers.get(place).name(), new Seat(cells.size(), place));
+    }
+    cells.add(cell);
+  }
+
+  /** Returns the servers of a server's cell, as many as a cell can have. */
+  List<ServerId> cellOf(ServerId server) {
+    Seat seat = seats.get(server.name());
+    List<ServerId> all = seat == null ? List.of() : cells.get(seat.cell).servers;
+    return all.subList(0, Math.min(all.size(), Roster.MAX_CELL_LISTED));
+  }
+
+  /** Returns a server's map, or null if it does not pool. */
+  @Nullable FleetMap mapFor(ServerId server) {
+    Seat seat = seats.get(server.name());
+    if (seat == null) {
+      return null;
+    }
+    int first = seat.cell - seat.cell % FleetMap.MAX_CELLS;
+    List<Planned> group = cells.subList(first, Math.min(cells.size(), first + FleetMap.MAX_CELLS));
+    int largest = group.stream().mapToInt(cell -> cell.servers.size()).max().orElseThrow();
+    long eldestNanos = group.stream().mapToLong(this::ageNanos).max().orElseThrow();
+    // Zones that started together are equally cold.
+    long warmNanos = Math.min(WARMING_NANOS, eldestNanos - WARMING_NANOS / 2);
+    Planned own = cells.get(seat.cell);
+    List<Listing> listings = new ArrayList<>();
+    listings.add(new Listing(own.name, weight(own, largest, warmNanos), List.of()));
+    for (Planned other : group) {
+      if (!other.name.equals(own.name)) {
+        listings.add(
+            new Listing(
+                other.name,
+                weight(other, largest, warmNanos),
+                gateways(other, seat, group.size() - 1)));
+      }
+    }
+    return new FleetMap(own.zone.parts, listings);
+  }
+
+  private long ageNanos(Planned cell) {
+    return nowNanos - cell.zone.sinceNanos;
+  }
+
+  private int weight(Planned cell, int largest, long warmNanos) {
+    return ageNanos(cell) < warmNanos
+        ? 0
+        : Math.min(cell.servers.size(), (int) Math.ceil(FULL_WEIGHT * largest));
+  }
+
+  /** Deals a cell's servers out in turn, so that each is a gateway for about as many others. */
+  private static List<ServerId> gateways(Planned cell, Seat asker, int otherCells) {
+    int size = cell.servers.size();
+    int count = Math.min(size, otherCells > FEW_CELLS ? 2 : FleetMap.MAX_GATEWAYS);
+    return IntStream.range(0, count)
+        .mapToObj(nth -> cell.servers.get((asker.cell + asker.place + nth * size / count) % size))
+        .toList();
+  }
+}

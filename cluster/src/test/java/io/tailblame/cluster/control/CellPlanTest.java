@@ -1,0 +1,87 @@
+package io.tailblame.cluster.control;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.cluster.control.FleetMap.Listing;
+import io.tailblame.cluster.link.Address;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CellPlanTest {
+  private static List<ServerId> fleet(int servers, IntFunction<String> cells) {
+    return IntStream.range(0, servers)
+        .mapToObj(i -> new ServerId("server-" + i, 1, cells.apply(i), Address.loopback(1 + i)))
+        .toList();
+  }
+
+  private static List<ServerId> inZones(int servers, int zones) {
+    return fleet(servers, i -> "default@zone-" + i % zones);
+  }
+
+  private static List<ServerId> gateways(FleetMap map) {
+    return map.cells().stream().flatMap(cell -> cell.gateways().stream()).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {40, 200, 1000, 5000})
+  void cellsStayWithinTheirZonesAndNoServerHasManyLinks(int servers) {
+    List<ServerId> fleet = inZones(servers, 3);
+    CellPlan plan = CellPlan.EMPTY.next(fleet, 0);
+    for (ServerId server : fleet) {
+      assertThat(plan.cellOf(server))
+          .contains(server)
+          .hasSizeBetween(13, 90)
+          .allMatch(peer -> peer.cell().equals(server.cell()));
+      assertThat(gateways(plan.mapFor(server))).hasSizeBetween(4, 62);
+    }
+    Map<ServerId, Long> visitors =
+        fleet.stream()
+            .flatMap(server -> gateways(plan.mapFor(server)).stream())
+            .collect(groupingBy(gateway -> gateway, counting()));
+    assertThat(visitors.values()).hasSize(servers).allMatch(count -> count <= 2 * 62);
+  }
+
+  @Test
+  void aDeployOfAZoneThatWasJustCutDoesNotJoinItAgain() {
+    ServerId server = inZones(1, 1).get(0);
+    CellPlan cut = CellPlan.EMPTY.next(inZones(65, 1), 0);
+    assertThat(CellPlan.EMPTY.next(inZones(64, 1), 0).mapFor(server).parts()).isOne();
+    assertThat(cut.mapFor(server).parts()).isEqualTo(2);
+    assertThat(cut.next(inZones(40, 1), 0).mapFor(server).parts()).isEqualTo(2);
+    assertThat(cut.next(inZones(30, 1), 0).mapFor(server).parts()).isOne();
+  }
+
+  @Test
+  void aZoneThatComesBackOwnsNoKeysForAMinute() {
+    List<ServerId> both = inZones(2, 2);
+    long back = SECONDS.toNanos(100);
+    CellPlan lost = CellPlan.EMPTY.next(both, 0).next(both.subList(0, 1), back / 2);
+    CellPlan cold = lost.next(both, back).next(both, back + SECONDS.toNanos(55));
+    assertThat(cold.mapFor(both.get(0)).cells()).map(Listing::weight).containsExactly(1, 0);
+    assertThat(cold.next(both, back + SECONDS.toNanos(60)).mapFor(both.get(0)).cells())
+        .map(Listing::weight)
+        .containsExactly(1, 1);
+  }
+
+  @Test
+  void aCellWithNoZoneIsNeverCut() {
+    List<ServerId> fleet = fleet(200, i -> "east");
+    assertThat(CellPlan.EMPTY.next(fleet, 0).cellOf(fleet.get(0))).isEqualTo(fleet);
+  }
+
+  @Test
+  void onlyACellThatIsFarSmallerOwnsFewerKeys() {
+    List<ServerId> fleet = fleet(38, i -> i < 20 ? "a" : i < 36 ? "b" : "c");
+    assertThat(CellPlan.EMPTY.next(fleet, 0).mapFor(fleet.get(0)).cells())
+        .map(Listing::weight)
+        .containsExactly(14, 14, 2);
+  }
+}

@@ -1,0 +1,71 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.fetch.Waiter;
+import io.tailblame.internal.freshness.Evidenced;
+import java.util.function.Predicate;
+
+/** A peer's ask that this server passes on, toward the key's fleet home. See {@link OtherCells}. */
+final class Errand extends Search {
+  private static final Failure DECLINED =
+      new Failure(Failure.Kind.UNREACHED, "this server will not fetch it");
+
+  private final Waiter asker;
+  private final boolean background;
+  private final boolean fromOtherCell;
+  private final Predicate<Dispatch> fetch;
+
+  /** Takes what has the asker wait for a fetch here, and returns whether it may. */
+  Errand(
+      PooledBackend backend,
+      Waiter asker,
+      boolean background,
+      boolean fromOtherCell,
+      Predicate<Dispatch> fetch) {
+    super(backend, asker.key, asker.oldestNanos, asker.expiresNanos);
+    this.asker = asker;
+    this.background = background;
+    this.fromOtherCell = fromOtherCell;
+    this.fetch = fetch;
+  }
+
+  @Override
+  public boolean isOptional() {
+    return background;
+  }
+
+  @Override
+  boolean isFromOtherCell() {
+    return fromOtherCell;
+  }
+
+  /** The server whose page is waiting makes the one second try. */
+  @Override
+  boolean mayRetry() {
+    return false;
+  }
+
+  /** A gateway keeps nothing, since the asker's cell will. */
+  @Override
+  protected Evidenced keep(Evidenced arrival) {
+    return fromOtherCell ? arrival : super.keep(arrival);
+  }
+
+  @Override
+  public void fetchHere(Dispatch dispatch) {
+    if (!fetch.test(dispatch)) {
+      dispatch.fail(asker, DECLINED);
+    }
+  }
+
+  @Override
+  public void answer(Evidenced answer, long backendNanos) {
+    asker.answer(answer, backendNanos);
+  }
+
+  @Override
+  public void fail(Failure failure) {
+    asker.fail(failure);
+  }
+}
