@@ -57,6 +57,8 @@ would have served expired keys for good. `Batch.mayBeRenewed` now says which is 
 
 Evidence that is "too old for any lookup" was 4 s before the process began. Under a bound of a minute, kept entries would have been hits before their feed had answered. It is now two days before, and a bound is at most one.
 
+At first a changed or dropped value served out the whole bound. That kept the promise, but a drop under a bound of an hour then did nothing on other servers. Such a value is now backdated, so that it lasts only the usual lease.
+
 `feed: immutable` is a feed whose position never moves, so renewal, pooling, kept caches and spot checks needed no new case. It is part of the dataset. Otherwise a server with a real feed would believe a peer that calls the backend immutable.
 
 ## Measured

@@ -22,8 +22,8 @@ At 50 new groups a second, half of the unchanged entries last under two hours. A
 A slot keeps its last two changes. With only the time of the last, an entry could not tell when it had last been good, and every hot key of the group would miss at once. With the evidence of the last
 alone, a second change would revive an entry that had missed the first. A later change to the key itself had the same trap. `GroupsTest.aLaterChangeDoesNotReviveAnEntryThatMissedItsGroups` holds both.
 
-A clean stop writes the table into the entries, so a kept cache needs no new field. A feed's `{}*` is a reset, which already paces the refill.
+A clean stop writes the table into the entries, so a kept cache needs no new field. `{}*` has a slot of its own, and paces the refill as a reset does.
 
 ## Cost
 
-A backend that has named no group reads one null field on a hit. One that has took 130 to 188 ns a hit in three runs on a busy machine, against 99 to 114. Copying the hash tag out of the key is part of that.
+A backend that has named no group reads one null field on a hit. One that has took 130 to 188 ns a hit in three runs on a busy machine, against 99 to 114. That was while each hit copied the hash tag out of the key, which it no longer does.

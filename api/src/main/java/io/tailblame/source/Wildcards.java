@@ -43,14 +43,23 @@ public final class Wildcards {
 
   /** Returns the change that names this key's group, or null if the key is in none. */
   public static @Nullable Key groupOf(Key key) {
-    int open = indexOf(key, '{', 0);
-    int close = open < 0 ? -1 : indexOf(key, '}', open + 1);
-    if (close <= open + 1) {
+    Key tag = hashTagOf(key);
+    if (tag == null) {
       return null;
     }
-    byte[] change = Arrays.copyOfRange(key.array(), key.offset() + open, key.offset() + close + 2);
-    change[change.length - 1] = '*';
+    byte[] change = Arrays.copyOf(tag.toBytes(), tag.length() + 1);
+    change[tag.length()] = '*';
     return Key.wrap(change);
+  }
+
+  /**
+   * Returns a key's or a wildcard's group with its braces, or null if it has none. It copies
+   * nothing.
+   */
+  public static @Nullable Key hashTagOf(Key key) {
+    int open = indexOf(key, '{', 0);
+    int close = open < 0 ? -1 : indexOf(key, '}', open + 1);
+    return close <= open + 1 ? null : Key.wrap(key.array(), key.offset() + open, close + 1 - open);
   }
 
   /**

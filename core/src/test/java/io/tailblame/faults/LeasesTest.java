@@ -18,6 +18,7 @@ import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each backend's lease follows its own bound, and the deadlines of its round. */
 class LeasesTest {
@@ -153,5 +154,41 @@ class LeasesTest {
 
     assertThat(server.peek(origin, "still")).hasSize(1);
     assertThat(server.peek(origin, "changed")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDropReachesPeersWithinTwoSecondsEvenUnderALongerBound(boolean ofEverything) {
+    Server server = start("a", 60);
+    Server home = start("b", 60);
+    home.read(origin, KEY);
+    origin.write(KEY);
+
+    server.drop(origin, ofEverything ? "{}*" : KEY);
+    time.pass(2 * SECOND);
+
+    assertThat(home.read(origin, KEY).content).isEqualTo("v1");
+    time.pass(50 * SECOND);
+    assertThat(home.peek(origin, KEY)).containsExactly("v1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{g}k", "{g}*", "{}*"})
+  void aChangeThatTheFeedNamesShowsWithinTwoSecondsEvenUnderALongerBound(String change) {
+    Server server = cell.start("a", each -> each.withMaxStalenessNanos(60 * SECOND));
+    cell.join();
+    server.read(origin, "{g}k");
+    server.fetchReplies.hold();
+    server.sendFresh(origin, "{g}k");
+    time.pass(10 * MS);
+
+    origin.writeUnannounced("{g}k");
+    origin.announce(change);
+    time.pass(2 * SECOND);
+
+    assertThat(server.peek(origin, "{g}k")).isEmpty();
+    server.fetchReplies.heal();
+    time.pass(10 * MS);
+    assertThat(server.peek(origin, "{g}k")).as("the fetch that it overtook").isEmpty();
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
-import io.tailblame.source.Wildcards;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -121,9 +120,7 @@ public final class FeedFollower {
       return "it has a new epoch, so its log was restarted. If no backend or relay restarted, check"
           + " that every request for changes reaches the same log";
     }
-    if (changes.keys().contains(Wildcards.EVERYTHING)) {
-      return "it named every key";
-    }
+
     if (asked.isAfter(changes.to())) {
       return "its position went back. A log that loses changes must take a new epoch";
     }

@@ -205,9 +205,13 @@ public final class Freshness {
     FeedState before = feed;
     boolean mayHaveEnded =
         spanNanos != Lease.FOREVER && isFromBeforeWaking(arrival.evidenceNanos());
-    boolean renewable =
-        !mayHaveEnded && !peersDrops.bars(key, arrival) && missedNoChange(key, arrival, before);
-    long stamp = Lease.stamp(arrival.evidenceNanos(), renewable ? spanNanos : 0);
+    boolean dropped = peersDrops.bars(key, arrival);
+    boolean current = !dropped && missedNoChange(key, arrival, before);
+    boolean overtaken = dropped || (!current && arrival.goodAt() != null && before.first() != null);
+    long stamp =
+        overtaken
+            ? replacedAfter(arrival.evidenceNanos())
+            : Lease.stamp(arrival.evidenceNanos(), current && !mayHaveEnded ? spanNanos : 0);
     Evidenced best = arrival.with(new Reading(before, stamp).vouchFor(arrival.value()));
     Reading held = new Reading(before, underGroups(key, before, partition.stamp(key)));
     if (held.present() && outranks(key, held, arrival, best)) {
@@ -305,13 +309,23 @@ public final class Freshness {
   /** Returns the stamp that an entry would have, had each change to its group named it. */
   private long underGroups(Key key, FeedState before, long stamp) {
     GroupChanges changed = groups;
-    if (changed == null || stamp == Partition.ABSENT || !Lease.renewable(stamp)) {
+    if (changed == null
+        || stamp == Partition.ABSENT
+        || (!Lease.renewable(stamp) && leaseNanos == Lease.NANOS)) {
       return stamp;
     }
     long limitNanos = changed.limitNanos(key, Lease.evidenceNanos(stamp));
     return limitNanos == Lease.FOREVER
         ? stamp
-        : Lease.stamp(Math.min(limitNanos, before.evidenceFor(stamp)), 0);
+        : replacedAfter(Math.min(limitNanos, before.evidenceFor(stamp)));
+  }
+
+  /**
+   * Returns the stamp of a value that is known to have changed since this evidence. A longer bound
+   * is for want of knowing, so the value is backdated to last only the usual lease.
+   */
+  private long replacedAfter(long evidenceNanos) {
+    return Lease.stamp(evidenceNanos - (leaseNanos - Lease.NANOS), 0);
   }
 
   /** Writes the changes to groups into their entries, for a process that will not know of them. */
@@ -423,10 +437,7 @@ public final class Freshness {
             named.hasWildcards()
                 ? answer.keys().stream().filter(Wildcards::isWildcard).toList()
                 : List.of();
-        if (wildcards.contains(Wildcards.EVERYTHING)) {
-          restartAt(answer.to());
-          return Outcome.RESTARTED;
-        }
+
         note(named, wildcards, answer.to());
         change(answer.keys(), CarriedValues.latestIn(answer), before);
       }
@@ -483,7 +494,7 @@ public final class Freshness {
         key,
         stamp -> {
           listener.changed(key);
-          return Lease.stamp(before.evidenceFor(underGroups(key, before, stamp)), 0);
+          return replacedAfter(before.evidenceFor(underGroups(key, before, stamp)));
         });
     listener.named(key);
     recorder.changed(key.hash());
@@ -522,7 +533,7 @@ public final class Freshness {
     wildcards.forEach(wildcard -> changed.add(wildcard, change));
     groups = changed;
     if (wildcards.contains(Wildcards.EVERYTHING)) {
-      wasReset("every key was dropped");
+      wasReset("a change or a drop named every key");
     }
   }
 
@@ -583,8 +594,8 @@ public final class Freshness {
         key,
         stamp -> {
           listener.changed(key);
-          return Lease.stamp(
-              Math.min(before.evidenceFor(underGroups(key, before, stamp)), droppedNanos), 0);
+          return replacedAfter(
+              Math.min(before.evidenceFor(underGroups(key, before, stamp)), droppedNanos));
         });
   }
 

@@ -34,11 +34,12 @@ final class GroupChanges {
       new AtomicReferenceArray<>(2 * (SLOTS + 1));
 
   void add(Key wildcard, GroupChange change) {
-    if (wildcard.equals(Wildcards.EVERYTHING)) {
+    Key group = Wildcards.hashTagOf(wildcard);
+    if (group == null) {
       add(SLOT_OF_EVERYTHING, change);
     } else {
-      add(slot(wildcard.hash()), change);
-      add(slot(wildcard.hash() >>> Integer.SIZE), change);
+      add(slot(group.hash()), change);
+      add(slot(group.hash() >>> Integer.SIZE), change);
     }
   }
 
@@ -58,7 +59,7 @@ final class GroupChanges {
    */
   long limitNanos(Key key, long ownNanos) {
     long limitNanos = limitNanos(SLOT_OF_EVERYTHING, ownNanos);
-    Key group = Wildcards.groupOf(key);
+    Key group = Wildcards.hashTagOf(key);
     long byFirstNanos = group == null ? Lease.FOREVER : limitNanos(slot(group.hash()), ownNanos);
     if (group == null || byFirstNanos == Lease.FOREVER) {
       return limitNanos;
