@@ -10,4 +10,9 @@ public interface FeedPlugin {
    * not ask for is refused, apart from {@code type} and {@code route}.
    */
   ConfiguredFeed configure(Setting section);
+
+  /** Returns the SQL that prepares a database for this feed, for {@code tailblame sql}, if any. */
+  default String setupSql(Setting section) {
+    return "";
+  }
 }

@@ -35,6 +35,7 @@ public final class Main {
             .addSubcommand(new ServerCommand())
             .addSubcommand(new ControllerCommand())
             .addSubcommand(new RelayCommand())
+            .addSubcommand(new SqlCommand())
             .addSubcommand(new StatusCommand()));
   }
 

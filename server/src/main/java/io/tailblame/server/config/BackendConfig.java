@@ -82,6 +82,11 @@ public final class BackendConfig {
         : settings.withFetchLifetimeNanos(fetchLifetimeNanos);
   }
 
+  /** Returns the SQL that prepares a database for its feed, or nothing if none is needed. */
+  public String setupSql() {
+    return feed.setupSql();
+  }
+
   /** Returns the secrets that {@link #connector} has found. */
   public BackendSecrets secrets() {
     return new BackendSecrets(item);

@@ -46,6 +46,10 @@ final class FeedConfig {
         wiring -> source.openSource(wiring).pairedWith(feed.dataset()), feed);
   }
 
+  String setupSql() {
+    return field.isMapping() ? InstalledTypes.get().setupSql(field) : "";
+  }
+
   /** See {@link BackendConfig#route}. */
   FeedRoute route(FeedRoute most, boolean hasRelays) {
     if (immutable) {

@@ -74,7 +74,16 @@ final class InstalledTypes {
 
   /** Checks a {@code feed} section. */
   ConfiguredFeed feed(Field section) {
-    FeedPlugin plugin = requireNonNull(feeds.get(section.get("type").choice(feeds.keySet())));
-    return section.read(plugin::configure);
+    return section.read(feedType(section)::configure);
+  }
+
+  /** Returns the SQL that a {@code feed} section needs. If it needs any, the section is checked. */
+  String setupSql(Field section) {
+    String sql = feedType(section).setupSql(section);
+    return sql.isEmpty() ? sql : section.read(checked -> sql);
+  }
+
+  private FeedPlugin feedType(Field section) {
+    return requireNonNull(feeds.get(section.get("type").choice(feeds.keySet())));
   }
 }

@@ -124,9 +124,8 @@ final class Database {
   }
 
   /** See {@link Hosts#requirePrimary}. */
-  void requirePrimary(Connection connection, Standing reached, long beganNanos)
-      throws SQLException, Refusal {
-    hosts.requirePrimary(connection, reached, beganNanos, this::connectTo);
+  void requirePrimary(Connection connection, Standing reached) throws SQLException, Refusal {
+    hosts.requirePrimary(connection, reached, this::connectTo);
   }
 
   /** Returns a connection that prepares no statement, so it may be a pooler's. */

@@ -34,7 +34,7 @@ import org.postgresql.util.HostSpec;
  */
 final class Hosts {
   private static final long SLOW_NANOS = MILLISECONDS.toNanos(500);
-  private static final long PROBE_EVERY_NANOS = MILLISECONDS.toNanos(50);
+  private static final long PROBE_EVERY_NANOS = MILLISECONDS.toNanos(250);
 
   private static final String STANDBYS =
       "SELECT count(*) FROM pg_stat_replication JOIN pg_stat_activity USING (pid) WHERE datid IS NULL";
@@ -125,14 +125,14 @@ final class Hosts {
   }
 
   /** Throws unless the server behind a connection that began to open then is the one primary. */
-  void requirePrimary(Connection connection, Standing reached, long beganNanos, Login probe)
+  void requirePrimary(Connection connection, Standing reached, Login probe)
       throws SQLException, Refusal {
     if (reached.rank() == NO_PRIMARY) {
       throw new Refusal(Fault.UNREACHED, Database.STANDBY);
     }
     if (hosts.size() > 1) {
       probeLogin = probe;
-      requireNoRival(connection, reached, beganNanos);
+      requireNoRival(connection, reached);
     }
     long latestTimeline = timelines.latestWith(reached);
     if (reached.timeline() < latestTimeline) {
@@ -151,13 +151,14 @@ final class Hosts {
   }
 
   /** A host that refuses logins passes for a standby only if this primary streams to enough. */
-  private void requireNoRival(Connection connection, Standing reached, long beganNanos)
+  private void requireNoRival(Connection connection, Standing reached)
       throws SQLException, Refusal {
     HostSpec refusing = null;
     int running = 0;
     for (Host host : hosts) {
       try {
-        host.probes.checkSince(beganNanos - PROBE_EVERY_NANOS);
+        host.probes.checkBriefly(
+            Clock.SYSTEM.nanos(), Lookout.LASTS_NANOS); // A standby may be far.
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
         throw new Refusal(Fault.UNREACHED, "the login was interrupted");

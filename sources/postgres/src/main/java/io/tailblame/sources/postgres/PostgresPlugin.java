@@ -7,7 +7,7 @@ import io.tailblame.plugin.SourcePlugin;
 
 /** {@code type: postgres}. Only relays read its feed, since each reader takes a slot. */
 public final class PostgresPlugin implements SourcePlugin {
-  private static final String EXAMPLE_URL = "jdbc:postgresql://host/database";
+  static final String EXAMPLE_URL = "jdbc:postgresql://host/database";
 
   @Override
   public String name() {

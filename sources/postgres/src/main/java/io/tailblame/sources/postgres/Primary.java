@@ -26,6 +26,19 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
       """;
 
   /**
+   * The run, and what tells two histories apart within a run. Recovery from a backend's crash can
+   * undo commits that fetches have seen, and it resets the statistics. A copy of the database can
+   * take over its name, with the same catalog.
+   */
+  private static final String HISTORY =
+      """
+      SELECT extract(epoch FROM pg_postmaster_start_time())::text
+        || (extract(epoch FROM stats_reset), d.oid)::text
+      FROM pg_stat_archiver, pg_database d
+      WHERE datname = current_database()
+      """;
+
+  /**
    * What a connection reached.
    *
    * @param dateStyle the server's own, unless through a pooler. The driver fixes it as it logs in,
@@ -41,6 +54,11 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
     watch = new PrimaryWatch<>(SIGHTINGS, database.loginHash(), this);
   }
 
+  /** Names one unbroken history of the connection's database. */
+  static String history(Connection connection) throws SQLException {
+    return Database.ask(connection, HISTORY);
+  }
+
   static long refusedLogins(Connection connection) throws SQLException {
     return Long.parseLong(Database.ask(connection, REFUSED_LOGINS));
   }
@@ -48,7 +66,7 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   /** Identifies the server behind a connection that began to open then, if it is the primary. */
   Sighting identify(Connection connection, long beganNanos) throws SQLException, Refusal {
     Standing standing = Standing.of(connection);
-    database.requirePrimary(connection, standing, beganNanos);
+    database.requirePrimary(connection, standing);
     Sighting sighting = new Sighting(standing.run(), standing.dateStyle());
     watch.saw(sighting, beganNanos);
     return sighting;

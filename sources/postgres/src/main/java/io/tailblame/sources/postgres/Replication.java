@@ -48,17 +48,6 @@ final class Replication implements Follower.Session {
   private static final String CONTROL_SETTINGS =
       "SET synchronous_commit = local; SET statement_timeout = '10s'";
 
-  /**
-   * What else tells two histories apart within a run. Recovery from a backend's crash can undo
-   * commits that fetches have seen, and it resets the statistics. A copy of the database can take
-   * over its name, with the same catalog.
-   */
-  private static final String HISTORY =
-      """
-      SELECT (extract(epoch FROM stats_reset), d.oid) FROM pg_stat_archiver, pg_database d
-      WHERE datname = current_database()
-      """;
-
   private static final long RELEASE_NANOS = SECONDS.toNanos(12);
   private static final int MAX_MOVES_PUT_OFF = 4;
   private static final SecureRandom RANDOM = new SecureRandom();
@@ -103,7 +92,7 @@ final class Replication implements Follower.Session {
       watch.session().pin(control);
       Slots slots = new Slots(database, control);
       String run = reached.run();
-      String history = run + Database.ask(control, HISTORY);
+      String history = Primary.history(control);
       Proof proof = prove(control, slots, history);
       control.unwrap(PGConnection.class).setPrepareThreshold(1);
 

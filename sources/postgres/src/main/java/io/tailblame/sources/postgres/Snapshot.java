@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /** Which transactions had ended, as queries see it, at one moment. */
-record Snapshot(long xmin, long xmax, Set<Integer> running) {
+record Snapshot(String text, long xmin, long xmax, Set<Integer> running) {
   static Snapshot take(Connection connection) throws SQLException {
     return parse(Database.ask(connection, "SELECT pg_current_snapshot()"));
   }
@@ -21,12 +21,18 @@ record Snapshot(long xmin, long xmax, Set<Integer> running) {
   static Snapshot parse(String text) {
     String[] parts = text.split(":", -1);
     return new Snapshot(
+        text,
         Long.parseLong(parts[0]),
         Long.parseLong(parts[1]),
         Arrays.stream(parts[2].split(",", -1))
             .filter(xid -> !xid.isEmpty())
             .map(xid -> (int) Long.parseLong(xid))
             .collect(Collectors.toUnmodifiableSet()));
+  }
+
+  /** Returns how many transactions have ended. Each commit raises it, in whatever order. */
+  long ended() {
+    return xmax - running.size();
   }
 
   /** A commit that still waits for a synchronous standby has not ended. */

@@ -26,6 +26,23 @@ final class Shop {
     return PostgresBackend.at(db.url()).user(ScratchPostgres.USER).query(QUERY).watch("p", "id");
   }
 
+  /** Does the same, and adds a change table that a user with no other right may read. */
+  static PostgresChangeTable withChangeTable(ScratchPostgres db) {
+    reset(db);
+    db.sql(
+        """
+        DROP SCHEMA IF EXISTS tailblame CASCADE; DROP ROLE IF EXISTS follower;
+        CREATE ROLE follower LOGIN; GRANT USAGE ON SCHEMA public TO PUBLIC
+        """);
+    PostgresChangeTable changes = changeTableAt(db.url());
+    db.sql(changes.sql());
+    return changes;
+  }
+
+  static PostgresChangeTable changeTableAt(String url) {
+    return PostgresChangeTable.at(url, "changes").user("follower").watch("p", "id");
+  }
+
   /** Changes one of the server's settings, and waits until it has been read. */
   static void set(ScratchPostgres db, String setting, String value) {
     db.sql("ALTER SYSTEM SET " + setting + " = '" + value + "'");

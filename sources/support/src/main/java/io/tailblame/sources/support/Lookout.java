@@ -143,13 +143,19 @@ public final class Lookout<T> {
    * Does the same for a feed's round, which takes a look from within the last period. It waits only
    * briefly for that. If looks are slower, it takes an earlier one, and vouches only up to that.
    */
-  public synchronized long checkRound(long beganNanos) throws InterruptedException {
+  public long checkRound(long beganNanos) throws InterruptedException {
+    return checkBriefly(beganNanos, PATIENCE_NANOS);
+  }
+
+  /** Does the same, and takes how much older than the period the earlier look may be. */
+  public synchronized long checkBriefly(long beganNanos, long olderNanos)
+      throws InterruptedException {
     long sinceNanos = beganNanos - periodNanos;
     lookUnlessTriedSince(sinceNanos);
     while (checkedNanos < sinceNanos) {
       long leftNanos = beganNanos + ROUND_WAIT_NANOS - clock.nanos();
       if (leftNanos <= 0) {
-        return checkSince(sinceNanos - PATIENCE_NANOS);
+        return checkSince(sinceNanos - olderNanos);
       }
       NANOSECONDS.timedWait(this, leftNanos);
     }

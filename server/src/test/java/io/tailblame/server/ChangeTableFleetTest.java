@@ -1,0 +1,112 @@
+package io.tailblame.server;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.server.Daemon.Running;
+import io.tailblame.sources.testkit.Child;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import picocli.CommandLine;
+
+/** A change table, from the fleet file. */
+class ChangeTableFleetTest {
+  private static final String FLEET =
+      """
+      cache: 16MB
+      relays: [%d]
+      backends:
+        - name: catalog
+          type: postgres
+          source:
+            url: %s
+            user: postgres
+            query: SELECT id, v FROM p WHERE id = ANY(?)
+          feed:
+            type: postgres-change-table
+            url: %2$s
+            user: postgres
+            table: catalog_changes
+            watch: {p: id}
+      """;
+
+  @TempDir Path directory;
+  @AutoClose private final Resources running = new Resources();
+
+  @Test
+  void thePrintedSqlMakesAFeedThatOutlivesItsOnlyRelay() throws Exception {
+    ScratchPostgres db = running.own(new ScratchPostgres());
+    db.sql("CREATE TABLE p AS SELECT id, 'old' AS v FROM generate_series(1, 2) id");
+    int relayPort = Child.freePort();
+    db.sql(sqlFor(FLEET.formatted(relayPort, db.url())));
+    Resources firstRelay = running.own(new Resources());
+    firstRelay.own(start(new RelayCommand(), relayPort));
+    int port = running.own(start(new ServerCommand(), 0)).address().port();
+    RawClient client = running.own(new RawClient(port));
+    eventually()
+        .until(
+            () -> {
+              client.call("MGET", "catalog:1", "catalog:2");
+              return hitsPastTheBound(client);
+            });
+
+    firstRelay.close();
+    db.sql("UPDATE p SET v = 'new' WHERE id = 1");
+    running.own(start(new RelayCommand(), relayPort));
+    letTheBoundPass();
+
+    assertThat(hitsPastTheBound(client)).isTrue();
+    assertThat(client.call("GET", "catalog:1")).isEqualTo("new");
+  }
+
+  @Test
+  void theSqlNeedsNoPasswordAndAMistakeIsNamed() throws IOException {
+    String fleet = FLEET.formatted(7500, "jdbc:postgresql://localhost/shop");
+
+    assertThat(sqlFor(fleet + "      password: ${NOT_SET}\n"))
+        .contains("CREATE OR REPLACE TRIGGER");
+    assertThat(sqlFor(fleet.replace("watch", "wach"))).contains("feed.wach: unknown field");
+    assertThat(sqlFor(fleet.replace("catalog_changes", "a.b"))).contains("feed.table", "no schema");
+    assertThat(sqlFor(fleet.substring(0, fleet.indexOf("    feed:"))))
+        .contains("has no backend whose");
+  }
+
+  private static boolean hitsPastTheBound(RawClient client) throws IOException {
+    letTheBoundPass();
+    String before = hits(client);
+    return "old".equals(client.call("GET", "catalog:2")) && !hits(client).equals(before);
+  }
+
+  private static String hits(RawClient client) throws IOException {
+    return String.valueOf(client.call("INFO"))
+        .replaceAll("(?s).*backend_catalog:.*?hits=(\\d+).*", "$1");
+  }
+
+  private String sqlFor(String fleet) throws IOException {
+    Path file = Files.writeString(directory.resolve("fleet.yaml"), fleet);
+    StringWriter text = new StringWriter();
+    PrintWriter out = new PrintWriter(text);
+    Main.withCommands(new CommandLine(new Main()))
+        .setOut(out)
+        .setErr(out)
+        .execute("sql", file.toString());
+    return text.toString();
+  }
+
+  private Running start(Daemon command, int port) {
+    Main.configure(new CommandLine(command))
+        .parseArgs(
+            "%s --id n%d --listen %2$d --threads 1"
+                .formatted(directory.resolve("fleet.yaml"), port)
+                .split(" "));
+    return command.open();
+  }
+}

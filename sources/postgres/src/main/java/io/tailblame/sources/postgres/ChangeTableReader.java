@@ -1,0 +1,255 @@
+package io.tailblame.sources.postgres;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Follower;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.ServerRun;
+import io.tailblame.time.Clock;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies a change table into a log, over one connection. For one thread.
+ *
+ * <p>Rows commit out of the order of any id that they could be given. So each round takes the rows
+ * that its own snapshot sees and the last round's snapshot did not. That is every write that was
+ * acknowledged before the round began, and no write that reads cannot see yet. It takes no lock
+ * that a writer or another reader could wait for.
+ *
+ * <p>A later snapshot sees all that an earlier one did. So the number of transactions that have
+ * ended orders the rounds of all readers, and serves as the offset: servers can move between
+ * relays.
+ */
+final class ChangeTableReader implements Follower.Session {
+  private static final char KIND = 't';
+  private static final int MAX_KEYS = 1_000_000;
+
+  private static final long USUAL_ROOM_BYTES = 4 << 20;
+
+  /** A key is held as the driver's bytes, as text and as a {@link Key}. */
+  private static final String WEIGHT = "sum(128 + 4 * octet_length(key))";
+
+  /** A transaction goes in one piece, so a paused reader holds nothing. */
+  private static final String TRANSACTION =
+      """
+      BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL statement_timeout = '10s';
+      SET LOCAL tcp_user_timeout = '10s'; SET LOCAL synchronous_commit = local;
+      SET LOCAL enable_seqscan = off; SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0;
+      %s; COMMIT
+      """;
+
+  private static final String READ =
+      """
+      WITH last(seen) AS NOT MATERIALIZED (SELECT ?::text::pg_snapshot),
+      changed AS MATERIALIZED (
+        SELECT key FROM last, %1$s WHERE xid >= pg_snapshot_xmax(seen)
+          AND xid < pg_snapshot_xmax(pg_current_snapshot())
+        UNION ALL SELECT key FROM %1$s WHERE xid = ANY(ARRAY(SELECT pg_snapshot_xip(seen) FROM last))
+        LIMIT ?),
+      size(keys, bytes) AS (SELECT count(*), coalesce(%2$s, 0) FROM changed)
+      SELECT pg_current_snapshot(), kept_since, keys, bytes,
+        CASE WHEN bytes <= ? THEN ARRAY(TABLE changed) END,
+        deleted_below < pg_snapshot_xmin(kept_since) OR abs(extract(epoch FROM now() - marked_at)) > %3$d
+      FROM size, %1$s_head
+      """;
+
+  private static final String HEAD = "SELECT %1$s_prune(); SELECT kept_since FROM %1$s_head";
+
+  /**
+   * What one statement found.
+   *
+   * @param keys null if there was no room for them
+   */
+  private record Found(
+      Snapshot snapshot,
+      Snapshot keptSince,
+      long count,
+      long bytes,
+      @Nullable List<Key> keys,
+      boolean needsPruning) {}
+
+  private final Database database;
+  private final Primary primary;
+  private final ChangeSchema schema;
+  private final Allowance allowance;
+  private final ChangeLog log;
+  private final Memory memory;
+  private @Nullable Connection connection;
+  private Primary.@Nullable Sighting reached;
+  private String catalog = "";
+  private String history = "";
+  private long checkedNanos;
+
+  /** What a feed remembers from one connection to the next. */
+  static final class Memory {
+    private final Duration settling;
+    private String settledIn = "";
+    private @Nullable Snapshot lastRead;
+
+    /** Keeps this feed out of an epoch whose history has been seen to go back. */
+    private String rewind = "";
+
+    Memory(Duration settling) {
+      this.settling = settling;
+    }
+
+    /** This may be a new primary, and a source may not have left the old primary yet. */
+    private void settleInto(String history) throws InterruptedException {
+      if (!history.equals(settledIn)) {
+        Thread.sleep(settling.toMillis());
+        settledIn = history;
+      }
+    }
+  }
+
+  ChangeTableReader(
+      Database database, ChangeSchema schema, Allowance allowance, ChangeLog log, Memory memory) {
+    this.database = database;
+    this.primary = new Primary(database);
+    this.schema = schema;
+    this.allowance = allowance;
+    this.log = log;
+    this.memory = memory;
+  }
+
+  /** In a new epoch it starts from the oldest change that is kept, where servers may still be. */
+  @Override
+  public void start() throws SQLException, Refusal, InterruptedException {
+    try {
+      long beganNanos = Clock.SYSTEM.nanos();
+      connection = database.connect();
+      reached = primary.identify(connection, beganNanos);
+      catalog = schema.check(connection);
+      history = Primary.history(connection);
+      memory.settleInto(history);
+      Snapshot keptSince = keptSince(connection);
+      Position head = log.head();
+      if (head == null || head.epoch() != position(keptSince).epoch()) {
+        restartAt(
+            keptSince,
+            "the feed is new, PostgreSQL restarted or failed over, or a table's definition changed");
+      }
+    } catch (SQLException e) {
+      boolean unprepared = String.valueOf(e.getSQLState()).startsWith("42");
+      throw unprepared
+          ? new Refusal(Database.reasonFor(e) + "; " + ChangeSchema.FIX)
+          : Database.refusal(e);
+    }
+  }
+
+  private Snapshot keptSince(Connection open) throws SQLException, Refusal {
+    String sql = TRANSACTION.formatted(HEAD.formatted(schema.table()));
+    try (Results results = Results.of(open, sql, List.of())) {
+      results.next();
+      return Snapshot.parse(headRow(results).getString(1));
+    }
+  }
+
+  private ResultSet headRow(Results results) throws SQLException, Refusal {
+    ResultSet row = results.next();
+    if (!row.next()) {
+      throw new Refusal(schema.table() + "_head is empty; " + ChangeSchema.FIX);
+    }
+    return row;
+  }
+
+  @Override
+  public void catchUp() throws SQLException, Refusal, InterruptedException {
+    Connection open = requireNonNull(connection);
+    long beganNanos = Clock.SYSTEM.nanos();
+    primary.requireFeedAt(requireNonNull(reached));
+    long takenBytes = 0;
+    try {
+      takenBytes = allowance.tryTakeSpare(USUAL_ROOM_BYTES) ? USUAL_ROOM_BYTES : 0;
+      Found found = read(open, Math.max(takenBytes, Allowance.SMALL_BYTES));
+      long wantedBytes =
+          found.bytes() + found.bytes() / 4 + USUAL_ROOM_BYTES; // More will have come.
+      if (found.keys() == null && found.count() <= MAX_KEYS && allowance.tryTake(wantedBytes)) {
+        allowance.giveBack(takenBytes);
+        takenBytes = wantedBytes;
+        found = read(open, takenBytes);
+      }
+      // These come after the read, and before it counts. A pooler can hide a restart.
+      if (!schema.check(open).equals(catalog) || !Primary.history(open).equals(history)) {
+        throw new Refusal("a table was altered or truncated, or PostgreSQL restarted");
+      }
+      publish(found);
+      if (found.needsPruning()) {
+        Database.execute(open, TRANSACTION.formatted("SELECT " + schema.table() + "_prune()"));
+      }
+      checkedNanos = primary.checkRound(open, reached, beganNanos);
+    } catch (SQLException e) {
+      throw Database.refusal(e);
+    } finally {
+      allowance.giveBack(takenBytes);
+    }
+  }
+
+  @Override
+  public long checkedNanos() {
+    return checkedNanos;
+  }
+
+  private Found read(Connection open, long roomBytes) throws SQLException, Refusal {
+    String sql =
+        TRANSACTION.formatted(READ.formatted(schema.table(), WEIGHT, ChangeSchema.MARK_SECONDS));
+    List<Object> parameters =
+        List.of(requireNonNull(memory.lastRead).text(), MAX_KEYS + 1, roomBytes);
+    try (Results results = Results.of(open, sql, parameters)) {
+      ResultSet row = headRow(results);
+      var keys = row.getArray(5);
+      return new Found(
+          Snapshot.parse(row.getString(1)),
+          Snapshot.parse(row.getString(2)),
+          row.getLong(3),
+          row.getLong(4),
+          keys == null ? null : Stream.of((String[]) keys.getArray()).map(Key::of).toList(),
+          row.getBoolean(6));
+    }
+  }
+
+  private void publish(Found found) throws Refusal {
+    Snapshot last = requireNonNull(memory.lastRead);
+    Snapshot now = found.snapshot();
+    List<Key> keys = found.keys();
+    if (now.ended() < last.ended()) {
+      memory.rewind = UUID.randomUUID().toString();
+      throw new Refusal("PostgreSQL has gone back in time, as to a machine's snapshot");
+    } else if (last.xmin() < found.keptSince().xmin()) {
+      restartAt(now, "the feed was stopped for over 30 s, and changes were deleted meanwhile");
+    } else if (keys == null || found.count() > MAX_KEYS) {
+      restartAt(now, "more keys changed at once than the feed has room for");
+    } else if (keys.stream().anyMatch(key -> key.length() > Key.MAX_BYTES)) {
+      restartAt(now, "a key in " + schema.table() + " is over " + Key.MAX_BYTES + " bytes");
+    } else {
+      log.append(position(now).offset(), keys);
+      memory.lastRead = now;
+    }
+  }
+
+  private void restartAt(Snapshot snapshot, String reason) {
+    log.restartAt(position(snapshot), reason);
+    memory.lastRead = snapshot;
+  }
+
+  private Position position(Snapshot snapshot) {
+    long epoch = Key.of(history + catalog + memory.rewind).hash();
+    return new ServerRun(KIND, requireNonNull(reached).run()).position(epoch, snapshot.ended());
+  }
+
+  @Override
+  public void close() {
+    Database.closeQuietly(connection);
+  }
+}

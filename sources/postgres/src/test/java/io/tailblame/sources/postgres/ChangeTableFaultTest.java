@@ -1,0 +1,121 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.support.OpenSource;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.Forwarder;
+import io.tailblame.sources.testkit.ScratchPgBouncer;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import io.tailblame.sources.testkit.TestCache;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A change table feeds a cache while its database crashes, is restored and fails over. */
+@Execution(ExecutionMode.CONCURRENT)
+class ChangeTableFaultTest {
+  @AutoClose private final ScratchPostgres db = new ScratchPostgres();
+  private final PostgresChangeTable changes = Shop.withChangeTable(db);
+
+  private static OpenSource sourceAt(String url) {
+    return PostgresBackend.at(url).user(ScratchPostgres.USER).query(Shop.QUERY).openSource();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRestoreThatUndoesAWriteLeavesNoValueOfIt(boolean throughAPooler) throws Exception {
+    db.shutDown();
+    db.copy("data", "backup");
+    db.restart();
+    try (ScratchPgBouncer pooler = new ScratchPgBouncer(db);
+        OpenSource source = sourceAt(db.url());
+        OpenFeed feed =
+            (throughAPooler ? Shop.changeTableAt(pooler.url()).user(ScratchPostgres.USER) : changes)
+                .openFeed();
+        TestCache cache = new TestCache(source.pairedWith(changes.dataset()), feed)) {
+      db.sql("UPDATE p SET v = 'undone'");
+      cache.awaitCached(Map.of("1", "undone"));
+      db.kill();
+      db.copy("backup", "data");
+      db.restart();
+      letTheBoundPass();
+
+      assertThat(cache.get("1")).isEqualTo("old");
+      cache.awaitRenewal("1");
+      assertThat(cache.get("1")).isEqualTo("old");
+    }
+  }
+
+  @Test
+  void whatASourceReadsFromTheOldPrimaryJustAfterTheFeedHasMovedIsNotRenewed() throws Exception {
+    try (ScratchPostgres promoted = new ScratchPostgres();
+        Forwarder forFeed = new Forwarder(db);
+        Forwarder forSource = new Forwarder(db)) {
+      promoted.shutDown();
+      db.shutDown();
+      promoted.copy(db.directory().resolve("data").toString(), "data");
+      db.restart();
+      promoted.restart();
+      promoted.sql("UPDATE p SET v = 'new'");
+      try (OpenSource source = sourceAt(urlOf(forSource));
+          OpenFeed feed = Shop.changeTableAt(urlOf(forFeed)).openFeed();
+          TestCache cache = new TestCache(source.pairedWith(changes.dataset()), feed)) {
+        cache.awaitCached(Map.of("1", "old"));
+        forFeed.moveTo(promoted);
+        Thread.sleep(450);
+        cache.get("2");
+        forSource.moveTo(promoted);
+        letTheBoundPass();
+        cache.awaitRenewal("3");
+
+        assertThat(List.of(cache.get("1"), cache.get("2"))).containsOnly("new");
+      }
+    }
+  }
+
+  @Test
+  void aFeedThatCannotCheckForAFailoverStopsVouching() throws Exception {
+    Forwarder address = new Forwarder(db);
+    try (OpenFeed feed = Shop.changeTableAt(urlOf(address)).openFeed()) {
+      Position position = FeedReader.caughtUp(feed).position();
+      address.close(); // The feed's own connection stays open.
+      letTheBoundPass();
+
+      assertThat(feed.changesSince(position).join().ageNanos()).isGreaterThan(2_000_000_000L);
+    }
+  }
+
+  @Test
+  void aCommitThatWaitsForAStandbyIsNamedOnlyOnceReadsSeeIt() throws Exception {
+    try (SteppedReader reader = new SteppedReader(changes)) {
+      Shop.setStandbys(db, "absent");
+      var write =
+          CompletableFuture.runAsync(
+              () -> db.sql("DELETE FROM p"), task -> new Thread(task).start());
+      eventually()
+          .until(
+              () -> db.sql("SELECT 1 FROM pg_stat_activity WHERE wait_event = 'SyncRep'"),
+              "1"::equals);
+      assertThat(reader.round().keys()).isEmpty();
+
+      Shop.setStandbys(db, "");
+      write.join();
+      assertThat(reader.round().keys()).hasSize(3);
+    }
+  }
+
+  private static String urlOf(Forwarder address) {
+    return "jdbc:postgresql://127.0.0.1:" + address.port() + "/postgres";
+  }
+}

@@ -1,0 +1,257 @@
+package io.tailblame.sources.postgres;
+
+import static io.tailblame.sources.testkit.FeedReader.EVERYTHING;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.memory.Allowance;
+import io.tailblame.internal.memory.MemoryBudget;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.testkit.FeedReader;
+import java.sql.Connection;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class ChangeTableTest extends EachVersion {
+  private static final String ATTACH_AND_DETACH =
+      """
+      BEGIN; ALTER TABLE o ATTACH PARTITION sale FOR VALUES IN (1); COMMIT;
+      BEGIN; ALTER TABLE o DETACH PARTITION sale; COMMIT;
+      """;
+
+  private PostgresChangeTable changes;
+
+  @BeforeEach
+  void makeTheTables() {
+    changes = Shop.withChangeTable(db);
+  }
+
+  /** A server moves among three readers, which pause and restart, while five writers overlap. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void justTheCommittedKeysAreNamedWhateverTheOrderOfCommitsAndReaders(int seed) throws Exception {
+    Random random = new Random(seed);
+    List<Connection> writers = new ArrayList<>();
+    List<Set<String>> pending = new ArrayList<>();
+    List<SteppedReader> readers = new ArrayList<>();
+    for (int i = 0; i < 5; i++) {
+      writers.add(db.connect());
+      writers.get(i).setAutoCommit(false);
+      pending.add(new HashSet<>());
+    }
+    while (readers.size() < 3) {
+      readers.add(new SteppedReader(changes));
+    }
+    Position server = readers.get(0).log.head();
+    Set<String> committed = new HashSet<>();
+    Set<String> named = new HashSet<>();
+    for (int key = 10; key < 500; key++) {
+      int w = random.nextInt(writers.size());
+      int r = random.nextInt(readers.size());
+      int choice = random.nextInt(40);
+      String insert = "SAVEPOINT s; INSERT INTO p VALUES (" + key + ");";
+      if (choice < 18) {
+        Database.execute(writers.get(w), insert);
+        pending.get(w).add("" + key);
+      } else if (choice < 20) {
+        Database.execute(writers.get(w), insert + "ROLLBACK TO s");
+      } else if (choice < 27) {
+        writers.get(w).commit();
+        committed.addAll(pending.set(w, new HashSet<>()));
+      } else if (choice < 29) {
+        writers.get(w).rollback();
+        pending.get(w).clear();
+      } else if (choice < 30) {
+        readers.set(r, new SteppedReader(changes)).close();
+      } else if (choice < 35) {
+        readers.get(r).round();
+      } else {
+        readers.get(r).round();
+        Changes news = readers.get(r).log.read(server);
+        assertThat(news.from()).isEqualTo(server);
+        news.keys().forEach(each -> named.add(each.toString()));
+        server = news.to();
+        assertThat(named).isEqualTo(committed);
+      }
+    }
+    writers.forEach(Database::closeQuietly);
+    readers.forEach(SteppedReader::close);
+    assertThat(named).hasSizeGreaterThan(100);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id         # UPDATE p SET id = 7 WHERE id = 1                     # 1 7
+          $id:'\\$v  # UPDATE p SET v = NULL WHERE id = 1                   # 1:'\\old
+          {$id}*     # DELETE FROM p WHERE id = 2                           # {2}*
+          *          # INSERT INTO p VALUES (4)                             # {}*
+          id         # SET session_replication_role = replica; DELETE FROM p # 1 2 3
+          id         # INSERT INTO tailblame.changes VALUES ('é,"{'), ('NULL') # NULL é,"{
+          id         # DELETE FROM tailblame.changes                        # {}*
+          id         # SET ROLE pg_write_all_data; INSERT INTO p VALUES (5) # 5
+          """)
+  void aWriteIsNamedAsItsKeyIsSpelt(String key, String write, String named) throws Exception {
+    db.sql(changes.watch("p", key).sql().replace("\n", "\r\n  "));
+    try (SteppedReader reader = new SteppedReader(changes)) {
+      db.sql(write);
+
+      assertThat(reader.round().keys()).map(Key::toString).containsOnly(named.split(" "));
+    }
+  }
+
+  @Test
+  void cascadesAndWritesToAPartitionAreNamedAndANewPartitionResets() {
+    db.sql(
+        """
+        CREATE TABLE "Of fers" (id int REFERENCES p ON DELETE CASCADE, "Sku" text) PARTITION BY LIST (id);
+        CREATE TABLE first PARTITION OF "Of fers" FOR VALUES IN (1); CREATE TABLE second (LIKE first)
+        """);
+    db.sql(changes.watch("public.\"Of fers\"", "\"Sku\"").sql());
+    try (OpenFeed feed = changes.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("INSERT INTO first VALUES (1, 'a')");
+      assertThat(reader.catchUp()).containsExactly("a");
+      db.sql("DELETE FROM p WHERE id = 1");
+      assertThat(reader.catchUp()).containsExactly("1", "a");
+      db.sql("ALTER TABLE \"Of fers\" ATTACH PARTITION second FOR VALUES IN (2)");
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void aPartitionThatComesAndGoesBetweenTwoRoundsResetsInTheEnd() throws Exception {
+    try (SteppedReader reader = readerOfPartitions()) {
+      db.sql(ATTACH_AND_DETACH);
+
+      eventually()
+          .untilAsserted(() -> assertThatThrownBy(reader::round).hasMessageContaining("altered"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail("that DDL fires no trigger, and shows only once its session reports statistics")
+  void aPartitionThatComesAndGoesBetweenTwoRoundsResetsAtOnce() throws Exception {
+    try (SteppedReader reader = readerOfPartitions();
+        Connection migration = db.connect()) {
+      Database.execute(migration, ATTACH_AND_DETACH + "BEGIN");
+
+      assertThatThrownBy(reader::round).hasMessageContaining("altered");
+    }
+  }
+
+  private SteppedReader readerOfPartitions() throws Exception {
+    db.sql("CREATE TABLE o (id int) PARTITION BY LIST (id); CREATE TABLE sale AS SELECT 1 AS id");
+    db.sql("CREATE TABLE usual PARTITION OF o FOR VALUES IN (2)");
+    db.sql(changes.watch("o", "id").sql());
+    return new SteppedReader(changes);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRUNCATE p",
+        "ALTER TABLE p ALTER v TYPE text USING 'new'",
+        "ALTER TABLE p RENAME v TO w",
+        "UPDATE p SET v = 'new'; TRUNCATE tailblame.changes",
+        "ALTER TABLE p DISABLE TRIGGER ALL; UPDATE p SET v = 'new';"
+            + " ALTER TABLE p ENABLE ALWAYS TRIGGER tailblame_changes",
+        "INSERT INTO tailblame.changes VALUES (repeat('k', 1025))"
+      })
+  void aChangeThatNamesNoUsableKeyResets(String change) {
+    try (OpenFeed feed = changes.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql(change);
+      assertThat(reader.catchUp()).contains(EVERYTHING);
+    }
+  }
+
+  @Test
+  void vacuumAndALostConnectionResetNothing() {
+    try (OpenFeed feed = changes.openFeed()) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      db.sql("SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'follower'");
+      db.sql("DELETE FROM p WHERE id = 1");
+      db.sql("VACUUM (FREEZE, ANALYZE)");
+      assertThat(reader.catchUp()).containsExactly("1");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '#',
+      textBlock =
+          """
+          DROP SCHEMA tailblame CASCADE                   # there is no table tailblame.changes; run
+          REVOKE ALL ON tailblame.changes_head FROM follower # permission denied
+          DROP TABLE p CASCADE                            # there is no table p
+          ALTER TABLE p ENABLE TRIGGER ALL                # the trigger on p is missing
+          CREATE TABLE child () INHERITS (p)              # the trigger on child is missing
+          ALTER TABLE tailblame.changes ENABLE ROW LEVEL SECURITY # no row security
+          """)
+  void aSetUpThatCouldMissWritesIsRefusedWithTheCause(String damage, String words) {
+    db.sql(damage);
+    assertThatThrownBy(() -> new SteppedReader(changes)).hasMessageContaining(words);
+  }
+
+  @Test
+  void aTriggerForAnotherColumnIsRefusedAndOneForNoColumnIsNeverMade() {
+    assertThatThrownBy(() -> new SteppedReader(changes.watch("p", "v")))
+        .hasMessageContaining("outdated");
+    assertThatThrownBy(() -> db.sql(changes.watch("p", "typo").sql())).hasMessageContaining("typo");
+    assertThatThrownBy(() -> changes.watch("p; DROP TABLE p", "id"))
+        .hasMessageContaining("as in SQL");
+    assertThatThrownBy(() -> changes.watch("p", "$id$$; SELECT")).hasMessageContaining("column");
+    assertThat(db.sql("UPDATE p SET v = 'new' RETURNING v")).isEqualTo("new");
+  }
+
+  @Test
+  void oldRowsAreDeletedWhichResetsOnlyAReaderThatMissedThem() throws Exception {
+    try (SteppedReader awake = new SteppedReader(changes);
+        SteppedReader paused = new SteppedReader(changes);
+        Connection slow = db.connect()) {
+      db.sql("INSERT INTO tailblame.changes SELECT generate_series(1, 45000)");
+      assertThat(awake.round().keys()).hasSize(45_000);
+      Database.execute(slow, "BEGIN; INSERT INTO tailblame.changes VALUES ('slow')");
+      eventually()
+          .until(
+              () -> {
+                db.sql("UPDATE tailblame.changes_head SET marked_at = 'epoch'");
+                assertThat(awake.round().from()).isNotNull();
+                return db.sql("SELECT count(*) FROM tailblame.changes").equals("0");
+              });
+      Database.execute(slow, "COMMIT");
+
+      assertThat(awake.round().keys()).containsExactly(Key.of("slow"));
+      assertThat(paused.round().reason()).contains("deleted meanwhile");
+    }
+  }
+
+  @Test
+  void moreKeysThanFitResetTheFeedWhichThenGoesOn() throws Exception {
+    MemoryBudget budget = new MemoryBudget(8 << 20, 0);
+    try (SteppedReader reader = new SteppedReader(changes, new Allowance(budget))) {
+      db.sql("INSERT INTO tailblame.changes SELECT generate_series(1, 100000)");
+      assertThat(reader.round().reason()).contains("room");
+      db.sql("DELETE FROM p");
+      assertThat(reader.round().keys()).hasSize(3);
+      assertThat(budget.freeBytes()).isEqualTo(8 << 20);
+    }
+  }
+}
