@@ -46,7 +46,7 @@ public final class EmbeddedServer implements AutoCloseable {
             new Node(id, watcher.first(), network, scheduler, resources),
             options,
             store -> {
-              Rehearsal.runOnce(watcher.first().security(), scheduler, RehearsedApp::new);
+              Rehearsal.runOnce(watcher.first(), scheduler, RehearsedApp::new);
               Tailblame built =
                   Tailblame.builder()
                       .capacityBytes(store.capacityBytes())

@@ -2,6 +2,7 @@ package io.tailblame.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.BackendOpener;
 import io.tailblame.cluster.feed.FeedClient;
 import io.tailblame.cluster.feed.FeedServer;
 import io.tailblame.cluster.link.Address;
@@ -14,9 +15,12 @@ import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.server.config.Fleet;
+import io.tailblame.server.sources.RedisStandIn;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
+import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -39,6 +43,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Rehearsal {
   static final String BACKEND = "rehearsal";
+  static final String USUAL_BACKEND = "usual";
   static final Address ANY_PORT = Address.loopback(0);
   static final int SMALL_BYTES = 256 << 10;
   static final int KEYS_A_PAGE = 50;
@@ -46,6 +51,11 @@ final class Rehearsal {
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final AtomicBoolean DONE = new AtomicBoolean();
   private static final int TURNS = 400;
+
+  /** Further turns still help the optimising compiler, but are not worth a slow start. */
+  private static final int MOST_TURNS = 1500;
+
+  private static final long USUAL_NANOS = MILLISECONDS.toNanos(5000);
 
   /** On a starved machine it is cut short, since a start must end. */
   private static final long MAX_NANOS = MILLISECONDS.toNanos(10_000);
@@ -66,21 +76,33 @@ final class Rehearsal {
 
   private final Network links;
   private final Scheduler scheduler;
+
+  /** The backend of most lookups. It runs the Redis client, if the fleet will. */
+  private final BackendSettings usual;
+
   private final ChangeLog changes = ChangeLog.origin(0, SMALL_BYTES).asSoleWriter();
   private final SplittableRandom random = new SplittableRandom(1);
 
-  private Rehearsal(Network links, Scheduler scheduler) {
-    this.links = links;
-    this.scheduler = scheduler;
+  private Rehearsal(Fleet fleet, Scheduler timers, Resources resources) {
+    links = resources.own(new Network(fleet.security().withFleetName(BACKEND), 1));
+    scheduler = new LoopScheduler(links.loops(), timers);
+    if (fleet.backends().values().stream().anyMatch(backend -> backend.type().equals("redis"))) {
+      Network standIn = resources.own(new Network(Security.NONE, 1));
+      Source redis = resources.own(RedisStandIn.openSource(standIn));
+      BackendOpener opener = resources.own(new BackendOpener(scheduler));
+      usual = opener.open(BackendSettings.of(USUAL_BACKEND, redis).withFeed(changes)).settings();
+    } else {
+      usual = inMemory(USUAL_BACKEND, changes);
+    }
   }
 
   /** Does nothing if this JVM has rehearsed. A failure of its sockets costs only speed. */
-  static void runOnce(Security security, Scheduler scheduler, Function<Rehearsal, Front> front) {
+  static void runOnce(Fleet fleet, Scheduler scheduler, Function<Rehearsal, Front> front) {
     if (DONE.getAndSet(true)) {
       return;
     }
-    try (Network links = new Network(security.withFleetName(BACKEND), 1)) {
-      new Rehearsal(links, new LoopScheduler(links.loops(), scheduler)).run(front);
+    try (Resources resources = new Resources()) {
+      new Rehearsal(fleet, scheduler, resources).run(front);
     } catch (UncheckedIOException e) {
       LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());
     }
@@ -92,19 +114,23 @@ final class Rehearsal {
         Engine home = newEngine(scheduler);
         Front front = opening.apply(this)) {
       relay.offer(BACKEND, changes);
-      home.addBackend(backend(relayed.feed(BACKEND)));
+      addBackends(home, relayed.feed(BACKEND));
       Cell cell = join(front.engine(), "asker");
       cell.discover("home", join(home, "home").advertised());
       // Misses go to the peer only once the cell has formed.
       CompletableFuture<Void> formed = cell.serving().toCompletableFuture();
-      long endNanos = scheduler.nanos() + MAX_NANOS;
-      for (int turn = 0, left = TURNS; left > 0 && scheduler.nanos() < endNanos; turn++) {
-        left -= formed.isDone() ? 1 : 0;
+      long beganNanos = scheduler.nanos();
+      for (int turn = 0, pooled = 0; goesOn(pooled, scheduler.nanos() - beganNanos); turn++) {
+        pooled += formed.isDone() ? 1 : 0;
         changes.appendCommitted(Key.of(key()));
         front.sendPages(turn);
       }
       front.engine().measure().toBytes();
     }
+  }
+
+  private static boolean goesOn(int turns, long tookNanos) {
+    return turns < MOST_TURNS && tookNanos < (turns < TURNS ? MAX_NANOS : USUAL_NANOS);
   }
 
   private Cell join(Engine engine, String name) {
@@ -119,13 +145,18 @@ final class Rehearsal {
     return new Engine(new ArenaStore(SMALL_BYTES), timers, random.nextLong());
   }
 
-  /** Returns the backend that a front must add to its engine. */
-  BackendSettings backend() {
-    return backend(changes);
+  /** Gives a front's engine the backends {@link #BACKEND} and {@link #USUAL_BACKEND}. */
+  void addBackends(Engine engine) {
+    addBackends(engine, changes);
   }
 
-  private BackendSettings backend(ChangeFeed feed) {
-    return BackendSettings.of(BACKEND, batch -> scheduler.schedule(0, () -> answer(batch)))
+  private void addBackends(Engine engine, ChangeFeed feed) {
+    engine.addBackend(inMemory(BACKEND, feed));
+    engine.addBackend(usual);
+  }
+
+  private BackendSettings inMemory(String name, ChangeFeed feed) {
+    return BackendSettings.of(name, batch -> scheduler.schedule(0, () -> answer(batch)))
         .withFeed(feed)
         .withDeadlineNanos(MILLISECONDS.toNanos(20));
   }

@@ -16,10 +16,12 @@ final class RehearsedApp implements Rehearsal.Front {
   private final Rehearsal rehearsal;
   private final Tailblame cache = Tailblame.builder().capacityBytes(Rehearsal.SMALL_BYTES).build();
   private final BackendCache<byte[]> backend;
+  private final BackendCache<byte[]> usual;
 
   RehearsedApp(Rehearsal rehearsal) {
     this.rehearsal = rehearsal;
-    cache.engine().addBackend(rehearsal.backend());
+    rehearsal.addBackends(cache.engine());
+    usual = cache.existingBackend(Rehearsal.USUAL_BACKEND, Codec.bytes());
     backend = cache.existingBackend(Rehearsal.BACKEND, Codec.bytes());
   }
 
@@ -32,7 +34,7 @@ final class RehearsedApp implements Rehearsal.Front {
   public void sendPages(int turn) {
     try (Page page = cache.openPage()) {
       List<CompletableFuture<?>> lookups = new ArrayList<>();
-      rehearsal.keys(2 * KEYS_A_PAGE).forEach(key -> lookups.add(page.get(backend, key)));
+      rehearsal.keys(2 * KEYS_A_PAGE).forEach(key -> lookups.add(page.get(usual, key)));
       lookups.add(page.getAll(backend, rehearsal.keys(KEYS_A_PAGE)));
       lookups.add(page.getFresh(backend, rehearsal.key()));
       if (turn % 2 == 0) {

@@ -30,7 +30,7 @@ final class RehearsedSidecar implements Rehearsal.Front {
   RehearsedSidecar(Rehearsal rehearsal) {
     this.rehearsal = rehearsal;
     engine = rehearsal.newEngine(new LoopScheduler(clients.loops(), rehearsal.scheduler()));
-    engine.addBackend(rehearsal.backend());
+    rehearsal.addBackends(engine);
     port =
         new RespServer(
                 clients,
@@ -77,7 +77,9 @@ final class RehearsedSidecar implements Rehearsal.Front {
   }
 
   private String keys(int count) {
-    return rehearsal.keys(count).stream().map(key -> " " + BACKEND + ":" + key).collect(joining());
+    return rehearsal.keys(count).stream()
+        .map(key -> " " + (key.hashCode() % 4 == 0 ? BACKEND : Rehearsal.USUAL_BACKEND) + ":" + key)
+        .collect(joining());
   }
 
   @Override

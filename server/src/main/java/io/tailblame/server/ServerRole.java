@@ -36,7 +36,7 @@ final class ServerRole implements Role {
   }
 
   private Engine newEngine(ArenaStore store) {
-    Rehearsal.runOnce(node.fleet().security(), node.scheduler(), RehearsedSidecar::new);
+    Rehearsal.runOnce(node.fleet(), node.scheduler(), RehearsedSidecar::new);
     Scheduler timers = new LoopScheduler(node.network().loops(), node.scheduler());
     return node.own(new Engine(store, timers, new SecureRandom().nextLong()));
   }

@@ -48,6 +48,10 @@ public final class BackendConfig {
     return name;
   }
 
+  public String type() {
+    return item.get("type").text();
+  }
+
   /** Returns the limits on its share. */
   public BackendRule rule() {
     return rule;
