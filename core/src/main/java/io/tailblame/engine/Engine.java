@@ -301,6 +301,12 @@ public final class Engine implements AutoCloseable {
     }
   }
 
+  /** Returns whether this server keeps stalling, while most of its cell does not. */
+  public boolean stallsAlone() {
+    Pool current = pool;
+    return current != null && current.stallsAlone();
+  }
+
   /** Returns whether entries from the last process are waiting for their feeds to catch up. */
   public boolean isReplaying() {
     return backends.values().stream().anyMatch(each -> each.kept.isReplaying(scheduler.nanos()));

@@ -174,7 +174,9 @@ abstract class Daemon implements Callable<Integer> {
     CompletableFuture<Void> ready = role.ready().toCompletableFuture();
     Prometheus prometheus = resources.own(new Prometheus());
     HttpPort port =
-        resources.own(new HttpPort(network, address, () -> ready.isDone() && !stopping.get()));
+        resources.own(
+            new HttpPort(
+                network, address, () -> ready.isDone() && !stopping.get() && !role.stepsAside()));
     port.route(
         "/metrics",
         Prometheus.CONTENT_TYPE,

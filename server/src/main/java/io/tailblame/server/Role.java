@@ -26,6 +26,11 @@ interface Role {
   /** Adds pages of its own to the HTTP port. */
   default void route(HttpPort http) {}
 
+  /** Returns whether, though it has been ready, its work had better go elsewhere for now. */
+  default boolean stepsAside() {
+    return false;
+  }
+
   /** Completes when it should be sent work. */
   default CompletionStage<Void> ready() {
     return CompletableFuture.completedStage(null);

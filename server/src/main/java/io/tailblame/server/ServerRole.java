@@ -52,6 +52,11 @@ final class ServerRole implements Role {
   }
 
   @Override
+  public boolean stepsAside() {
+    return server.engine().stallsAlone();
+  }
+
+  @Override
   public void apply(Fleet fleet) {
     server.apply(fleet);
   }

@@ -35,6 +35,7 @@ final class Members {
 
   private final PeerNetwork network;
   private final Frame frame;
+  private final StallHistory stalls = new StallHistory();
 
   /** One that comes back in the same run, as after a split, has no need to be filled again. */
   private final Map<String, Peer> departed = new LinkedHashMap<>();
@@ -185,6 +186,7 @@ final class Members {
 
   /** Gives each silent peer a chance to come back, and follows those that are on the move. */
   void tick(long nowNanos) {
+    stalls.tick(nowNanos);
     boolean anySilent = false;
     for (Peer peer : peers.values()) {
       anySilent |= !peer.prompt;
@@ -194,11 +196,22 @@ final class Members {
         setPrompt(peer, false, nowNanos);
       } else if (peer.phase != Phase.SERVING || self.phase == Phase.FILLING) {
         ping(peer, nowNanos);
+      } else if (stalls.keepsStalling()) {
+        // This asks only for its status: a stalling server cannot time the answer.
+        send(peer.name, MessageKind.PING, Peer.NO_PING, peer.filledRun);
       }
     }
     if (anySilent) {
       place(nowNanos);
     }
+  }
+
+  boolean stallsAlone(long nowNanos) {
+    long steady =
+        peers.values().stream()
+            .filter(peer -> peer.steadyNanos > nowNanos - UNRANKED_NANOS)
+            .count();
+    return stalls.keepsStalling() && 2 * steady > peers.size();
   }
 
   void enter(Phase phase, long nowNanos) {
@@ -265,6 +278,8 @@ final class Members {
   private void learn(Peer peer, PeerStatus status, long nowNanos) {
     boolean restarted = status.run() != peer.run;
     peer.format = status.format();
+    peer.steadyNanos =
+        status.steady() && status.phase() == Phase.SERVING ? nowNanos : Long.MIN_VALUE;
     peer.filledUs = status.filled() == self.run || (peer.filledUs && !restarted);
     if (peer.phase == Phase.SERVING
         && (status.phase() == Phase.LEAVING || !status.isOfProcess(peer.run))) {
@@ -284,7 +299,8 @@ final class Members {
 
   private void send(String to, MessageKind kind, long token, long filled) {
     PeerStatus status =
-        new PeerStatus(self.run, self.phase, self.capacityBytes, filled, PeerStatus.FORMAT);
+        new PeerStatus(
+            self.run, self.phase, self.capacityBytes, filled, PeerStatus.FORMAT, stalls.isSteady());
     status.write(frame.begin(kind).putLong(token));
     network.send(to, frame);
   }

@@ -31,6 +31,9 @@ final class Peer {
   /** When it last answered. Its own asks do not count: a link can be cut one way. */
   long heardNanos;
 
+  /** When it said that it is not stalling, if that is what it said last. */
+  long steadyNanos = Long.MIN_VALUE;
+
   /** When the ping that it has yet to answer was sent. */
   long pingedNanos = NO_PING;
 

@@ -8,9 +8,11 @@ import java.nio.ByteBuffer;
  * @param format the newest form of messages that it knows
  * @param run differs each time that the server starts
  * @param filled the run of the receiver to which it has given every entry that it should, if any
+ * @param steady see {@link StallHistory#isSteady}. A status of format 2 ends before it.
  */
 @SuppressWarnings("EnumOrdinal") // A change of order is a new peer format.
-record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int format) {
+record PeerStatus(
+    long run, Phase phase, long capacityBytes, long filled, int format, boolean steady) {
   static final int FORMAT = 3;
 
   /** A run begins at random, and counts up each time that its server asks to be filled again. */
@@ -25,7 +27,8 @@ record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int fo
     }
     long filled = in.getLong();
     int format = in.get();
-    return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format);
+    boolean steady = in.hasRemaining() && in.get() != 0;
+    return new PeerStatus(run, Phase.values()[phase], capacityBytes, filled, format, steady);
   }
 
   boolean isOfProcess(long otherRun) {
@@ -34,6 +37,6 @@ record PeerStatus(long run, Phase phase, long capacityBytes, long filled, int fo
 
   void write(ByteBuffer out) {
     out.putLong(run).put((byte) phase.ordinal()).putLong(capacityBytes).putLong(filled);
-    out.put((byte) format);
+    out.put((byte) format).put((byte) (steady ? 1 : 0));
   }
 }

@@ -30,7 +30,7 @@ public final class Pool {
   /** The most servers in one cell. */
   public static final int MAX_MEMBERS = Ranking.MAX_SERVERS;
 
-  private static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
   private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
 
   /** Moving entries rests this many times as long as it works, so a busy server moves fewer. */
@@ -193,6 +193,13 @@ public final class Pool {
   public Set<String> stopped() {
     synchronized (lock) {
       return members.stopped();
+    }
+  }
+
+  /** Returns whether this server keeps stalling, while most of its peers do not. */
+  public boolean stallsAlone() {
+    synchronized (lock) {
+      return members.stallsAlone(scheduler.nanos());
     }
   }
 
