@@ -52,11 +52,6 @@ final class Rehearsal {
   private static final AtomicBoolean DONE = new AtomicBoolean();
   private static final int TURNS = 400;
 
-  /** Further turns still help the optimising compiler, but are not worth a slow start. */
-  private static final int MOST_TURNS = 1500;
-
-  private static final long USUAL_NANOS = MILLISECONDS.toNanos(5000);
-
   /** On a starved machine it is cut short, since a start must end. */
   private static final long MAX_NANOS = MILLISECONDS.toNanos(10_000);
 
@@ -119,18 +114,14 @@ final class Rehearsal {
       cell.discover("home", join(home, "home").advertised());
       // Misses go to the peer only once the cell has formed.
       CompletableFuture<Void> formed = cell.serving().toCompletableFuture();
-      long beganNanos = scheduler.nanos();
-      for (int turn = 0, pooled = 0; goesOn(pooled, scheduler.nanos() - beganNanos); turn++) {
-        pooled += formed.isDone() ? 1 : 0;
+      long endNanos = scheduler.nanos() + MAX_NANOS;
+      for (int turn = 0, left = TURNS; left > 0 && scheduler.nanos() < endNanos; turn++) {
+        left -= formed.isDone() ? 1 : 0;
         changes.appendCommitted(Key.of(key()));
         front.sendPages(turn);
       }
       front.engine().measure().toBytes();
     }
-  }
-
-  private static boolean goesOn(int turns, long tookNanos) {
-    return turns < MOST_TURNS && tookNanos < (turns < TURNS ? MAX_NANOS : USUAL_NANOS);
   }
 
   private Cell join(Engine engine, String name) {
