@@ -313,6 +313,7 @@ class FleetTest {
     q.member.cell().follow(whole);
     p.member.cell().discover(other, q.member.cell().advertised());
     Await.until("they are one cell", () -> p.sees("p", other) && q.sees("p", other));
+    Await.until("they read from each other", () -> p.readsFrom(q) && q.readsFrom(p));
   }
 
   @Test

@@ -149,6 +149,39 @@ class FleetHomesTest {
   }
 
   @Test
+  void aDropReachesACellThatItsServerHasNeverHeardFrom() {
+    read("", KEYS);
+    between("a1", "b", wire -> wire.lose(1));
+    fleet.start("a1", settings -> settings).placeAmong(NAMES);
+    time.pass(3 * SECOND);
+
+    writeAndDrop();
+    time.pass(3 * SECOND);
+
+    assertNoOldValueComesBack();
+  }
+
+  @Test
+  void aCellIsNotAskedForABackendThatItDoesNotHave() {
+    Origin local = fleet.addOrigin("local");
+    servers("a").forEach(server -> server.add(local, settings -> settings));
+    time.pass(2 * SECOND);
+    servers("").forEach(server -> server.framesToOtherCells = 0);
+
+    List<Read> reads = server("a1").send(local, KEYS);
+    time.pass(100 * MS);
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    assertThat(servers("")).allMatch(server -> server.framesToOtherCells == 0);
+
+    servers("b").forEach(server -> server.add(local, settings -> settings));
+    servers("").forEach(server -> server.placeAmong(NAMES));
+    time.pass(2 * SECOND);
+    server("a1").send(local, keys("later"));
+    time.pass(100 * MS);
+    assertThat(takeFetches("b")).isPositive();
+  }
+
+  @Test
   void aCellThatLeftTheMapForMinutesHearsOfTheDropsThatItMissed() {
     read("", KEYS);
     around("c", wire -> wire.lose(1));

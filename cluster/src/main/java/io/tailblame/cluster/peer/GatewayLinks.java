@@ -44,6 +44,7 @@ final class GatewayLinks implements PeerNetwork {
 
   // Guarded by this object's lock, which is taken before the pool's.
   private final Map<Gateway, Dialer> dialers = new HashMap<>();
+  private Set<Gateway> lastWanted = Set.of();
   private boolean closed;
 
   GatewayLinks(Network network, Router router, Pool pool, String self, String cell) {
@@ -54,7 +55,10 @@ final class GatewayLinks implements PeerNetwork {
     this.zone = ServerId.zoneOf(cell);
   }
 
-  /** Dials the map's gateways and no others, and gives the map to the pool. */
+  /**
+   * Dials the map's gateways, and gives the map to the pool. The last map's links stay until the
+   * next map, so that there is no gap.
+   */
   synchronized void follow(FleetMap map) {
     if (closed) {
       return;
@@ -68,7 +72,10 @@ final class GatewayLinks implements PeerNetwork {
       }
     }
     pool.setCells(map.forPool(), this);
-    dialOnly(wanted);
+    Set<Gateway> kept = new HashSet<>(lastWanted);
+    kept.addAll(wanted);
+    dialOnly(kept);
+    lastWanted = wanted;
   }
 
   private void dialOnly(Set<Gateway> wanted) {
@@ -102,8 +109,11 @@ final class GatewayLinks implements PeerNetwork {
     Line known = toVisitors.get(link.peer.name);
     if (known == null || known.link != link) {
       toVisitors.put(link.peer.name, new Line(link, number != 0));
+      router.closed(link); // The visitor may become a member, whose answers must not go this way.
     }
-    pool.receiveFromOtherCell(link.peer.name, in.nioBuffer(in.readerIndex(), length));
+    if (length > 0) {
+      pool.receiveFromOtherCell(link.peer.name, in.nioBuffer(in.readerIndex(), length));
+    }
   }
 
   /** Notes that a link which this server accepted has closed. */
@@ -120,11 +130,14 @@ final class GatewayLinks implements PeerNetwork {
   public void send(String server, Frame frame) {
     Line line = (frame.kind().isAnswer() ? toVisitors : toGateways).get(server);
     if (line != null) {
-      ByteBuf bytes = Unpooled.wrappedBuffer(frame.array(), 0, frame.length());
-      router.send(line.link, Records.BETWEEN_CELLS, line.crossesZones ? 1 : 0, bytes);
+      write(line, Unpooled.wrappedBuffer(frame.array(), 0, frame.length()));
       sentBytes.add(frame.length());
       zoneBytes.add(line.crossesZones ? frame.length() : 0);
     }
+  }
+
+  private void write(Line line, ByteBuf bytes) {
+    router.send(line.link, Records.BETWEEN_CELLS, line.crossesZones ? 1 : 0, bytes);
   }
 
   @Override
@@ -153,7 +166,9 @@ final class GatewayLinks implements PeerNetwork {
     public void opened(Link link) {
       if (link.format() >= FIRST_FORMAT) {
         String name = link.remoteName();
-        toGateways.put(name, new Line(new PeerLink(link, new Neighbour(name)), crossesZones));
+        Line line = new Line(new PeerLink(link, new Neighbour(name)), crossesZones);
+        write(line, Unpooled.EMPTY_BUFFER);
+        toGateways.put(name, line);
       }
     }
 

@@ -42,6 +42,7 @@ final class Records {
 
   /**
    * A message between the pools of two cells, since format 3. The number is 1 if it crosses zones.
+   * A visitor's first record is an empty one.
    */
   static final byte BETWEEN_CELLS = 9;
 

@@ -86,8 +86,7 @@ final class Router implements PeerNetwork {
     Neighbour peer = link.peer;
     boolean dialled = peer.dialled.remove(link);
     peer.accepted.remove(link);
-    if (peer.dialled.isEmpty() && peer.accepted.isEmpty()) {
-      byName.remove(peer.name);
+    if (peer.dialled.isEmpty() && peer.accepted.isEmpty() && byName.remove(peer.name, peer)) {
       byId.remove(peer.id);
     }
     for (Neighbour other : byName.values()) {

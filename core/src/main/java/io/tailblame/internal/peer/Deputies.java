@@ -46,7 +46,7 @@ final class Deputies {
         Cursor cursor = peer.drops.get(section);
         if (cursor != null
             && (log == held || peer.needsDeputies())
-            && (members.listener(peer.name) == null || due.test(cursor))
+            && (isOutOfReach(peer) || due.test(cursor))
             && Math.max(cursor.heard, cursor.lodged) < section.newest) {
           behind.add(peer);
           after = Math.min(after, Math.max(cursor.heard, cursor.lodged));
@@ -63,6 +63,11 @@ final class Deputies {
         behind.forEach(peer -> peer.drops.computeIfPresent(section, Deputies::markLodged));
       }
     }
+  }
+
+  /** A server is a member only while it has a link. Another cell is listed with or without one. */
+  private boolean isOutOfReach(Peer peer) {
+    return members.listener(peer.name) == null || (peer.isCell() && !peer.hasSpoken());
   }
 
   private static Cursor markLodged(Section section, Cursor cursor) {

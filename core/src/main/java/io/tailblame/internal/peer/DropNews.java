@@ -87,17 +87,20 @@ final class DropNews {
   }
 
   /**
-   * Spares the cells that have formed since this server first knew the fleet from its whole log.
-   * Their servers have just started, or have heard the older drops in their last cell.
+   * Owes drops to the other cells, even if it never reaches them itself.
+   *
+   * @param newlyFormed whether those that it did not know have only just formed. Their servers have
+   *     then just started, or have heard the older drops in their last cell, and are spared the
+   *     whole log.
    */
-  void meetNewCells(long nowNanos) {
-    for (Section section : log.sections()) {
-      members.listeners().stream()
-          .filter(Peer::isCell)
-          .forEach(
-              cell ->
-                  cell.drops.computeIfAbsent(
-                      section, it -> it.cursorSince(nowNanos - NEW_CELL_NANOS)));
+  void expectOtherCells(boolean newlyFormed, long nowNanos) {
+    for (Peer cell : members.listeners().stream().filter(Peer::isCell).toList()) {
+      cell.expected = true;
+      for (Section section : log.sections()) {
+        cell.drops.computeIfAbsent(
+            section,
+            it -> newlyFormed ? it.cursorSince(nowNanos - NEW_CELL_NANOS) : it.cursorOfStranger());
+      }
     }
   }
 

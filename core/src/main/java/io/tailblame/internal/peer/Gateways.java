@@ -23,6 +23,7 @@ final class Gateways implements PeerNetwork {
   }
 
   private final PeerNetwork network;
+  private List<PooledBackend> offered = List.of();
   private Map<String, Way> byCell = Map.of();
   private final Map<String, Way> byServer = new HashMap<>();
 
@@ -44,6 +45,11 @@ final class Gateways implements PeerNetwork {
           byServer.putIfAbsent(way.inUse, way);
           servers.forEach(server -> byServer.put(server, way));
         });
+  }
+
+  /** Names the backends for which this server is a gateway. Its pongs end with their ids. */
+  void offer(BackendTable backends) {
+    offered = backends.all;
   }
 
   /** Returns whether a ping might bring a cell's first gateway into use. */
@@ -76,6 +82,9 @@ final class Gateways implements PeerNetwork {
   @Override
   public void send(String to, Frame frame) {
     Way way = byCell.get(to);
+    if (frame.kind() == MessageKind.PONG) {
+      offered.forEach(backend -> frame.room(Long.BYTES).putLong(backend.id));
+    }
     if (frame.kind().isAnswer()) {
       network.send(to, frame);
     } else if (way != null && way.cell.prompt) {

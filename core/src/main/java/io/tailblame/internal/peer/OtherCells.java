@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -78,9 +80,7 @@ final class OtherCells {
         .forEach(cell -> servers.put(cell, requireNonNull(map.gateways().get(nameOf(cell)))));
     review();
     gateways.set(servers);
-    cells.peers().stream()
-        .filter(gateways::awaitsFirst)
-        .forEach(cell -> cells.ping(cell, nowNanos));
+    cells.peers().forEach(cell -> cells.ping(cell, nowNanos));
   }
 
   private static String nameOf(Peer cell) {
@@ -91,23 +91,29 @@ final class OtherCells {
     return !cells.peers().isEmpty();
   }
 
-  /** Returns the cell that owns a key, or null if this one does. */
-  @Nullable Peer ownerOf(Key key) {
-    return open ? cells.homeOf(key) : null;
+  /** Returns the cell that owns a key, or null if this one does or that one lacks the backend. */
+  @Nullable Peer ownerOf(PooledBackend backend, Key key) {
+    Peer owner = open ? cells.homeOf(key) : null;
+    return owner != null && Arrays.binarySearch(owner.backendIds, backend.id) >= 0 ? owner : null;
   }
 
   /** Returns whether the key's home here should ask another cell for it. */
   boolean shouldAsk(PooledBackend backend, Key key) {
-    Peer owner = ownerOf(key);
+    Peer owner = ownerOf(backend, key);
     return owner != null && !owner.isBehindOnDrops(backend.id);
   }
 
   /** Takes a ping from any server of another cell, or a pong from a gateway. */
-  void onStatus(String server, MessageKind kind, ByteBuffer in, long nowNanos) {
+  void onStatus(
+      String server, MessageKind kind, ByteBuffer in, BackendTable backends, long nowNanos) {
     if (kind == MessageKind.PING && ownCell.self.phase == Phase.SERVING) {
+      gateways.offer(backends);
       cells.onStatus(server, kind, in, nowNanos);
     } else if (kind == MessageKind.PONG && gateways.answered(server)) {
-      cells.onStatus(cellNameOf(server), kind, in, nowNanos);
+      Peer cell = requireNonNull(gateways.cellOf(server));
+      cells.onStatus(cell.name, kind, in, nowNanos);
+      cell.backendIds =
+          LongStream.generate(in::getLong).limit(in.remaining() / Long.BYTES).sorted().toArray();
     }
   }
 

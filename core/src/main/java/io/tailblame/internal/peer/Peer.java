@@ -16,6 +16,10 @@ final class Peer {
   long capacityBytes;
   int format;
 
+  /** The ids of its backends, in order, if it is another cell. Any thread may read them. */
+  @SuppressWarnings("VolatileArrayField") // The array is replaced whole.
+  volatile long[] backendIds = {};
+
   /** Whether a controller or a peer has said that it is in the cell. */
   boolean expected;
 

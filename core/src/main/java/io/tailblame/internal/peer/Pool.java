@@ -174,9 +174,7 @@ public final class Pool {
             otherCells = newOtherCells(map.own());
           }
           otherCells.set(map, nowNanos);
-          if (knewTheFleet) {
-            drops.meetNewCells(nowNanos);
-          }
+          drops.expectOtherCells(/* newlyFormed= */ knewTheFleet, nowNanos);
         });
   }
 
@@ -204,8 +202,8 @@ public final class Pool {
   }
 
   /** Returns whether another cell fetches a key for the fleet. It takes no lock. */
-  boolean isOwnedElsewhere(Key key) {
-    return otherCells.ownerOf(key) != null;
+  boolean isOwnedElsewhere(PooledBackend backend, Key key) {
+    return otherCells.ownerOf(backend, key) != null;
   }
 
   /** Returns whether this server keeps a key for its cell. It takes no lock. */
@@ -293,7 +291,7 @@ public final class Pool {
       case ASK -> gatewayServer.onAsk(from, kind, in, backends, nowNanos, dispatch);
       case REPLY, FETCHED ->
           otherCells.client.onReply(otherCells.cellNameOf(from), kind, in, nowNanos, dispatch);
-      case PING, PONG -> otherCells.onStatus(from, kind, in, nowNanos);
+      case PING, PONG -> otherCells.onStatus(from, kind, in, backends, nowNanos);
       case SPOT_CHECK -> SpotCheckNews.receive(in, backends, nowNanos);
       case DROP -> drops.onImport(from, betweenCells, in, backends, nowNanos);
       case DROPS_HEARD -> drops.onHeard(otherCells.cellNameOf(from), in, backends, nowNanos);

@@ -91,7 +91,7 @@ public final class PooledBackend implements KeyHomes {
   @Override
   public boolean isFleetHome(Key key) {
     Pool current = pool;
-    return current == null || (current.isHome(key) && !current.isOwnedElsewhere(key));
+    return current == null || (current.isHome(key) && !current.isOwnedElsewhere(this, key));
   }
 
   @Override
