@@ -74,6 +74,7 @@
 | [drop-skips-paused-home](drop-skips-paused-home.md) | A drop never reached a home that was paused |
 | [drop-undone-by-restarted-home](drop-undone-by-restarted-home.md) | A home that restarted with its memory undid the drops made while it was away |
 | [drop-undone-by-slow-fetch](drop-undone-by-slow-fetch.md) | A fetch from before a drop was stored after it |
+| [drop-unheard-by-a-cell](drop-unheard-by-a-cell.md) | A drop never reached a cell that its server had not heard from |
 | [dropped-keys-bypass-pool](dropped-keys-bypass-pool.md) | For a minute after a drop, its server fetched keys that the cell held fresh |
 | [dropped-search-config-fails-all](dropped-search-config-fails-all.md) | A default that a login only warns of failed every fetch |
 | [dropper-forgets-absent-peer](dropper-forgets-absent-peer.md) | The server that dropped a key served its old value once its link to the key's home had closed |
@@ -82,6 +83,7 @@
 | [empty-dropper-forgets-drops](empty-dropper-forgets-drops.md) | A server that held no entry lost its drops at a clean stop |
 | [empty-restart-replays-backlog](empty-restart-replays-backlog.md) | A server that kept no entry replays its feed's backlog |
 | [engine-failure-strands-fetches](engine-failure-strands-fetches.md) | A failure inside the engine could strand fetches |
+| [event-streams-raise-alarm](event-streams-raise-alarm.md) | Event streams put a quick fleet over its goal |
 | [extension-default-fails-pooled-fetches](extension-default-fails-pooled-fetches.md) | A library's default setting failed every pooled fetch |
 | [failover-to-copied-standby-keeps-entries](failover-to-copied-standby-keeps-entries.md) | A failover to a cold copy dropped no entries |
 | [fan-out-overflows-stack](fan-out-overflows-stack.md) | A fan-out of blocking lookups overflowed the stack |
@@ -104,8 +106,8 @@
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
-| [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
+| [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
 | [gzip-with-batch-accuses-feed](gzip-with-batch-accuses-feed.md) | With gzip and a batch endpoint, a key had two values |
 | [half-close-cuts-reply](half-close-cuts-reply.md) | A half-closed client's reply was cut off |
@@ -122,11 +124,15 @@
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
 | [http-dead-first-address](http-dead-first-address.md) | One dead machine behind an HTTP name failed lookups in waves |
+| [http-deploy-behind-balancer](http-deploy-behind-balancer.md) | A deploy behind a balancer left the feed on the old process |
 | [http-follows-name-late](http-follows-name-late.md) | A lightly used HTTP backend followed its name late |
 | [http-hit-on-second-header-line](http-hit-on-second-header-line.md) | A cache's hit on a header's second line was served |
 | [http-idle-close-race](http-idle-close-race.md) | A service's idle close failed lookups |
+| [http-one-address-takes-every-fetch](http-one-address-takes-every-fetch.md) | One of a name's addresses took every HTTP fetch |
 | [http-pool-queue-fails-all](http-pool-queue-fails-all.md) | A backend that slowed to 200 ms failed every miss |
+| [http-proxy-age-fails-fresh-answers](http-proxy-age-fails-fresh-answers.md) | A fresh answer with `Age: 1` was refused |
 | [http-relay-other-tenant](http-relay-other-tenant.md) | A relay with another tenant's token renewed a server's entries |
+| [http-reload-fails-lookups](http-reload-fails-lookups.md) | A proxy's graceful reload failed lookups |
 | [http-reset-locks-out](http-reset-locks-out.md) | After a feed went back within its epoch, every fetch was refused |
 | [http-restore-behind-relay](http-restore-behind-relay.md) | The example service kept its epoch through a restore |
 | [https-stuck-handshakes](https-stuck-handshakes.md) | Stuck TLS handshakes outlasted their cause |
@@ -166,8 +172,8 @@
 | [known-S1-feed-omits-changes](known-S1-feed-omits-changes.md) | A feed that omits changes gives stale values |
 | [known-S10-direct-link-cut](known-S10-direct-link-cut.md) | A silent cut of a direct link failed pages of a slow backend |
 | [known-S11-slow-backend-cold-cell](known-S11-slow-backend-cold-cell.md) | A 280 ms backend's pages fail while a cell warms up |
-| [known-S12](known-S12.md) | A growing delay started a fetch budget |
 | [known-S12-gradual-delay](known-S12-gradual-delay.md) | A growing delay failed pages |
+| [known-S12](known-S12.md) | A growing delay started a fetch budget |
 | [known-S13-large-values](known-S13-large-values.md) | Volleys of 15 MB values delayed and failed other backends' pages |
 | [known-S14-tls-crowd](known-S14-tls-crowd.md) | A crowd of new TLS clients lost connections |
 | [known-S15-deploy-loses-hot-keys](known-S15-deploy-loses-hot-keys.md) | A rolling deploy loses large hot keys |
@@ -180,12 +186,14 @@
 | [known-S9-cold-server](known-S9-cold-server.md) | A cold server fails pages that a warm one serves |
 | [lagged-service-loses-all-hits](lagged-service-loses-all-hits.md) | After one lagging answer, a backend had no hits while its relay was down |
 | [lagged-value-held-past-bound](lagged-value-held-past-bound.md) | A hit from a service that had lagged could pass the bound while its page waited |
+| [lagging-source-served](lagging-source-served.md) | A source that said it lagged was served anyway |
 | [large-functions-time-out-pooled-fetches](large-functions-time-out-pooled-fetches.md) | Large functions timed out pooled lookups every 10 s |
 | [large-replies-pass-memory-bound](large-replies-pass-memory-bound.md) | Clients that asked for large replies took the process past its bound |
 | [large-values-fail-small-ones](large-values-fail-small-ones.md) | A backend's stalled large values failed its small ones |
 | [late-copy-undoes-drop](late-copy-undoes-drop.md) | A stall undid a drop if the key's home held only a copy |
 | [late-home-stops-before-repeat](late-home-stops-before-repeat.md) | A late home that restarted left its old values on another server |
 | [late-join-ages-in-page](late-join-ages-in-page.md) | A value from a slow fetch could pass the bound before its page was answered |
+| [late-join-arrives-stale](late-join-arrives-stale.md) | A reply that came within its deadline was 2.2 s stale |
 | [loader-queue-fails-all](loader-queue-fails-all.md) | A small excess of misses failed every load |
 | [locked-changelog-stops-deadlines](locked-changelog-stops-deadlines.md) | Holding a ChangeLog's monitor stopped every deadline |
 | [locked-old-partition-fails-all-keys](locked-old-partition-fails-all-keys.md) | A lock on the oldest partition failed the keys of every other |
@@ -193,6 +201,7 @@
 | [long-deadline-budget-idles-backend](long-deadline-budget-idles-backend.md) | With a long deadline, a budget left the backend part idle |
 | [long-deadline-loses-feed-hits](long-deadline-loses-feed-hits.md) | With a long deadline, a healthy PostgreSQL feed kept no entries |
 | [long-deadline-stops-others-refresh](long-deadline-stops-others-refresh.md) | One backend's long deadline stopped the others' refreshes |
+| [long-import-loses-late-repeats](long-import-loses-late-repeats.md) | A long import's last rows stayed stale for good |
 | [loosened-checks](loosened-checks.md) | Checks had been loosened after they failed |
 | [lossy-home-fails-cell](lossy-home-fails-cell.md) | One server's lossy route to a backend failed the others' lookups |
 | [lost-drops-undone-by-handover](lost-drops-undone-by-handover.md) | What a server hands out before it hears of lost drops stays |
@@ -217,8 +226,8 @@
 | [new-variable-blocks-edits](new-variable-blocks-edits.md) | An edit that named a new variable blocked all later edits |
 | [new-variable-hides-fatal-edit](new-variable-hides-fatal-edit.md) | A new variable hid a mistake beside it |
 | [newcomer-ignores-drops](newcomer-ignores-drops.md) | A new server ignored old drops, though it had filled itself with their old values |
-| [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
 | [newest-first-fails-below-capacity-http](newest-first-fails-below-capacity-http.md) | An HTTP backend at 82% of its connections failed pages |
+| [newest-first-fails-below-capacity](newest-first-fails-below-capacity.md) | A source at 85% of its capacity failed pages |
 | [no-budget-after-restart](no-budget-after-restart.md) | An overload that was older than the controller got no fetch budget |
 | [no-feed-server-reads-renewed](no-feed-server-reads-renewed.md) | A server with no feed served what a peer's feed had renewed |
 | [not-supported-job-floods-feed](not-supported-job-floods-feed.md) | A job with no transaction had its writes repeated until the feed reset |
@@ -232,6 +241,7 @@
 | [other-cell-haunts-status](other-cell-haunts-status.md) | With several cells, a server that stopped while no controller ran can be shown as unheard |
 | [other-clients-set-local-changes-values](other-clients-set-local-changes-values.md) | Another pooler client's SET LOCAL turns a null into an empty string |
 | [outage-at-start-ends-spot-checks](outage-at-start-ends-spot-checks.md) | An outage at the start turned spot checks off |
+| [overlapping-restarts-undo-drop](overlapping-restarts-undo-drop.md) | Two restarts that overlapped undid a drop |
 | [own-backends-start-empty](own-backends-start-empty.md) | An embedded server never pulled the keys of the app's own backends |
 | [own-cache-header-fails-all](own-cache-header-fails-all.md) | A service that reported its own cache failed every lookup |
 | [partitioned-join-planned-per-key](partitioned-join-planned-per-key.md) | A join on a partitioned table was planned for each key |
@@ -249,10 +259,12 @@
 | [pg-second-host-outlasts-restart](pg-second-host-outlasts-restart.md) | A short restart failed lookups for 10 s |
 | [pg-snapshot-keeps-epoch](pg-snapshot-keeps-epoch.md) | A machine that went back to a snapshot kept its epoch |
 | [pg-stuck-logins-outlast-fault](pg-stuck-logins-outlast-fault.md) | A short hang at PostgreSQL's balancer failed misses for 15 s |
+| [plugin-pooled-without-dataset](plugin-pooled-without-dataset.md) | A plugged-in source was pooled with no dataset |
 | [pool-edit-needs-a-leader](pool-edit-needs-a-leader.md) | `pool: true` did nothing while no controller led |
 | [pooled-fallback-loses-answer](pooled-fallback-loses-answer.md) | With a long deadline, a pooled page timed out though its home had a fresh value in time |
 | [pooler-keeps-removed-default](pooler-keeps-removed-default.md) | A pooler's sessions kept two kinds of removed default |
 | [pooler-sessions-killed-for-unused-setting](pooler-sessions-killed-for-unused-setting.md) | A setting in the server's own file had a pooler's sessions ended |
+| [provisional-slow-reply](provisional-slow-reply.md) | A provisional value that was slow to arrive was renewed for good |
 | [quick-answers-defeat-budget](quick-answers-defeat-budget.md) | Keys that skipped a backend's queue defeated its budget |
 | [quiet-redis-miss-waits-for-look](quiet-redis-miss-waits-for-look.md) | A miss on a quiet backend waited for a connection that it did not use |
 | [quiet-second-jumps-limits](quiet-second-jumps-limits.md) | A round with no news applied a new limit at once |
@@ -290,6 +302,7 @@
 | [removed-backend-still-served](removed-backend-still-served.md) | A removed backend was still served through peers |
 | [removed-default-kept-again](removed-default-kept-again.md) | A removed default was served again through a pooler |
 | [renamed-edit-reopens-backend](renamed-edit-reopens-backend.md) | An edit by rename emptied a backend that had once been added in place |
+| [replaced-fetcher-ignores-lowered-cap](replaced-fetcher-ignores-lowered-cap.md) | A replaced backend's queue ignored a lowered max_fetches |
 | [report-chart-omits-paused](report-chart-omits-paused.md) | A report's chart left out a paused server's pages |
 | [report-says-no-pool](report-says-no-pool.md) | A simulated report said that pooled servers did not pool |
 | [restart-forgets-broken-feed](restart-forgets-broken-feed.md) | A restart made a server believe a feed that it had caught |
@@ -380,6 +393,8 @@
 | [unmet-peer-gets-no-deputies](unmet-peer-gets-no-deputies.md) | A server that started while cut off from a peer left its drops with no deputy |
 | [unread-setting-fails-pooled-fetches](unread-setting-fails-pooled-fetches.md) | A setting that the query could not read failed every pooled lookup |
 | [unread-table-lock-fails-pooled-fetches](unread-table-lock-fails-pooled-fetches.md) | A lock on a table that the query never read failed every pooled lookup |
+| [unseen-spring-transactions](unseen-spring-transactions.md) | Three kinds of Spring transaction missed their repeat |
+| [unusable-certificate-passes-check](unusable-certificate-passes-check.md) | A relay was ready with a certificate that nobody accepted |
 | [unused-address-drops-all-entries](unused-address-drops-all-entries.md) | A name's unused address ended the feed, and dropped all entries |
 | [up-html-writes-nothing](up-html-writes-nothing.md) | `up --html` wrote nothing |
 | [upgrade-loses-http-feed](upgrade-loses-http-feed.md) | In an upgrade from 0.5.0, a relay and a server of different releases refuse each other's HTTP feeds |
