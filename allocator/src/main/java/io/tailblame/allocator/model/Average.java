@@ -13,6 +13,10 @@ public final class Average implements Inheritable {
     weight = weight * kept + itsWeight;
   }
 
+  boolean isEmpty() {
+    return weight == 0;
+  }
+
   double get() {
     return weight > 0 ? sum / weight : 0;
   }

@@ -7,6 +7,7 @@ import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.Series;
 import java.util.List;
 import java.util.function.DoubleUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** All that {@code TailBlame} has learned about one backend. */
 public final class BackendModel implements Inheritable {
@@ -19,6 +20,8 @@ public final class BackendModel implements Inheritable {
 
   /** Traffic within this factor of the usual is noise. */
   private static final double CALM_TRAFFIC = 1.15;
+
+  private static final double IDLE_TRAFFIC = 0.05;
 
   /** Blame is remembered for about this many pages of the p99 band, however few a second come. */
   private static final double BLAME_PAGES = 150;
@@ -50,11 +53,7 @@ public final class BackendModel implements Inheritable {
   double copyBytes;
 
   private double skew = 1;
-
-  /**
-   * What a plain cache would give it: the larger of an equal share and its part of a shared one.
-   */
-  double plainBytes;
+  private boolean outage;
 
   /** How long it has queued, and how long a guess at its ceiling said that it would. */
   double queuedSeconds;
@@ -64,6 +63,7 @@ public final class BackendModel implements Inheritable {
   /** The part of {@link #fillPerSecond} that is fetched, and not passed on by a peer. */
   private final Average fetchedPerSecond = new Average();
 
+  private final SharedCacheEstimate shared = new SharedCacheEstimate();
   private final Average fetchRatio = new Average();
   private final Average curveRatio = new Average();
 
@@ -71,6 +71,7 @@ public final class BackendModel implements Inheritable {
   void learn(
       BackendObservation backend,
       boolean paced,
+      OwnDelay ownDelay,
       Observation fleet,
       double goalNanos,
       double turnoverSeconds) {
@@ -91,7 +92,7 @@ public final class BackendModel implements Inheritable {
     copyBytes = backend.copyBytes();
     skew = backend.skew(fleet.capacityBytes());
 
-    speed.learn(backend, seconds, fleet.isMostlyHeard(), paced);
+    speed.learn(backend, seconds, fleet.isMostlyHeard(), paced, ownDelay);
     slowdowns.learn(speed.slowdown(), seconds);
     double surge = lookupsPerSecond.get() / usualLookupsPerSecond.get();
     surges.learn(surge > CALM_TRAFFIC ? surge : 1, seconds);
@@ -103,7 +104,8 @@ public final class BackendModel implements Inheritable {
     // Space cures a failure only if a queue caused it. In an outage, misses say nothing of space.
     boolean failuresCount = (paced && backend.fetchLatency().perSecond() > 0) || speed.isQueueing();
     boolean down = backend.perSecond(Counter.FETCH_FAILURES) > backend.fetchLatency().perSecond();
-    if (rate > 0 && (failuresCount || !down || homes.isBlank())) {
+    outage = down && !failuresCount;
+    if (rate > 0 && (!outage || homes.isBlank())) {
       learnCurves(backend, paced, heardSeconds, Math.max(10, Math.min(600, turnoverSeconds / 2)));
     } else {
       homes.fitIfInherited(backend);
@@ -122,6 +124,26 @@ public final class BackendModel implements Inheritable {
     double misses = homes.missesAt(sizeBytes);
     boolean mightGoNegative = misses < predicted && real < predicted;
     return mightGoNegative ? misses * real / predicted : misses + real - predicted;
+  }
+
+  /** Returns the fetches for each lookup if all backends shared one cache. */
+  double sharedFetchRatio() {
+    return shared.fetchRatio();
+  }
+
+  /** Returns the same, or null if no server has measured it. */
+  public @Nullable Double measuredSharedFetchRatio() {
+    return shared.isMeasured() ? shared.fetchRatio() : null;
+  }
+
+  /**
+   * Returns false if it is down or idle, or has answered too little for its misses to be priced.
+   */
+  public boolean canBePriced() {
+    return !outage
+        && lookupsPerSecond.get() > IDLE_TRAFFIC * usualLookupsPerSecond.get()
+        && speed.usualNanos() > 0
+        && !fetchRatio.isEmpty();
   }
 
   public MissCurve homes() {
@@ -197,6 +219,7 @@ public final class BackendModel implements Inheritable {
     fetches += paced ? backend.heldBackPerSecond() : 0;
     double recent = Average.kept(seconds, RECENT_SECONDS);
     fetchRatio.add(Math.max(0, fetches) / rate, rate * seconds, recent);
+    shared.learn(backend, Math.max(0, fetches), seconds, memorySeconds);
     curveRatio.add(homes.missesAt(homeBytes), rate * seconds, recent);
     double hops = backend.perSecond(Counter.HOPS);
     if (hops > 0) {

@@ -9,6 +9,7 @@ package io.tailblame.allocator.model;
  * @param slowdowns the mean backend's {@link SpellHistory#history}
  * @param novelty the chance that the next slow spell is not at a past offender
  * @param trust how far guesses at unmeasured ceilings have come true, from 0 to 1
+ * @param calm whether no backend is queueing, or at twice its usual latency
  */
 @SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
 public record FleetForecast(
@@ -19,4 +20,5 @@ public record FleetForecast(
     double lagSeconds,
     double[] slowdowns,
     double novelty,
-    double trust) {}
+    double trust,
+    boolean calm) {}

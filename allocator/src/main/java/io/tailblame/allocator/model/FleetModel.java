@@ -1,7 +1,6 @@
 package io.tailblame.allocator.model;
 
 import io.tailblame.allocator.observe.Observation;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -42,14 +41,20 @@ public final class FleetModel {
         seconds,
         Average.kept(seconds, BackendModel.RECENT_SECONDS));
     double turnoverSeconds = observation.capacityBytes() / fillPerSecond.get();
+    Map<String, OwnDelay> shown = ownDelaysShown(observation);
     observation
         .backends()
         .forEach(
             (name, backend) ->
                 of(name)
-                    .learn(backend, paced.contains(name), observation, goalNanos, turnoverSeconds));
+                    .learn(
+                        backend,
+                        paced.contains(name),
+                        shownByOthers(shown, name),
+                        observation,
+                        goalNanos,
+                        turnoverSeconds));
     List<BackendModel> all = backends.stream().map(this::of).toList();
-    sharePlainly(all, observation.capacityBytes());
     return new FleetForecast(
         goalNanos,
         observation.capacityBytes(),
@@ -58,7 +63,32 @@ public final class FleetModel {
         observation.ageSeconds() + observation.seconds(),
         meanSlowdowns(all),
         novelty(all),
-        trust(all));
+        trust(all),
+        all.stream()
+            .noneMatch(
+                model ->
+                    model.speed.isQueueing() || model.speed.slowdown() >= SpellHistory.SEVERE));
+  }
+
+  private Map<String, OwnDelay> ownDelaysShown(Observation observation) {
+    Map<String, OwnDelay> shown = new TreeMap<>();
+    observation
+        .backends()
+        .forEach(
+            (name, backend) ->
+                of(name)
+                    .speed
+                    .ownDelayShownBy(backend.fetchLatency(), observation.seconds())
+                    .ifPresent(delay -> shown.put(name, delay)));
+    return shown;
+  }
+
+  private static OwnDelay shownByOthers(Map<String, OwnDelay> shown, String backend) {
+    return shown.entrySet().stream()
+        .filter(other -> !other.getKey().equals(backend))
+        .map(Map.Entry::getValue)
+        .reduce(OwnDelay::least)
+        .orElse(OwnDelay.NONE);
   }
 
   public byte[] toBytes() {
@@ -67,20 +97,6 @@ public final class FleetModel {
 
   public void restore(byte[] bytes) {
     models = LearnedCodec.fromBytes(bytes);
-  }
-
-  /** Backends were sized before this allocator came, for equal shares or for one shared cache. */
-  private static void sharePlainly(List<BackendModel> all, double capacityBytes) {
-    List<MarginalValue.Lot> lots = new ArrayList<>();
-    for (BackendModel model : all) {
-      double lookups = model.usualLookupsPerSecond.get();
-      var misses = new MarginalValue(size -> lookups * model.fetchRatioAt(size * capacityBytes));
-      lots.add(new MarginalValue.Lot(misses, 0, 1, 0));
-    }
-    double[] shared = MarginalValue.sell(lots, 1).sizes();
-    for (int i = 0; i < shared.length; i++) {
-      all.get(i).plainBytes = Math.max(shared[i], 1.0 / shared.length) * capacityBytes;
-    }
   }
 
   private static double[] meanSlowdowns(List<BackendModel> all) {
@@ -94,7 +110,8 @@ public final class FleetModel {
 
   /**
    * The Good-Turing estimate: the part of all spells that were their backend's only one. The very
-   * first is no evidence, and in its place stands half a spell at even odds.
+   * first is no evidence, and in its place stands half a spell, which by Laplace's rule is new with
+   * a chance of n / (n + 1) among n backends.
    */
   private static double novelty(List<BackendModel> all) {
     double spells = 0;
@@ -103,7 +120,8 @@ public final class FleetModel {
       spells += model.slowSpells();
       lone += Math.max(0, Math.min(model.slowSpells(), 2 - model.slowSpells()));
     }
-    return (Math.max(0, lone - 1) + 0.25) / (Math.max(0, spells - 1) + 0.5);
+    double prior = all.size() / (all.size() + 1.0);
+    return (Math.max(0, lone - 1) + 0.5 * prior) / (Math.max(0, spells - 1) + 0.5);
   }
 
   private static double trust(List<BackendModel> all) {

@@ -3,6 +3,7 @@ package io.tailblame.allocator.model;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Latencies;
 import io.tailblame.internal.stats.Support;
+import java.util.Optional;
 import java.util.function.DoubleUnaryOperator;
 
 /**
@@ -63,7 +64,7 @@ public final class LatencyModel implements Inheritable {
   private boolean queueing;
   private long queuedWindows;
 
-  /** The median latency when raw throughput last raised the proof. */
+  /** The backend's part of the median latency when raw throughput last raised the proof. */
   private double provenAtNanos;
 
   private double lastStretch = 1;
@@ -80,6 +81,12 @@ public final class LatencyModel implements Inheritable {
    * were held back while it was {@code paced} count as its queue.
    */
   public void learn(BackendObservation backend, double seconds, boolean wholeFleet, boolean paced) {
+    learn(backend, seconds, wholeFleet, paced, OwnDelay.NONE);
+  }
+
+  /** Does the same, but reads no slowdown, queue or ceiling into latency that may be our own. */
+  void learn(
+      BackendObservation backend, double seconds, boolean wholeFleet, boolean paced, OwnDelay own) {
     windowHeldBack += paced ? backend.heldBackPerSecond() * seconds : 0;
     backend.fetchLatency().addTo(window, seconds);
     windowFailures += backend.shedFetchesPerSecond() * seconds;
@@ -90,7 +97,7 @@ public final class LatencyModel implements Inheritable {
       return;
     }
     if (count >= FEWEST_FETCHES) {
-      judge(fetches, wholeFleet);
+      judge(fetches, wholeFleet, own);
     } else if (windowSeconds < CALM_MEMORY_SECONDS) {
       return;
     } else {
@@ -102,6 +109,14 @@ public final class LatencyModel implements Inheritable {
     windowSeconds = 0;
     windowFailures = 0;
     windowHeldBack = 0;
+  }
+
+  /** Returns what a backend's latest fetches say of the fleet's own delay, if there are enough. */
+  Optional<OwnDelay> ownDelayShownBy(Latencies fetches, double seconds) {
+    double median = fetches.quantileNanos(0.5);
+    return fetches.perSecond() * seconds < FEWEST_FETCHES
+        ? Optional.empty()
+        : Optional.of(new OwnDelay(median, median - CALM * usualNanos));
   }
 
   /** Returns its median latency when well, or 0 before enough fetches. */
@@ -146,13 +161,20 @@ public final class LatencyModel implements Inheritable {
     return 1 / (1 + Math.exp(1.5976 * z + 0.070566 * z * z * z));
   }
 
-  private void judge(Latencies fetches, boolean wholeFleet) {
+  private void judge(Latencies fetches, boolean wholeFleet, OwnDelay own) {
     double count = fetches.perSecond();
     double median = fetches.quantileNanos(0.5);
     double spread = spread(fetches);
     double calm = CALM * Math.exp(usualSpread / Math.sqrt(count));
     reviewUsual(count, median, spread, calm);
     double stretch = median / usualNanos;
+    if (stretch > calm && own.explains(median - usualNanos)) {
+      slowdown = 1;
+      queueing = false;
+      queuedWindows = 0;
+      steadyWindows = 0;
+      return;
+    }
     boolean looksQueued = judgeShape(count, stretch, spread);
     queueing = looksQueued && stretch > CALM * calm;
     windowsSinceQueue = queueing ? 0 : windowsSinceQueue + 1;
@@ -160,7 +182,7 @@ public final class LatencyModel implements Inheritable {
     double perSecond = count / windowSeconds;
     provenPerSecond *= Average.kept(windowSeconds, PROOF_MEMORY_SECONDS);
     if (wholeFleet) {
-      prove(perSecond, Math.min(stretch, lastStretch), median);
+      prove(perSecond, Math.min(stretch, lastStretch), own.backendsPartOf(median));
     }
     lastStretch = stretch;
     if (queueing) {

@@ -19,7 +19,10 @@ final class SpellHistory implements Inheritable {
   /** The prior weighs as much as this long a history: little, since backends differ so much. */
   private static final double PRIOR_SECONDS = 100;
 
-  /** A spell is counted once it has spent this long at twice the usual level. */
+  /** A level this many times the usual is a spell worth the name. */
+  static final double SEVERE = 2;
+
+  /** A spell is counted once it has been severe for this long. */
   private static final double COUNTED_SECONDS = 5;
 
   private final double[] seconds = new double[DEGREES];
@@ -46,7 +49,7 @@ final class SpellHistory implements Inheritable {
 
     boolean counted = severeSeconds >= COUNTED_SECONDS;
     presentSeconds = multiple > 1 ? presentSeconds + elapsedSeconds : 0;
-    severeSeconds = multiple > 1 ? severeSeconds + (multiple >= 2 ? elapsedSeconds : 0) : 0;
+    severeSeconds = multiple > 1 ? severeSeconds + (multiple >= SEVERE ? elapsedSeconds : 0) : 0;
     count = count * kept + (!counted && severeSeconds >= COUNTED_SECONDS ? 1 : 0);
   }
 

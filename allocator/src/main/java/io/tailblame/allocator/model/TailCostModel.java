@@ -15,6 +15,10 @@ import java.util.List;
  * The present state counts for more when its space refills quickly, and when the spell has already
  * lasted long.
  *
+ * <p>Nothing says how bad a backend's next spell will be, or how near its ceiling that will take
+ * it. So the fetches that it has beyond those of one shared cache also pay {@linkplain #ofRegret
+ * insurance}. That lapses while a spell is under way, so that the slow backend can borrow.
+ *
  * <p>Two terms need no model, and cover what it gets wrong: the backend's present blame, and the
  * mean wait, which settles what nothing else does.
  */
@@ -25,13 +29,16 @@ public final class TailCostModel {
   private static final double ORDINARY_DAY_WEIGHT = 0.3;
 
   /**
-   * A calm record speaks only for ordinary loads: up to this many times that of a plain cache. Past
-   * that, the guess at a ceiling counts in full.
+   * A calm record speaks only for ordinary loads: up to this many times that of one shared cache.
+   * Past that, the guess at a ceiling counts in full.
    */
   private static final double ORDINARY = 1.5;
 
   private static final double SHORTEST_SPELL_SECONDS = 30;
   private static final double NEGLIGIBLE_CHANCE = 1e-7;
+
+  /** With this part of the pages slow, the p99 is over the goal. */
+  private static final double BREACH = 0.01;
 
   /** The harm of all pages being slow, on top of the breach itself. */
   private static final double SLOW_PAGE_WEIGHT = 30;
@@ -51,14 +58,17 @@ public final class TailCostModel {
   private final BackendModel model;
   private final FleetForecast outlook;
   private final double lookupsPerPage;
-  private final double plainRatio;
+  private final double sharedRatio;
   private final double harmPerRatio;
+
+  /** The part of the time ahead that it will spend in a spell which has yet to begin. */
+  private final double spellChance;
 
   public TailCostModel(BackendModel model, FleetForecast outlook) {
     this.model = model;
     this.outlook = outlook;
-    plainRatio = model.fetchRatioAt(model.plainBytes);
-    ceiling = ThroughputCeiling.of(model, plainRatio);
+    sharedRatio = model.sharedFetchRatio();
+    ceiling = ThroughputCeiling.of(model, sharedRatio);
     lookupsPerPage = model.lookupsPerSecond.get() / outlook.pagesPerSecond();
     double presentRatio = Math.max(1e-9, model.fetchRatioAt(model.homeBytes));
     harmPerRatio =
@@ -69,6 +79,7 @@ public final class TailCostModel {
     double spellSeconds = Math.max(SHORTEST_SPELL_SECONDS, model.slowdowns.presentSeconds());
     double lagSeconds = model.refillSeconds() + outlook.lagSeconds();
     double presence = spellSeconds / (spellSeconds + lagSeconds);
+    spellChance = outlook.calm() ? (1 - presence) * (1 - slowdowns[0]) : 0;
     addPresent(presence, slowdowns);
     addFuture(1 - presence, slowdowns);
   }
@@ -79,7 +90,7 @@ public final class TailCostModel {
 
   /** Returns the harm of this part of all pages being over the goal, where 1% is a breach. */
   private static double ofSlowPages(double part) {
-    double odds = (part / 0.01) * (part / 0.01);
+    double odds = (part / BREACH) * (part / BREACH);
     return odds / (1 + odds) + SLOW_PAGE_WEIGHT * part;
   }
 
@@ -91,8 +102,8 @@ public final class TailCostModel {
   public double at(double fetchRatio) {
     double missingPages = 1 - Math.exp(-fetchRatio * lookupsPerPage);
     double doubt = ceiling.measured() ? 0 : 1 - outlook.trust();
-    double ordinaryRatio = Math.min(fetchRatio, ORDINARY * plainRatio);
-    double harm = harmPerRatio * fetchRatio;
+    double ordinaryRatio = Math.min(fetchRatio, ORDINARY * sharedRatio);
+    double harm = harmPerRatio * fetchRatio + ofRegret(fetchRatio);
     for (State state : states) {
       double overload =
           ceiling.chanceOfOverload(fetchRatio * state.load)
@@ -103,6 +114,19 @@ public final class TailCostModel {
       harm += state.chance * (overloaded + (1 - overload) * otherwise);
     }
     return harm;
+  }
+
+  /**
+   * Returns the harm of the breaches that one shared cache would have avoided: {@code P(spell) * (1
+   * - shared / fetches)}.
+   *
+   * <p>A spell overloads a backend if it is worse than ceiling / fetches, and a spell twice as bad
+   * is half as likely. So {@code 1 - shared / fetches} of all overloads are owed to the extra
+   * fetches, wherever the ceiling lies. Fetches that are too few to make a breach are free.
+   */
+  private double ofRegret(double fetchRatio) {
+    double free = Math.max(sharedRatio, BREACH / lookupsPerPage);
+    return fetchRatio > free ? spellChance * (1 - free / fetchRatio) : 0;
   }
 
   /** Returns the part of the time that a guessed ceiling, fully trusted, says it will queue. */

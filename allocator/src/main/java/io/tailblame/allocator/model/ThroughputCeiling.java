@@ -8,12 +8,12 @@ package io.tailblame.allocator.model;
  * @param guess where an unmeasured ceiling is as likely to be under as over, before any proof
  */
 public record ThroughputCeiling(double proven, boolean measured, double guess) {
-  /** A backend is guessed to be sized for this many times the load under a plain cache. */
+  /** A backend is guessed to be sized for this many times the load under one shared cache. */
   private static final double PROVISIONING = 5;
 
-  /** Takes the fetches for each lookup that a plain cache would give. */
-  static ThroughputCeiling of(BackendModel model, double plainRatio) {
-    double guess = PROVISIONING * plainRatio * model.usualLookupsPerSecond.get();
+  /** Takes the fetches for each lookup that one shared cache would give. */
+  static ThroughputCeiling of(BackendModel model, double sharedRatio) {
+    double guess = PROVISIONING * sharedRatio * model.usualLookupsPerSecond.get();
     return new ThroughputCeiling(
         model.speed.provenPerSecond(), model.speed.hasKnownCeiling(), guess + 1e-9);
   }

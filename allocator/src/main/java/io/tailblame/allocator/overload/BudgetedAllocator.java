@@ -73,7 +73,7 @@ public final class BudgetedAllocator implements Allocator {
         decision.allocation().withFetchBudgets(budgets),
         moves,
         decision.idealMillionths(),
-        decision.cutAtTwiceTheSpace(),
+        decision.forecasts(),
         Grants.of(unlimited, observation, settings.goalNanos()));
   }
 

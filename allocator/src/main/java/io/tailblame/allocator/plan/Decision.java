@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an allocator chose in one step.
@@ -13,8 +14,7 @@ import java.util.TreeMap;
  * @param moves the shares that changed, by name, and those that stay although they draw blame
  * @param idealMillionths where each share is heading, which is the advice to show when only
  *     observing. It is empty for a policy that does not look ahead.
- * @param cutAtTwiceTheSpace the part of each backend's fetches that twice its space would save. It
- *     is empty for a policy that learns no miss curves.
+ * @param forecasts by backend. It is empty for a policy that learns no miss curves.
  * @param grants for each backend with room to spare, the refetches a second that one server may
  *     make
  */
@@ -22,15 +22,24 @@ public record Decision(
     Allocation allocation,
     List<Move> moves,
     Map<String, Integer> idealMillionths,
-    Map<String, Double> cutAtTwiceTheSpace,
+    Map<String, FetchForecast> forecasts,
     Map<String, Float> grants) {
   /** A change to one backend's share, with a sentence for the operator. */
   public record Move(String backend, int fromMillionths, int toMillionths, String reason) {}
 
+  /**
+   * What a backend would fetch with other space.
+   *
+   * @param cutAtTwiceTheSpace the part of its fetches that twice its space would save
+   * @param sharedRatio its fetches for each lookup under one shared cache, refetches aside, or null
+   *     if no server has measured that
+   */
+  public record FetchForecast(double cutAtTwiceTheSpace, @Nullable Double sharedRatio) {}
+
   public Decision {
     moves = List.copyOf(moves);
     idealMillionths = Collections.unmodifiableMap(new TreeMap<>(idealMillionths));
-    cutAtTwiceTheSpace = Map.copyOf(cutAtTwiceTheSpace);
+    forecasts = Map.copyOf(forecasts);
     grants = Collections.unmodifiableMap(new TreeMap<>(grants));
   }
 
@@ -39,8 +48,8 @@ public record Decision(
       Allocation allocation,
       List<Move> moves,
       Map<String, Integer> idealMillionths,
-      Map<String, Double> cutAtTwiceTheSpace) {
-    this(allocation, moves, idealMillionths, cutAtTwiceTheSpace, Map.of());
+      Map<String, FetchForecast> forecasts) {
+    this(allocation, moves, idealMillionths, forecasts, Map.of());
   }
 
   public Decision(Allocation allocation, List<Move> moves, Map<String, Integer> idealMillionths) {

@@ -43,9 +43,6 @@ final class ShareBounds {
   /** More space, or prefetching, is of no use if it would cut fetches by less than this part. */
   private static final double NEGLIGIBLE_CUT = 0.01;
 
-  /** It is short of space if more would make hits of this part of its lookups. */
-  private static final double SHORT_OF_SPACE = 0.01;
-
   /** It may hold this many times the space that is of use, since the curve is from a sample. */
   private static final double SLACK = 2;
 
@@ -145,15 +142,8 @@ final class ShareBounds {
     return steepest / Math.max(1e-3, model.lookupsPerSecond());
   }
 
-  /** Returns whether it may be short of space, and the cost of its misses is only a guess. */
-  boolean isUnprovenDonor() {
-    boolean proven =
-        harm.ceiling().measured()
-            || model.slowSpells() > 0
-            || model.speed().slowdown() > 1
-            || isBlamed();
-    return !proven
-        && (model.homes().isBlank() || model.homes().curableAt(model.homeBytes()) > SHORT_OF_SPACE);
+  boolean canBePriced() {
+    return model.canBePriced();
   }
 
   private boolean isBlamed() {
@@ -235,6 +225,10 @@ final class ShareBounds {
         && loyalty * worth > price * held;
   }
 
+  Decision.FetchForecast forecast() {
+    return new Decision.FetchForecast(cutAtTwiceTheSpace(), model.measuredSharedFetchRatio());
+  }
+
   /** Returns whether it draws much of the blame, and twice the space would hardly change that. */
   boolean isBeyondHelp() {
     return isBlamed() && cutAtTwiceTheSpace() < 0.05;
@@ -244,7 +238,7 @@ final class ShareBounds {
    * Returns the part of its fetches that twice the space would save. The margin in a forecast makes
    * keys that only just fit seem short of space, so this is at most what the bare curve can cure.
    */
-  double cutAtTwiceTheSpace() {
+  private double cutAtTwiceTheSpace() {
     double now = fetchRatio(held);
     double saved = now - fetchRatio(2 * held + 0.01);
     double curable = model.homes().curableAt(model.homeBytes());
@@ -264,9 +258,7 @@ final class ShareBounds {
             state(),
             100 * used(now),
             harm.ceiling().measured() ? "measured" : "assumed",
-            costOverMean < 0.01
-                ? "next to nothing"
-                : String.format(Locale.ROOT, "%.2f times the mean", costOverMean));
+            inWords(costOverMean));
     if (to <= from && isBeyondHelp()) {
       return standing
           + "more space will not help, since its misses are of new or changed keys"
@@ -280,6 +272,15 @@ final class ShareBounds {
     return standing
         + String.format(
             Locale.ROOT, "1%% %s its fetches by %.1f%%", effect, 100 * Math.abs(other / now - 1));
+  }
+
+  private static String inWords(double costOverMean) {
+    if (costOverMean < 0.01) {
+      return "next to nothing";
+    }
+    return costOverMean > 1000
+        ? "over 1,000 times the mean"
+        : String.format(Locale.ROOT, "%.2f times the mean", costOverMean);
   }
 
   private String state() {

@@ -28,6 +28,7 @@ final class ShareSolver {
   private final double[] most;
   private final double[] shares;
   private final double[] costs;
+  private final double meanCost;
   private final double dearest;
   private final double price;
 
@@ -66,8 +67,10 @@ final class ShareSolver {
     fillToWhole(shares, i -> bounds.get(i).rule.ceiling());
     fillToWhole(ideal, i -> shares[i]);
 
-    costs = each(i -> bounds.get(i).missCost());
-    insureDonors();
+    double[] priced = each(i -> bounds.get(i).missCost());
+    meanCost = meanOfPriced(priced);
+    // What is not known moves no space: such a backend competes as in one shared cache.
+    costs = each(i -> bounds.get(i).canBePriced() ? priced[i] : meanCost);
     dearest = Arrays.stream(costs).max().orElse(0) + Double.MIN_NORMAL;
   }
 
@@ -89,27 +92,17 @@ final class ShareSolver {
 
   /** Returns the cost of a backend's miss, over that of the fleet's mean miss. */
   double costOverMean(int backend) {
-    double mean = meanCost(IntStream.range(0, costs.length).toArray());
-    return mean > 0 ? costs[backend] / mean : 1;
+    return meanCost > 0 ? costs[backend] / meanCost : 1;
   }
 
-  /**
-   * Gives one cost to all the backends that have never shown what their misses cost. Any of them
-   * may be next, so they divide what the others leave as one shared cache would.
-   */
-  private void insureDonors() {
-    int[] donors =
-        IntStream.range(0, costs.length).filter(i -> bounds.get(i).isUnprovenDonor()).toArray();
-    double mean = meanCost(donors);
-    Arrays.stream(donors).forEach(i -> costs[i] = mean);
-  }
-
-  private double meanCost(int[] backends) {
+  private double meanOfPriced(double[] priced) {
     double misses = 0;
     double harm = 0;
-    for (int i : backends) {
-      misses += bounds.get(i).fetchesPerSecond();
-      harm += costs[i] * bounds.get(i).fetchesPerSecond();
+    for (int i = 0; i < priced.length; i++) {
+      if (bounds.get(i).canBePriced()) {
+        misses += bounds.get(i).fetchesPerSecond();
+        harm += priced[i] * bounds.get(i).fetchesPerSecond();
+      }
     }
     return misses > 0 ? harm / misses : 0;
   }

@@ -119,7 +119,7 @@ public final class TailBlame implements Allocator {
       Allocation next) {
     List<Decision.Move> moves = new ArrayList<>();
     Map<String, Integer> ideal = new HashMap<>();
-    Map<String, Double> cuts = new HashMap<>();
+    Map<String, Decision.FetchForecast> forecasts = new HashMap<>();
     for (int i = 0; i < split.size(); i++) {
       String name = split.names().get(i);
       int from = Split.millionths(current, name);
@@ -130,9 +130,9 @@ public final class TailBlame implements Allocator {
         moves.add(new Decision.Move(name, from, to, reason));
       }
       ideal.put(name, Split.millionths(solver.ideal[i]));
-      cuts.put(name, bounds.get(i).cutAtTwiceTheSpace());
+      forecasts.put(name, bounds.get(i).forecast());
     }
-    return new Decision(next, moves, ideal, cuts);
+    return new Decision(next, moves, ideal, forecasts);
   }
 
   private static boolean covers(Split split, Allocation allocation) {

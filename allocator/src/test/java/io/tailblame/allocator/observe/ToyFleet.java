@@ -22,7 +22,8 @@ import java.util.Set;
 /**
  * Makes the observations of a fleet with no randomness in it. Each page calls each backend once.
  * Under hard limits a backend holds its share at once. Under lending, space goes where it saves the
- * most cost, within the terms, and 2% of the cache can change hands in a second.
+ * most cost, within the terms, and 2% of the cache can change hands in a second. Its shadow cache
+ * is split equally.
  */
 public final class ToyFleet {
   public static final long MS = 1_000_000;
@@ -36,6 +37,7 @@ public final class ToyFleet {
     public double incurable = 0.02;
     public double medianNanos = 10 * MS;
     public double slowdown = 1;
+    public long delayNanos;
     public double ceilingPerSecond = Double.MAX_VALUE;
     public double filledPart = 1;
     public double peerHitRatio = -1;
@@ -116,7 +118,8 @@ public final class ToyFleet {
   public Observation observe() {
     double[] pages = Latencies.empty();
     Map<String, BackendObservation> observed = new LinkedHashMap<>();
-    backends.forEach((name, backend) -> observed.put(name, observe(backend, held(name))));
+    backends.forEach(
+        (name, backend) -> observed.put(name, observe(backend, held(name), 1.0 / backends.size())));
     double waiting = backends.values().stream().mapToDouble(b -> b.fetchesPerSecond).sum();
     double scale = Math.min(1, PAGES_PER_SECOND / waiting);
     for (BackendObservation backend : observed.values()) {
@@ -141,7 +144,7 @@ public final class ToyFleet {
         observed);
   }
 
-  private static BackendObservation observe(Backend backend, double part) {
+  private static BackendObservation observe(Backend backend, double part, double sharedPart) {
     var seen = new BackendObservation();
     seen.heldBytes = part * backend.filledPart * CAPACITY_BYTES;
     if (backend.idle) {
@@ -152,16 +155,14 @@ public final class ToyFleet {
       return seen;
     }
     seen.get(Series.HOME_USES)[HeatScale.UNSEEN] = backend.incurable * PAGES_PER_SECOND;
-    double fetches = backend.incurable * PAGES_PER_SECOND;
-    double left = seen.heldBytes;
     for (int rank = 0; rank < 16; rank++) {
-      double bytes = backend.dataBytes / (1 << (16 - rank));
-      double uses = (1 - backend.incurable) * PAGES_PER_SECOND / 16;
-      seen.get(Series.HOME_BYTES)[20 - rank] = bytes;
-      seen.get(Series.HOME_USES)[20 - rank] = uses;
-      fetches += uses * (1 - Math.min(1, left / bytes));
-      left = Math.max(0, left - bytes);
+      seen.get(Series.HOME_BYTES)[20 - rank] = backend.dataBytes / (1 << (16 - rank));
+      seen.get(Series.HOME_USES)[20 - rank] = (1 - backend.incurable) * PAGES_PER_SECOND / 16;
     }
+    double fetches = missesPerSecond(backend, seen.heldBytes);
+    seen.counters[Counter.SAMPLED_MISSES.index()] = fetches;
+    seen.counters[Counter.SHADOW_MISSES.index()] =
+        missesPerSecond(backend, sharedPart * CAPACITY_BYTES);
     backend.fetchesPerSecond = fetches;
     double served = Math.min(fetches, backend.ceilingPerSecond / backend.slowdown);
     boolean queued = served < fetches;
@@ -170,7 +171,7 @@ public final class ToyFleet {
     for (int i = 0; i < 100; i++) {
       double z = Math.log((i + 0.5) / (99.5 - i)) / 1.7;
       double nanos = backend.medianNanos * backend.slowdown * Math.exp(0.5 * z);
-      int bucket = LatencyScale.bucket((long) nanos + (queued ? 500 * MS : 0));
+      int bucket = LatencyScale.bucket((long) nanos + backend.delayNanos + (queued ? 500 * MS : 0));
       seen.get(Series.FETCH_LATENCY)[bucket] += served / 100;
     }
     seen.greatestDemand = backend.skew * backend.dataBytes / CAPACITY_BYTES;
@@ -187,6 +188,17 @@ public final class ToyFleet {
       seen.counters[Counter.PEER_HITS.index()] = fetches * backend.peerHitRatio;
     }
     return seen;
+  }
+
+  private static double missesPerSecond(Backend backend, double heldBytes) {
+    double missed = backend.incurable;
+    double left = heldBytes;
+    for (int rank = 0; rank < 16; rank++) {
+      double bytes = backend.dataBytes / (1 << (16 - rank));
+      missed += (1 - backend.incurable) / 16 * (1 - Math.min(1, left / bytes));
+      left = Math.max(0, left - bytes);
+    }
+    return missed * PAGES_PER_SECOND;
   }
 
   /** Returns an observation of nothing but these rates, fetch latencies and fetches in flight. */

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.within;
 import io.tailblame.allocator.Allocators;
 import io.tailblame.allocator.observe.ReportMerger;
 import io.tailblame.allocator.observe.ToyFleet;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Share;
 import java.util.Arrays;
@@ -101,21 +102,51 @@ class TailBlameTest {
   }
 
   @Test
-  void backendsThatHaveNeverBeenSlowCompeteAsInOneSharedCache() {
-    fleet.backend("ads").incurable = 0.6;
-    fleet.backend("media").medianNanos = 2 * MS;
-    fleet.run(60).backend("reviews").slowdown = 5;
-    fleet.run(30);
+  void aBackendNearTheGoalGetsSpaceFromAQuickOneBeforeItsFirstSpell() {
+    fleet.backend("media").medianNanos = 3 * MS;
+    fleet.backend("reviews").medianNanos = 30 * MS;
+    // It has the blame, which would otherwise tell the other two apart.
+    fleet.backend("ads").medianNanos = 60 * MS;
+    fleet.backend("ads").incurable = 1;
 
-    assertThat(fleet.terms("ads").missCost())
-        .isEqualTo(fleet.terms("media").missCost())
-        .isLessThan(fleet.terms("reviews").missCost());
+    assertThat(fleet.run(120).held("reviews")).isGreaterThan(2 * fleet.held("media"));
   }
 
   @Test
-  void holdsHeadroomForAPastOffender() {
-    fleet.run(60).backend("reviews").slowdown = 5;
-    fleet.run(60).backend("reviews").slowdown = 1;
+  void aDonorWithFewFetchesKeepsTheLoadOfOneSharedCacheBetweenSpells() {
+    fleet.backend("reviews").medianNanos = 15 * MS;
+    ToyFleet.Backend stock = fleet.backend("stock");
+    stock.dataBytes = 0.28 * ToyFleet.CAPACITY_BYTES;
+    stock.medianNanos = 3 * MS;
+    stock.incurable = 0.5;
+    fleet.run(3);
+    stock.incurable = 0.005;
+    double sharedFetches = fleet.observe().backends().get("stock").perSecond(Counter.SHADOW_MISSES);
+
+    assertThat(fleet.run(300).backend("stock").fetchesPerSecond).isLessThan(1.2 * sharedFetches);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 90})
+  void aDelayThatEveryBackendShowsTeachesNoCeilingAndNoSpell(int calmSeconds) {
+    ToyFleet untroubled = fleet(SETTINGS).run(calmSeconds + 35);
+    fleet.run(calmSeconds).backends.values().forEach(backend -> backend.delayNanos = 60 * MS);
+    fleet.run(15).backends.values().forEach(backend -> backend.delayNanos = 0);
+    fleet.run(20).backend("reviews").slowdown = 5;
+    untroubled.backend("reviews").slowdown = 5;
+
+    assertThat(fleet.run(1).last.moves())
+        .filteredOn(move -> !move.backend().equals("reviews"))
+        .isNotEmpty()
+        .allSatisfy(
+            move -> assertThat(move.reason()).contains("has not been slow", "assumed ceiling"));
+    assertThat(fleet.run(60).part("reviews"))
+        .isCloseTo(untroubled.run(61).part("reviews"), within(0.02));
+  }
+
+  @Test
+  void holdsHeadroomForARepeatOffender() {
+    slowReviewsTwice();
 
     assertThat(fleet.run(300).part("reviews")).isGreaterThan(1.3 * fleet.part("media"));
   }
@@ -127,6 +158,13 @@ class TailBlameTest {
 
     assertThat(repeating.part("ads")).isGreaterThan(2 * repeating.part("stock"));
     assertThat(wandering.part("ads")).isLessThan(1.5 * wandering.part("stock"));
+  }
+
+  private void slowReviewsTwice() {
+    for (int spell = 0; spell < 2; spell++) {
+      fleet.run(30).backend("reviews").slowdown = 5;
+      fleet.run(30).backend("reviews").slowdown = 1;
+    }
   }
 
   private static ToyFleet afterSpellsAt(String... names) {
@@ -225,8 +263,7 @@ class TailBlameTest {
 
   @Test
   void aSuccessorKeepsTheHeadroomOnlyIfItInheritsWhatWasLearned() {
-    fleet.run(60).backend("reviews").slowdown = 5;
-    fleet.run(60).backend("reviews").slowdown = 1;
+    slowReviewsTwice();
     fleet.run(200);
     ToyFleet heir = fleet(SETTINGS);
     ToyFleet stranger = fleet(SETTINGS);

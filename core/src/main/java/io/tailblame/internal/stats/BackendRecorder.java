@@ -6,6 +6,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Counts what happens to one backend, apart from pages' lookups. Any thread may call it. */
 public final class BackendRecorder {
@@ -27,15 +29,21 @@ public final class BackendRecorder {
   /** Its place in the recorder's tables, which a later backend may take over. */
   final int slot;
 
-  final KeySample homeKeys;
-  final KeySample copyKeys;
-
+  private final KeySample homeKeys;
+  private final KeySample copyKeys;
+  private final long salt;
   private final Recorder recorder;
   private final long opening;
   private final StripedCounts counts = new StripedCounts(FETCH_LATENCY + BUCKETS);
   private final Map<Condition, String> conditions = new ConcurrentHashMap<>();
   private volatile long feedAgeNanos = -1;
   private volatile long unrenewedNanos = UNRENEWED_NANOS;
+
+  /** An estimate of the peers' asks that hit, and would have missed in one shared cache. */
+  private final LongAdder favouredHits = new LongAdder();
+
+  /** Null until the first measurement. */
+  private volatile @Nullable ShadowPartition shadow;
 
   /** Guarded by the recorder. */
   private long expiredAtNanos;
@@ -45,19 +53,27 @@ public final class BackendRecorder {
     this.name = name;
     this.slot = slot;
     this.opening = opening;
+    this.salt = salt;
     this.homeKeys = new KeySample(salt);
     this.copyKeys = new KeySample(salt);
   }
 
-  /** Returns about how many misses of keys at home here more space would have made hits. */
+  /**
+   * Returns about how many misses of keys at home here more space would have made hits. Peers' asks
+   * that hit only in space taken from other backends count too.
+   */
   public long capacityMisses() {
-    return homeKeys.capacityMisses();
+    return homeKeys.capacityMisses() + favouredHits.sum();
   }
 
   /** Notes that a peer asked this server, as home. The size is negative for a miss. */
   public void peerLookup(long keyHash, int hitSizeBytes) {
     unsampledPeerLookup(hitSizeBytes >= 0);
     homeKeys.use(keyHash, hitSizeBytes);
+    ShadowPartition sampling = shadowOf(keyHash);
+    if (sampling != null && sampling.use(keyHash, Tier.HOME, hitSizeBytes)) {
+      favouredHits.add(sampling.scale());
+    }
   }
 
   /** Counts such an ask, and leaves it out of the miss curve. */
@@ -68,10 +84,28 @@ public final class BackendRecorder {
     }
   }
 
+  /** Shows a page's lookup to the samples. The size is negative for a miss. */
+  void use(long keyHash, Tier tier, int hitSizeBytes) {
+    (tier == Tier.HOME ? homeKeys : copyKeys).use(keyHash, hitSizeBytes);
+    ShadowPartition sampling = shadowOf(keyHash);
+    if (sampling != null) {
+      sampling.use(keyHash, tier, hitSizeBytes);
+    }
+  }
+
+  private @Nullable ShadowPartition shadowOf(long keyHash) {
+    ShadowPartition current = shadow;
+    return current != null && current.samples(keyHash) ? current : null;
+  }
+
   /** Notes that a value arrived, whether or not the store kept it. */
   public void filled(long keyHash, Tier tier, int sizeBytes) {
     add(Counter.FILLED_BYTES, sizeBytes);
     (tier == Tier.HOME ? homeKeys : copyKeys).filled(keyHash, sizeBytes);
+    ShadowPartition sampling = shadowOf(keyHash);
+    if (sampling != null) {
+      sampling.filled(keyHash, tier, sizeBytes);
+    }
   }
 
   /** Notes a home entry that is being taken over from a peer, and has had this many uses. */
@@ -97,6 +131,10 @@ public final class BackendRecorder {
   public void changed(long keyHash) {
     homeKeys.changed(keyHash);
     copyKeys.changed(keyHash);
+    ShadowPartition sampling = shadowOf(keyHash);
+    if (sampling != null) {
+      sampling.changed(keyHash);
+    }
   }
 
   public void fetchStarted(int keys) {
@@ -144,6 +182,13 @@ public final class BackendRecorder {
     recorder.close(this);
   }
 
+  void closeShadow() {
+    ShadowPartition current = shadow;
+    if (current != null) {
+      current.close();
+    }
+  }
+
   /** Counts several events at once. */
   public void add(Counter counter, long amount) {
     counts.add(counter.index(), amount);
@@ -158,7 +203,12 @@ public final class BackendRecorder {
     counts.add((longest ? BLOCKED : ALSO_BLOCKED) + bucket, 1);
   }
 
-  BackendMeasurements measure(Usage usage, long capacityBytes, long nowNanos) {
+  BackendMeasurements measure(Usage usage, long capacityBytes, ShadowCache shared, long nowNanos) {
+    ShadowPartition itsShadow = shadow;
+    if (itsShadow == null) {
+      itsShadow = shared.open(this, salt);
+      shadow = itsShadow;
+    }
     long leastBytes = capacityBytes / LEAST_SPAN_DIVISOR;
     homeKeys.ageEvery(Math.max(leastBytes, usage.heldBytes() - usage.copyBytes()));
     copyKeys.ageEvery(Math.max(leastBytes, usage.copyBytes()));
@@ -175,6 +225,7 @@ public final class BackendRecorder {
       expiredAtNanos = nowNanos;
       homeKeys.expireAll();
       copyKeys.expireAll();
+      itsShadow.expireAll();
     }
     return new BackendMeasurements(
         opening, counts.sums(0, COUNTERS), series, usage, feedAgeNanos, conditions);

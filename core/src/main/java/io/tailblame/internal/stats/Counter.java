@@ -96,7 +96,13 @@ public enum Counter {
   CHANGE_FETCHES,
   EXPIRY_FETCHES,
   RETRY_FETCHES,
-  FRESH_READ_FETCHES;
+  FRESH_READ_FETCHES,
+
+  /** An estimate, from a sample of keys, of the misses at home if all backends shared one cache. */
+  SHADOW_MISSES,
+
+  /** The same estimate, from the same keys, of the real misses at home. */
+  SAMPLED_MISSES;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -149,7 +155,9 @@ public enum Counter {
           HOPS,
           HOP_MICROS,
           FETCH_ERRORS,
-          LOOKUP_ERRORS ->
+          LOOKUP_ERRORS,
+          SHADOW_MISSES,
+          SAMPLED_MISSES ->
           false;
       default -> true;
     };

@@ -55,7 +55,7 @@ public final class PageTrace {
     }
     boolean home = tier == Tier.HOME;
     lookups[slot] += LOOKUP + (hitSizeBytes < 0 ? 0 : HIT) + (home ? 0 : COPY);
-    (home ? backend.homeKeys : backend.copyKeys).use(keyHash, hitSizeBytes);
+    backend.use(keyHash, tier, hitSizeBytes);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps one server's counts. Any thread may call any method. */
 public final class Recorder {
@@ -29,6 +30,9 @@ public final class Recorder {
   private final long[] pages = new long[LatencyScale.BUCKETS];
   private volatile int slots;
   private long openings;
+
+  /** Made by the first measurement, so that a cache which nobody measures pays nothing for it. */
+  private @Nullable ShadowCache shadow;
 
   /** The seed picks the keys to sample, and should differ among servers. */
   public Recorder(long seed) {
@@ -66,6 +70,8 @@ public final class Recorder {
       stripe.movePagesTo(pages);
       backends.values().forEach(stripe::moveLookupsTo);
     }
+    ShadowCache shared = shadow != null ? shadow : new ShadowCache(store.capacityBytes());
+    shadow = shared;
     Map<String, Usage> usage = store.usage();
     Map<String, BackendMeasurements> measured = new HashMap<>();
     backends.forEach(
@@ -73,7 +79,7 @@ public final class Recorder {
             measured.put(
                 name,
                 backend.measure(
-                    usage.getOrDefault(name, UNUSED), store.capacityBytes(), nowNanos)));
+                    usage.getOrDefault(name, UNUSED), store.capacityBytes(), shared, nowNanos)));
     return new Measurements(
         nowNanos,
         store.capacityBytes(),
@@ -98,6 +104,7 @@ public final class Recorder {
       for (Stripe stripe : stripes) {
         stripe.moveLookupsTo(backend);
       }
+      backend.closeShadow();
       usedSlots.clear(backend.slot);
     }
   }

@@ -7,6 +7,7 @@ import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.BackendObservation.Reported;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.plan.BackendRule;
+import io.tailblame.allocator.plan.Decision.FetchForecast;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.policy.Share;
 import java.util.List;
@@ -22,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param blame its part of the pages near p99, failed ones included
  * @param hitRatio the lookups that were answered without a fetch of their own
  * @param localHitRatio those that the page's own server answered
+ * @param sharedFetchesPerSecond its fetches if all backends shared one cache, if the allocator can
+ *     tell
  * @param failureRatio the fetches that failed
  * @param failedPageRatio the fleet's pages that it failed
  * @param feedAgeSeconds the oldest on any server, or negative if it has no feed
@@ -43,6 +46,7 @@ public record BackendStatus(
     double localHitRatio,
     double expiredRatio,
     double fetchesPerSecond,
+    @Nullable Double sharedFetchesPerSecond,
     double fetchP99Seconds,
     double failureRatio,
     double failedPageRatio,
@@ -89,6 +93,7 @@ public record BackendStatus(
     }
     Map<String, Reported> conditions = new TreeMap<>();
     backend.conditions().forEach((condition, by) -> conditions.put(condition.label(), by));
+    FetchForecast forecast = view.decision().forecasts().get(name);
     return new BackendStatus(
         part(millionths),
         part(view.decision().idealMillionths().getOrDefault(name, millionths)),
@@ -100,12 +105,13 @@ public record BackendStatus(
         backend.hitRatio(),
         ratio(backend.perSecond(Counter.EXPIRED), lookups),
         backend.perSecond(Counter.FETCHES),
+        forecast == null ? null : sharedFetches(backend, forecast),
         backend.fetchLatency().quantileNanos(0.99) / 1e9,
         ratio(backend.perSecond(Counter.FETCH_FAILURES), backend.perSecond(Counter.FETCHES_ENDED)),
         ratio(failedPages, fleet.pages().perSecond()),
         backend.feedAgeNanos() < 0 ? -1 : backend.feedAgeNanos() / 1e9,
         view.policy().allocation().fetchBudgets().getOrDefault(name, 0f),
-        ifItMatters(view.decision().cutAtTwiceTheSpace().get(name), hitRatio),
+        forecast == null ? null : ifItMatters(forecast.cutAtTwiceTheSpace(), hitRatio),
         List.copyOf(backend.failingOn()),
         List.copyOf(backend.feedSilentOn()),
         perSecond,
@@ -113,8 +119,16 @@ public record BackendStatus(
   }
 
   /** A large part of next to no fetches is no gain, and its estimate is mostly noise. */
-  private static @Nullable Double ifItMatters(@Nullable Double cut, double hitRatio) {
-    return cut != null && cut * (1 - hitRatio) < LEAST_GAIN ? Double.valueOf(0) : cut;
+  private static double ifItMatters(double cut, double hitRatio) {
+    return cut * (1 - hitRatio) < LEAST_GAIN ? 0 : cut;
+  }
+
+  private static @Nullable Double sharedFetches(
+      BackendObservation backend, FetchForecast forecast) {
+    Double ratio = forecast.sharedRatio();
+    return ratio == null
+        ? null
+        : ratio * backend.perSecond(Counter.LOOKUPS) + backend.perSecond(Counter.REFETCHES);
   }
 
   /** Fetches that no lookup prompted are left out. A lookup that failed is no hit. */

@@ -220,6 +220,10 @@ public record FleetStatus(
     boolean fetched = backend.fetchesPerSecond() > 0 || backend.failureRatio() > 0;
     meters
         .gauge("tailblame.fleet.share", backend.share())
+        .gauge("tailblame.fleet.fetches.per.second", backend.fetchesPerSecond())
+        .gauge(
+            "tailblame.fleet.shared.fetches.per.second",
+            requireNonNullElse(backend.sharedFetchesPerSecond(), Double.NaN))
         .gauge("tailblame.fleet.fetch.budget", backend.fetchBudget())
         .gauge("tailblame.fleet.blame", pagesPerSecond > 0 ? backend.blame() : Double.NaN)
         .gauge(

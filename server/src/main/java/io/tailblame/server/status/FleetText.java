@@ -64,6 +64,7 @@ final class FleetText {
             "lookups/s",
             "hits",
             "fetches/s",
+            "if shared",
             "fetch p99",
             "more space helps",
             "feed age");
@@ -81,6 +82,9 @@ final class FleetText {
                     Text.count(each.lookupsPerSecond()),
                     each.lookupsPerSecond() > 0 ? Text.percent(each.hitRatio()) : Text.NO_DATA,
                     Text.count(each.fetchesPerSecond()),
+                    each.sharedFetchesPerSecond() == null
+                        ? Text.NO_DATA
+                        : Text.count(each.sharedFetchesPerSecond()),
                     each.fetchP99Seconds() > 0
                         ? Text.duration(each.fetchP99Seconds())
                         : Text.NO_DATA,

@@ -26,6 +26,7 @@ export function drawBackends(data, colours, picked) {
 }
 
 function figuresOf(backend, status) {
+  const shared = backend.shared_fetches_per_second;
   return [
     ifAny(status.pages_per_second, percent(backend.blame)),
     ifAny(backend.fetches_per_second, percent(backend.failure_ratio)),
@@ -36,6 +37,7 @@ function figuresOf(backend, status) {
     size(backend.held_bytes),
     count(backend.lookups_per_second),
     count(backend.fetches_per_second),
+    shared === null ? NO_DATA : count(shared),
     ifAny(backend.fetch_p99_seconds, millis(backend.fetch_p99_seconds * 1000)),
     backend.feed_age_seconds < 0 ? "no feed" : millis(backend.feed_age_seconds * 1000),
   ];

@@ -1,0 +1,124 @@
+package io.tailblame.internal.stats;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
+import java.nio.ByteBuffer;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One backend's part of the {@link ShadowCache}. It counts the sampled keys' misses there, and in
+ * the real store. Any thread may call it. A key that is not sampled costs a multiplication, and a
+ * sampled hit takes no lock.
+ */
+final class ShadowPartition {
+  private static final Logger LOG = LoggerFactory.getLogger(ShadowPartition.class);
+  private static final byte[] NO_TOKEN = {};
+
+  /** The stamp of an entry whose key has changed. */
+  private static final long CHANGED = 0;
+
+  private final Partition entries;
+  private final BackendRecorder backend;
+  private final long salt;
+  private final int shift;
+
+  /** The stamp of the entries that could be served now. */
+  private final AtomicLong fresh = new AtomicLong(CHANGED + 1);
+
+  private volatile boolean hasFilled;
+  private volatile boolean stopped;
+
+  ShadowPartition(Partition entries, BackendRecorder backend, long salt, int shift) {
+    this.entries = entries;
+    this.backend = backend;
+    this.salt = salt;
+    this.shift = shift;
+  }
+
+  /** Returns how many keys each sampled key stands for. */
+  long scale() {
+    return 1L << shift;
+  }
+
+  boolean samples(long keyHash) {
+    return Long.numberOfLeadingZeros((keyHash ^ salt) * 0x9E3779B97F4A7C15L) >= shift && !stopped;
+  }
+
+  /**
+   * Notes a lookup of a sampled key, and returns whether it hit only in the real store.
+   *
+   * @param hitSizeBytes negative if the real store missed
+   */
+  boolean use(long keyHash, Tier tier, int hitSizeBytes) {
+    Key key = key(keyHash);
+    long stamp = entries.read(key, ValueSink.DISCARD);
+    if (hitSizeBytes < 0) {
+      count(tier, Counter.SAMPLED_MISSES);
+      if (stamp != fresh.get()) {
+        count(tier, Counter.SHADOW_MISSES);
+      }
+      return false;
+    }
+    if (stamp != Partition.ABSENT) {
+      return false;
+    }
+    // Until the shadow has had to evict, such an entry is from before the shadow began.
+    boolean evicted = hasFilled || entries.isFull();
+    if (evicted) {
+      hasFilled = true;
+      count(tier, Counter.SHADOW_MISSES);
+    }
+    offer(key, tier, hitSizeBytes);
+    return evicted;
+  }
+
+  /** Notes that a sampled key's value arrived. */
+  void filled(long keyHash, Tier tier, int sizeBytes) {
+    Key key = key(keyHash);
+    if (entries.peek(key, ValueSink.DISCARD) != fresh.get()) {
+      offer(key, tier, sizeBytes);
+    }
+  }
+
+  void changed(long keyHash) {
+    entries.restamp(key(keyHash), stamp -> CHANGED);
+  }
+
+  /** Notes that no value fetched so far may be served again. */
+  void expireAll() {
+    fresh.incrementAndGet();
+  }
+
+  void close() {
+    entries.close();
+  }
+
+  private void offer(Key key, Tier tier, int sizeBytes) {
+    try {
+      entries.write(key, Value.standIn(NO_TOKEN, sizeBytes), fresh.get(), tier);
+    } catch (OutOfMemoryError e) {
+      // The shadow takes direct memory as it grows, and no lookup should fail for its sake.
+      stopped = true;
+      LOG.warn(
+          "{}: no longer measuring what one shared cache would fetch. Raise -XX:MaxDirectMemorySize. {}",
+          backend.name,
+          e.getMessage());
+    }
+  }
+
+  /** A copy's miss costs only a hop, so copies matter here only for the space that they take. */
+  private void count(Tier tier, Counter counter) {
+    if (tier == Tier.HOME) {
+      backend.add(counter, scale());
+    }
+  }
+
+  private static Key key(long keyHash) {
+    return Key.wrap(ByteBuffer.allocate(Long.BYTES).putLong(keyHash).array());
+  }
+}

@@ -1,0 +1,114 @@
+package io.tailblame.internal.stats;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Store;
+import io.tailblame.internal.store.Tier;
+import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Share;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class ShadowCacheTest {
+  private static final int VALUE_BYTES = 2000;
+
+  private final Recorder recorder = new Recorder(1);
+  private final BackendRecorder favoured = recorder.open("favoured");
+  private final BackendRecorder starved = recorder.open("starved");
+
+  @Test
+  void itMissesAsOneSharedCacheDoesWhateverTheRealSplit() {
+    Store real = ArenaStore.sizesOnly(64 << 20);
+    real.allocate(
+        new Allocation(
+            Allocation.Mode.HARD,
+            Map.of(
+                "favoured", new Share(950_000, 0, false), "starved", new Share(50_000, 0, false))));
+    Store shared = ArenaStore.sizesOnly(real.capacityBytes());
+    BackendRecorder[] backends = {favoured, starved};
+    Partition[] inReal = {real.open("favoured"), real.open("starved")};
+    Partition[] inShared = {shared.open("favoured"), shared.open("starved")};
+    long[] sharedMisses = new long[2];
+    recorder.measure(real, 0);
+
+    var random = new SplittableRandom(1);
+    for (int lookup = 0; lookup < 2_000_000; lookup++) {
+      int i = lookup % 2;
+      Key key = Key.of(Long.toString((long) Math.pow(50_000, random.nextDouble())));
+      sharedMisses[i] += hits(inShared[i], key) ? 0 : 1;
+      note(backends[i], key.hash(), hits(inReal[i], key));
+    }
+
+    assertThat(favoured.total(Counter.SAMPLED_MISSES)).isLessThan(sharedMisses[0] * 2 / 3);
+    assertThat(starved.total(Counter.SAMPLED_MISSES)).isGreaterThan(sharedMisses[1] * 2);
+    assertThat(favoured.total(Counter.SHADOW_MISSES))
+        .isCloseTo(sharedMisses[0], withinPercentage(10));
+    assertThat(starved.total(Counter.SHADOW_MISSES))
+        .isCloseTo(sharedMisses[1], withinPercentage(10));
+  }
+
+  @Test
+  void aChangedOrExpiredKeyMissesThereTooButAnEvictedKeyDoesNot() {
+    Store real = sampleEveryKey();
+    note(starved, 7, false);
+    note(starved, 7, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(1);
+
+    starved.changed(7);
+    note(starved, 7, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(2);
+
+    recorder.measure(real, 2_000_000_000L);
+    note(starved, 7, false);
+    assertThat(starved.total(Counter.SHADOW_MISSES)).isEqualTo(3);
+  }
+
+  @Test
+  void hitsOnACacheThatOutlivedItsProcessAreNoMisses() {
+    sampleEveryKey();
+    for (int key = 0; key < 100; key++) {
+      note(favoured, key, true);
+    }
+
+    assertThat(favoured.total(Counter.SHADOW_MISSES)).isZero();
+  }
+
+  @Test
+  void aBackendThatFitsOnlyByFavourCountsAsShortOfSpace() {
+    sampleEveryKey();
+    for (int ask = 0; ask < 10_000; ask++) {
+      favoured.peerLookup(ask % 1000, VALUE_BYTES);
+    }
+
+    assertThat(favoured.capacityMisses()).isGreaterThan(3000);
+  }
+
+  /** A cache this small is modelled at its full size. */
+  private Store sampleEveryKey() {
+    Store real = ArenaStore.sizesOnly(1 << 20);
+    recorder.measure(real, 0);
+    return real;
+  }
+
+  private static void note(BackendRecorder backend, long keyHash, boolean hit) {
+    backend.use(keyHash, Tier.HOME, hit ? VALUE_BYTES : -1);
+    if (!hit) {
+      backend.filled(keyHash, Tier.HOME, VALUE_BYTES);
+    }
+  }
+
+  private static boolean hits(Partition partition, Key key) {
+    boolean hit = partition.read(key, ValueSink.DISCARD) != Partition.ABSENT;
+    if (!hit) {
+      partition.write(key, Value.standIn(new byte[0], VALUE_BYTES), 0, Tier.HOME);
+    }
+    return hit;
+  }
+}
