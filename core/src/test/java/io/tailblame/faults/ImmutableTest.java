@@ -51,6 +51,18 @@ class ImmutableTest {
   }
 
   @Test
+  void notFoundEndsAsSoonUnderALongerBound() {
+    Server server = cell.start("a", each -> immutable(each).withMaxStalenessNanos(60 * SECOND));
+    origin.delete(KEY);
+    time.pass(SECOND);
+    server.read(origin, KEY);
+
+    time.pass(2 * SECOND);
+
+    assertThat(server.peek(origin, KEY)).isEmpty();
+  }
+
+  @Test
   void aSpotCheckCatchesAValueThatChanges() {
     cell.join();
     home.read(origin, KEY);

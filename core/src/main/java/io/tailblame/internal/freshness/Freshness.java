@@ -209,7 +209,7 @@ public final class Freshness {
     boolean current = !dropped && missedNoChange(key, arrival, before);
     boolean overtaken = dropped || (!current && arrival.goodAt() != null && before.first() != null);
     long stamp =
-        overtaken
+        (overtaken || spanNanos == 0)
             ? replacedAfter(arrival.evidenceNanos())
             : Lease.stamp(arrival.evidenceNanos(), current && !mayHaveEnded ? spanNanos : 0);
     Evidenced best = arrival.with(new Reading(before, stamp).vouchFor(arrival.value()));
