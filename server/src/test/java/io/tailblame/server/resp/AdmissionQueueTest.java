@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs a queue on a model of an event loop, in which serving a page moves the clock. */
 class AdmissionQueueTest {
@@ -100,6 +101,27 @@ class AdmissionQueueTest {
     assertThat(served.subList(300, 1000))
         .allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
     assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
+  @ExpectedToFail("stalls are not forecast, so a page is refused only once it has waited too long")
+  void aLoopThatKeepsStallingLeavesNoPageToSitThroughStallAfterStall() {
+    offerBetweenStalls();
+
+    long oneTurnNanos = MILLISECONDS.toNanos(10);
+    assertThat(served).allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
+    assertThat(served.subList(100, 1000)).allMatch(page -> page.waitedNanos() < STALL_NANOS);
+  }
+
+  @Test
+  @ExpectedToFail("stalls are not forecast, so a page is refused only once it has waited too long")
+  void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughEvenOneStall() {
+    offer(3000, 1);
+    served.clear();
+
+    offerBetweenStalls();
+
+    assertThat(served).hasSize(1000).allMatch(page -> page.waitedNanos() < STALL_NANOS);
   }
 
   @Test
