@@ -34,8 +34,15 @@ And Go's `null`, Protobuf's `{}` and PHP's `[]` for no items were refused. So an
 ## ETags
 
 The tag is not in the entry, which would cost every entry and peer message. The source keeps 16,384 tags, each with a hash of its value, and reads the entry only when a 304 arrives. If the entry is gone or differs, it asks again.
-A tag is a new way to be stale: nginx makes tags from a file's time in whole seconds, and a weak tag promises nothing about bytes. So neither a weak tag nor a newly modified value's is used, and a whole fetch once a minute checks the rest.
-Row versions were used at first. A row that was deleted and made again had the tag `"0"` twice, and was stale for 56 s, so plain numbers are passed over too.
+
+A tag is a new way to be stale. Revalidation was first on by default, for strong tags. But a row that was deleted and made again had the tag `"0"` twice, and was stale for 56 s, for fresh reads too, where 0.6.0 was right.
+Passing over tags that are plain numbers (9bc84d56) fixed that case and no other. So it is off until the user states that tags never repeat, and a fresh read never uses it. It saves the body of each unchanged value, and no request. That gain was not timed.
+Two checks remain: a newly modified value's tag is not used, since nginx makes tags from whole seconds, and each value is fetched whole once a minute.
+
+## Values in the feed
+
+A line may carry a version and a value. The log's offset could not serve as the version: a fetch reads its position before its value, so a carried value could replace a newer one. The version is marked `v=`, so that a key whose spaces were not escaped is still refused.
+A poll asks for values in a header, since 0.6.0 refuses such lines.
 
 ## Retry-After
 
@@ -60,3 +67,13 @@ tailblame's figures are its whole process, with a full 256 MB store, so they inc
 
 The aim was under twice the usual client. By the medians, single keys cost 1.4 to 1.8 times Apache's client, and under 0.7 of the JDK's. A batch misses the aim, at 2.8 times, though it costs a sixth of ten single misses.
 In its profile, 64% of the samples were in the engine taking the ten answers, most of that in the store, and 10% were in splitting the reply.
+
+gRPC was timed in the same way, for single keys, against a grpc-java server. By the medians it costs 1.0 to 1.4 times the usual client. Its batches and `format: json` were not timed.
+
+| value | grpc-java's blocking call | tailblame from Java | the sidecar |
+| --- | --- | --- | --- |
+| 200 B | 60 to 92 | 68 to 76 | 65 to 90 |
+| 20 KB | 69 to 79 | 85 to 127 | 73 to 87 |
+| 1 MB | 864 to 1,098 | 845 to 1,029 | 1,201 to 1,610 |
+
+On three real servers, 200 pages of ten new keys made 2.94 requests each to a JSON batch endpoint: one for each home.

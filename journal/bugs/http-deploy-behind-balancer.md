@@ -20,4 +20,4 @@ and after a rollback would renew entries over the writes that the new process to
 **Cost.** A connection, and with TLS a handshake, for each poll: ten a second from a relay, or four from a server with no relay. The extra round trip ages the evidence: with a 1.5 s deadline and a service 150 ms away, hits fell from 96% to 55% in one run. At 80 ms away they did not fall. During a drain, and for 15 s after it or after any restart that loses the log, entries last under 2 s.
 If new connections reach both processes in turn, that goes on for 15 s to 5 minutes after. A write that the old process finishes later still is found only by spot checks.
 
-**Test.** `DeployTest`.
+**Test.** `DeployTest`. `DistantFeedTest` shows the cost, and is expected to fail.

@@ -9,6 +9,7 @@
 **Fix.** The request is sent once more, on a new connection, if the server cannot have taken it. Most clients resend after any close of a kept connection. That would break promise 5 for a service that hangs up and
 works on, which is one of the audit's faults. So one of two signs is needed. Either a reset follows the close, which shows that the request reached a socket that was already shut. Or the connection's answers had shown
 a proxy, and the close came within two round trips and 100 ms: a proxy answers what it has taken, if only with a 502.
+At first only an orderly end of input counted as that close, and 31 of 10,740 lookups still failed. Now any close does, and none of 10,806 failed.
 
 **Cost.** A proxy that is killed in those 100 ms can leave two fetches of a key at the service. Behind a TCP balancer, which swallows the reset, a crossed close by a server that shows no sign of being a proxy still fails its lookup.
 

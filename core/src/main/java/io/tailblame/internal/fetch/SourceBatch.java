@@ -79,7 +79,7 @@ final class SourceBatch implements Batch {
         return beganNanos;
       }
       for (Waiter waiter : flight.waiters) {
-        neededNanos = Math.max(neededNanos, waiter.oldestNanos);
+        neededNanos = Math.max(neededNanos, waiter.skipsCaches() ? beganNanos : waiter.oldestNanos);
       }
     }
     return Math.min(neededNanos, beganNanos);

@@ -17,18 +17,10 @@ import org.slf4j.LoggerFactory;
  * The {@code ETag} of each value that was lately fetched, so that its next fetch can ask only
  * whether it has changed. Any thread may call it.
  *
- * <p>A tag that stays the same when its value changes would keep the old value for good. So these
- * are not used:
- *
- * <ul>
- *   <li>The tag of a value modified in the last 2 s, since nginx makes tags from whole seconds.
- *   <li>By default, a weak tag, which promises nothing about the bytes.
- *   <li>By default, a plain number, since a row that is deleted and made again repeats its
- *       versions.
- * </ul>
- *
- * <p>Each value is also fetched whole once a minute. If its bytes have changed and its tag has not,
- * no tag is used again.
+ * <p>The user has stated that a tag never stands for two values. Two checks limit the harm if that
+ * is wrong. The tag of a value modified in the last 2 s is not used, since nginx makes tags from
+ * whole seconds. And each value is fetched whole once a minute: if its bytes have changed and its
+ * tag has not, no tag is used again.
  */
 final class EntityTags {
   private static final Logger LOG = LoggerFactory.getLogger(EntityTags.class);
@@ -37,7 +29,6 @@ final class EntityTags {
   private static final int SLOTS = 1 << 14;
 
   private static final Pattern FORM = Pattern.compile("(W/)?\"[\\x21\\x23-\\x7e]{1,100}\"");
-  private static final Pattern MAY_REPEAT = Pattern.compile("W/.*|\"\\d{1,10}\"");
   private static final long SETTLED_MILLIS = 2000;
   private static final long USE_FOR_NANOS = SECONDS.toNanos(60);
 
@@ -52,27 +43,25 @@ final class EntityTags {
   private final String service;
   private final Clock clock;
   private final AtomicReferenceArray<@Nullable Tagged> slots;
-  private volatile Revalidation use;
+  private volatile boolean inUse;
 
-  EntityTags(String service, Revalidation use, Clock clock) {
+  EntityTags(String service, boolean inUse, Clock clock) {
     this.service = service;
-    this.use = use;
+    this.inUse = inUse;
     this.clock = clock;
-    this.slots = new AtomicReferenceArray<>(use == Revalidation.NONE ? 0 : SLOTS);
+    this.slots = new AtomicReferenceArray<>(inUse ? SLOTS : 0);
   }
 
   /** Returns the tag to send for a key, or null to fetch it whole. */
   @Nullable Tagged find(Key key) {
-    Tagged known = use == Revalidation.NONE ? null : last(key);
+    Tagged known = inUse ? last(key) : null;
     return known != null && clock.nanos() - known.fetchedNanos() < USE_FOR_NANOS ? known : null;
   }
 
   /** Returns a response's tag, if it is one to use. */
   @Nullable String usableIn(HttpHeaders headers) {
-    String tag = use == Revalidation.NONE ? null : headers.get(HttpHeaderNames.ETAG);
-    if (tag == null
-        || !FORM.matcher(tag).matches()
-        || (use != Revalidation.ANY && MAY_REPEAT.matcher(tag).matches())) {
+    String tag = inUse ? headers.get(HttpHeaderNames.ETAG) : null;
+    if (tag == null || !FORM.matcher(tag).matches()) {
       return null;
     }
     return !headers.contains(HttpHeaderNames.LAST_MODIFIED) || hasSettled(headers) ? tag : null;
@@ -89,10 +78,10 @@ final class EntityTags {
     Tagged known = last(key);
     Tagged fresh = new Tagged(key.hash(), tag, hash(value), clock.nanos());
     if (known != null && known.tag().equals(tag) && known.valueHash() != fresh.valueHash()) {
-      use = Revalidation.NONE;
+      inUse = false;
       LOG.warn(
           "{} gave two values of one key the same ETag, so every value is now fetched whole."
-              + " Make the tag change with the value, or set etags to none",
+              + " Make the tag change with the value, or turn etags off",
           service);
     }
     slots.set(slot(key), fresh);

@@ -77,7 +77,7 @@ public final class HttpBackend {
   private ClientTls tls = ClientTls.JVM;
   private int connections = 64;
   private CacheBuster buster = CacheBuster.AUTO;
-  private Revalidation revalidation = Revalidation.STRONG;
+  private boolean etags;
 
   private HttpBackend(String url, @Nullable BodyTemplate body) {
     this.url = url;
@@ -220,10 +220,16 @@ public final class HttpBackend {
   }
 
   /**
-   * Sets which tags are used to revalidate a single key's {@code GET}, when there is no feed URL.
+   * States that the service never gives two values of a key the same {@code ETag}. With no feed, a
+   * single key's {@code GET} then asks whether the value has changed, and a 304 saves sending it
+   * again. A fresh read always fetches the value whole.
+   *
+   * <p>It is off by default, since a tag that repeats, as a row's version does after the row is
+   * made again, keeps an old value for up to a minute. Turn it on for large values whose tags are
+   * hashes. See journal/http-services.md.
    */
-  public HttpBackend etags(Revalidation revalidation) {
-    this.revalidation = revalidation;
+  public HttpBackend etags(boolean revalidate) {
+    etags = revalidate;
     return this;
   }
 
@@ -304,6 +310,9 @@ public final class HttpBackend {
           "tls is set, but no URL uses it; start them with https://");
     }
     boolean lists = requests.places().listsKeys();
+    if (etags && (lists || body != null)) {
+      throw new IllegalArgumentException("etags works only for a GET of one key; remove it");
+    }
     // A batch's values come plain, and a key must have the same bytes however it is fetched.
     boolean single = !lists && batchUrl == null;
     return new HttpSettings(
@@ -316,7 +325,7 @@ public final class HttpBackend {
         connections,
         single ? 1 : requireNonNullElse(maxKeys, lists ? USUAL_MAX_KEYS : Integer.MAX_VALUE),
         buster,
-        lists || body != null || feedUrl != null ? Revalidation.NONE : revalidation,
+        etags,
         single
             ? Codings.listedIn(
                 requireNonNullElse(headers.constant(ACCEPT_ENCODING), Codings.IDENTITY))

@@ -30,7 +30,7 @@ public final class HttpPlugin implements SourcePlugin {
         .find("connections")
         .ifPresent(count -> backend.connections((int) count.integer(1, 1024)));
     backend.cacheBuster(source.get("cache_buster").or("auto").choice(CacheBuster.class));
-    backend.etags(source.get("etags").or("strong").choice(Revalidation.class));
+    backend.etags(source.get("etags").or("false").flag());
     check(source, backend);
     return new ConfiguredSource(
         context ->

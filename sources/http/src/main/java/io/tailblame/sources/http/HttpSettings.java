@@ -24,7 +24,7 @@ record HttpSettings(
     int connections,
     int maxKeys,
     CacheBuster buster,
-    Revalidation revalidation,
+    boolean etags,
     Codings codings,
     String dataset,
     String feedDataset) {}

@@ -46,7 +46,7 @@ final class HttpSource implements OpenSource {
     this.requests = settings.requests();
     this.codings = settings.codings();
     URI example = requests.example();
-    this.tags = new EntityTags(example.getRawAuthority(), settings.revalidation(), Clock.SYSTEM);
+    this.tags = new EntityTags(example.getRawAuthority(), settings.etags(), Clock.SYSTEM);
     JsonSplitter splitter = settings.splitter();
     this.replies =
         splitter == null
@@ -90,8 +90,9 @@ final class HttpSource implements OpenSource {
       String target = Origin.target(batches);
       fetch.send(new LineBatchExchange(fetch, batchUrl, keys, batchUrl.usualNonce(), target));
     } else {
+      boolean mayRevalidate = !fetch.batch.mayBeRenewed() && fetch.batch.maxAgeNanos() > 0;
       for (WantedKey key : keys) {
-        EntityTags.Tagged tag = fetch.batch.mayBeRenewed() ? null : tags.find(key.item().key());
+        EntityTags.Tagged tag = mayRevalidate ? tags.find(key.item().key()) : null;
         fetch.send(new OneKeyExchange(fetch, url, key, url.usualNonce(), tag));
       }
     }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server closes a connection that it has kept, and a request on it gets no answer. */
 @Isolated("A proxy's close counts only if it comes at once.")
@@ -73,6 +74,21 @@ class CrossedCloseTest {
     }
 
     assertThat(second.await()).containsExactly(LOST);
+  }
+
+  @Test
+  @ExpectedToFail(
+      "a TCP balancer swallows the reset, so the service seems to have read the request")
+  void aRequestThatCrossesAnIdleCloseBehindATcpBalancerIsSentAgain() throws IOException {
+    try (Socket balancer = keptConnection("shop")) {
+      source.fetch(second);
+      readRequest(balancer); // It has nowhere to pass this, since the service has just closed.
+    }
+    server.setSoTimeout(1000);
+
+    try (Socket fresh = answer("shop")) {
+      assertThat(second.await()).containsExactly("v");
+    }
   }
 
   @ParameterizedTest

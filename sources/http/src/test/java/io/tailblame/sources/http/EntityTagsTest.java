@@ -1,6 +1,7 @@
 package io.tailblame.sources.http;
 
 import static io.tailblame.sources.http.Service.reply;
+import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.ZoneOffset.UTC;
@@ -9,6 +10,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.source.ForwardingBatch;
@@ -18,13 +22,12 @@ import io.tailblame.sources.testkit.TestCache;
 import java.io.IOException;
 import java.time.ZonedDateTime;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** With no feed, a source asks whether the value that its server holds has changed. */
 class EntityTagsTest {
@@ -35,8 +38,8 @@ class EntityTagsTest {
   private volatile Value held;
 
   @AutoClose private final Service service = new Service();
-  private final HttpBackend backend = HttpBackend.at(service.on("/v/", this::serve) + "{key}");
-  @AutoClose private final OpenSource source = backend.openSource();
+  private final String url = service.on("/v/", this::serve) + "{key}";
+  @AutoClose private final OpenSource source = HttpBackend.at(url).etags(true).openSource();
 
   private void serve(HttpExchange exchange) throws IOException {
     boolean same = tag.equals(exchange.getRequestHeaders().getFirst("If-None-Match"));
@@ -55,6 +58,11 @@ class EntityTagsTest {
     Outcomes outcomes = Outcomes.of("a");
     from.fetch(
         new ForwardingBatch(outcomes) {
+          @Override
+          public long maxAgeNanos() {
+            return SECONDS.toNanos(1);
+          }
+
           @Override
           public Value held(int index) {
             return held;
@@ -91,15 +99,27 @@ class EntityTagsTest {
     assertThat(statuses).containsExactly(200, 304, 200, 304, 200);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"W/\"a1\"", "\"0\""})
-  void aWeakTagOrARowsVersionIsUsedOnlyIfAskedFor(String mayRepeat) {
-    tag = mayRepeat;
-    try (OpenSource lenient = backend.etags(Revalidation.ANY).openSource()) {
-      List.of(source, source, lenient, lenient).forEach(this::fetch);
-    }
+  @Test
+  void byDefaultATagThatRepeatsHidesNoWrite() {
+    try (OpenSource usual = HttpBackend.at(url).openSource()) {
+      fetch(usual);
+      value = "new";
 
-    assertThat(statuses).containsExactly(200, 200, 200, 304);
+      assertThat(fetch(usual)).isEqualTo("new");
+    }
+  }
+
+  @Test
+  void aFreshReadSendsNoTag() {
+    try (Tailblame tailblame = Tailblame.builder().capacityBytes(1 << 23).build()) {
+      BackendCache<String> cache = tailblame.backend("b", Codec.utf8()).buildOn(source);
+      eventually().ignoreExceptions().until(() -> cache.get("a").isPresent());
+      value = "new";
+
+      assertThat(
+              eventually().ignoreExceptions().until(() -> cache.getFresh("a"), Optional::isPresent))
+          .hasValue("new");
+    }
   }
 
   @Test
@@ -114,8 +134,7 @@ class EntityTagsTest {
   @Test
   void aTagLastsAMinuteAndNoneIsUsedOnceOneHasStoodForTwoValues() {
     AtomicLong seconds = new AtomicLong();
-    EntityTags tags =
-        new EntityTags("shop", Revalidation.STRONG, () -> SECONDS.toNanos(seconds.get()));
+    EntityTags tags = new EntityTags("shop", true, () -> SECONDS.toNanos(seconds.get()));
     Key kettle = Key.of("kettle");
     tags.remember(kettle, tag, new byte[] {1});
     seconds.set(60);

@@ -335,6 +335,22 @@ class ProxyTest {
         .isEqualTo(as("bob").header("Tailblame-Dataset", "shop").feedDataset());
   }
 
+  @Test
+  void settingsThatTheLastReleaseKnewGiveItsDatasetSoThatAnUpgradePools() {
+    HttpBackend backend =
+        HttpBackend.at("http://shop/{key}")
+            .batchUrl("http://shop/b")
+            .feedUrl("http://shop/c")
+            .header("x-b", "1")
+            .header("X-a", "2")
+            .header("authorization", "t");
+
+    assertThat(backend.dataset())
+        .isEqualTo(
+            "[[http, http://shop/{key}, {X-a=2, x-b=1}], http://shop/b, http://shop/c,"
+                + " e358efa4-89f5-3062-b10d-d7316b65649e]");
+  }
+
   private HttpBackend as(String user) {
     return HttpBackend.at(one.url + "{key}").header("authorization", user);
   }

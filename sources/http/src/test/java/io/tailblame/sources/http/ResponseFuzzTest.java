@@ -27,9 +27,7 @@ class ResponseFuzzTest {
 
   private final Dialer closed = Dialer.onItsOwnLoop();
   private final HttpBackend backend =
-      HttpBackend.at("http://127.0.0.1/{key}")
-          .cacheBuster(CacheBuster.ALWAYS)
-          .etags(Revalidation.NONE);
+      HttpBackend.at("http://127.0.0.1/{key}").cacheBuster(CacheBuster.ALWAYS);
 
   @BeforeEach
   void allowNoSockets() {
