@@ -100,8 +100,10 @@ final class Table {
       return history;
     }
     long slot = index.get(known);
-    if (History.uses(Slot.history(slot)) >= History.uses(history)) {
-      return Slot.history(slot);
+    int own = Slot.history(slot);
+    // A saturated key's count is too low, and a peer's count says less than its saturation does.
+    if (History.isSaturated(History.kind(own)) || History.uses(own) >= History.uses(history)) {
+      return own;
     }
     index.set(known, Slot.withHistory(slot, history));
     return history;
