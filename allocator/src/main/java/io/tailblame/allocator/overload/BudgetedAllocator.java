@@ -74,7 +74,7 @@ public final class BudgetedAllocator implements Allocator {
         moves,
         decision.idealMillionths(),
         decision.forecasts(),
-        Grants.of(unlimited, observation, settings.goalNanos()));
+        Grants.of(unlimited, decision.allocation().shares(), observation, settings.goalNanos()));
   }
 
   /** Adds to the reason for the backend's move, or gives it one that goes nowhere. */

@@ -4,8 +4,10 @@ import io.tailblame.allocator.model.LatencyModel;
 import io.tailblame.allocator.observe.BackendObservation;
 import io.tailblame.allocator.observe.Observation;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.policy.Share;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the backends that have room for fetches which no lookup waits for, and how many refetches a
@@ -26,6 +28,10 @@ import java.util.Map;
 final class Grants {
   private static final double USABLE = 2 / 3.0;
   private static final double RATION = 0.125;
+
+  /** Unpooled servers each refetch for themselves, and have no other cure for these misses. */
+  private static final double UNPOOLED_RATION = 0.5;
+
   private static final double PROBE = 1.125;
 
   /** With a median of this part of the goal, a backend's slower answers miss it. */
@@ -35,7 +41,10 @@ final class Grants {
 
   /** Takes what is known of the backends that have no fetch budget, and returns their grants. */
   static Map<String, Float> of(
-      Map<String, LatencyModel> speeds, Observation fleet, long goalNanos) {
+      Map<String, LatencyModel> speeds,
+      Map<String, Share> shares,
+      Observation fleet,
+      long goalNanos) {
     if (!fleet.isMostlyHeard() || fleet.ageSeconds() > FetchBudgetController.OLDEST_SECONDS) {
       return Map.of();
     }
@@ -49,11 +58,17 @@ final class Grants {
               LatencyModel speed = speeds.get(name);
               double room = speed == null ? 0 : usable(speed, backend, goalNanos) - needed(backend);
               if (room > 0) {
-                double ration = RATION * allNeeded * changed(backend) / allChanged;
+                double ration =
+                    ration(shares.get(name)) * allNeeded * changed(backend) / allChanged;
                 grants.put(name, (float) (Math.min(room, ration) / fleet.serversKnown()));
               }
             });
     return grants;
+  }
+
+  /** A share is prefetched only where misses that space cannot cure do harm. */
+  private static double ration(@Nullable Share share) {
+    return share != null && share.prefetched() && !share.pooled() ? UNPOOLED_RATION : RATION;
   }
 
   private static double usable(LatencyModel speed, BackendObservation backend, long goalNanos) {

@@ -10,6 +10,8 @@ import io.tailblame.allocator.observe.Observation;
 import io.tailblame.allocator.observe.ToyFleet;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.policy.Share;
+import io.tailblame.policy.Terms;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -20,6 +22,7 @@ class GrantsTest {
 
   private final LatencyModel speed = new LatencyModel();
   private double serviceSeconds = 0.005;
+  private Map<String, Share> shares = Map.of();
   private double queueSeconds;
   private double coverage = 1;
 
@@ -40,6 +43,14 @@ class GrantsTest {
     serve(100_000, 30);
 
     assertThat(serve(1000, 1).get("stock") * SERVERS).isEqualTo(125f);
+  }
+
+  @Test
+  void anUnpooledBackendThatIsWorthPrefetchingIsRationedToAHalf() {
+    shares = Map.of("stock", new Share(0, 0, false, true, Terms.guaranteeing(0, Share.WHOLE)));
+    serve(100_000, 30);
+
+    assertThat(serve(1000, 1).get("stock") * SERVERS).isEqualTo(500f);
   }
 
   @Test
@@ -98,6 +109,6 @@ class GrantsTest {
             none,
             Set.of(),
             Map.of("stock", seen));
-    return Grants.of(Map.of("stock", speed), fleet, GOAL_NANOS);
+    return Grants.of(Map.of("stock", speed), shares, fleet, GOAL_NANOS);
   }
 }
