@@ -142,3 +142,7 @@ to the quickest latency that it has seen, so it probably took the mild queue of 
 emptied the next one.
 
 No rule at all would nearly do. We kept one because it lost a window on Larkspur, and because spot checks must know a slow backend anyway.
+
+## Since then
+
+The ration by hits and the rule for a slow backend have given way to [grants from the controller](late-refresh.md).

@@ -12,7 +12,7 @@ that a 0.6.0 home offers on the old terms: the asker refuses it. The judge of th
 
 **Cost.** Such a lookup fails. That needs a fetch of over about 0.92 s, and so a deadline of over 1 s, and a key that no feed vouches for. With a
 deadline of 1.5 s and no feed, no lookup of a hot key fails at a 900 ms backend, and by arithmetic a third do at a 1.1 s one. With a feed, none
-fails at either. Promise 5 rules out the other cure, a second fetch beside the first.
+fails at either. Promise 5 rules out a second fetch beside the first on one server. A peer could make it, as for a fresh read, but that is not built.
 
 **Test.** `SlowBackendTest.aLateJoinerFailsRatherThanTakeAValueThatEndsBeforeItsDeadline`, alone and pooled, and
 `LateJoinTest.anAppThatIsAlreadyWaitingGetsTheNextFetchsValue`. `aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits` bounds the cost.

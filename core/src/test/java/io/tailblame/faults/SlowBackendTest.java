@@ -131,6 +131,15 @@ class SlowBackendTest {
     assertThat(origin.contentOf(KEY, joined.valueOrThrow())).isEqualTo("v1");
   }
 
+  /** With no peer it cannot be: promise 5 lets no second fetch end before the lookup's deadline. */
+  @Test
+  @ExpectedToFail(
+      "No peer is asked for a second fetch when a plain lookup joins the first too late")
+  void aLateJoinerOfAVerySlowFetchWithNoFeedIsServedByAPeer() {
+    aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits(
+        /* pooled= */ true, /* feed= */ false, 1100);
+  }
+
   private Miss send(Round round, Server server, String key) {
     Miss miss = round.lookup(server.backend(origin), Key.of(key), new HeapSink());
     round.send(() -> {});

@@ -1,5 +1,7 @@
 package io.tailblame.lab.sim;
 
+import io.tailblame.cluster.control.Directive;
+import io.tailblame.engine.Engine;
 import io.tailblame.lab.scenario.BackendSpec;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
@@ -23,6 +25,18 @@ public enum Prefetch {
 
   /** What a backend has when a policy does not name it. */
   private static final Share UNNAMED = new Share(0, 0, true);
+
+  /**
+   * Gives a server its grants. The controller does not know that prefetching has been turned on,
+   * and would leave no room for it, so the server is then limited only to one such fetch at a time.
+   */
+  void grant(Directive directive, Engine engine) {
+    if (this == ON) {
+      engine.backends().forEach(backend -> backend.grant(Float.MAX_VALUE));
+    } else {
+      directive.grantTo(engine);
+    }
+  }
 
   /** Returns the policy that a server applies in place of the given one. */
   Policy overrule(Policy policy, List<BackendSpec> backends) {

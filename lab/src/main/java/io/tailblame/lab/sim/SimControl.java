@@ -136,12 +136,12 @@ final class SimControl {
   }
 
   /** Runs on the server's machine, as do the methods below. */
-  private static void obey(SimServer server, SimServer.Run run, Directive directive) {
+  private void obey(SimServer server, SimServer.Run run, Directive directive) {
     Policy policy = run.reporter().receive(directive, run.host().nanos());
     if (policy != null) {
       server.offer(policy);
     }
-    directive.grantTo(run.engine());
+    world.setup.prefetch().grant(directive, run.engine());
     server.follow(directive.map());
   }
 
