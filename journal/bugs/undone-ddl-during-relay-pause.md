@@ -13,7 +13,7 @@ database's owner. It now has them all.
 
 The sum is also part of the epoch. Otherwise a relay that was paused in mid-round could carry a reader past another's reset.
 
-**Open.** A grant or a name that comes and goes between one batch's two sums, and is missed by the relay's rounds too. A change to a table
+**Left open, and [since closed](grant-within-one-fetch.md).** A grant or a name that comes and goes between one batch's two sums, and is missed by the relay's rounds too. A change to a table
 cannot, since the batch holds its lock. The catalog afterwards is the same as if nothing had happened. Only PostgreSQL's statistics count
 such rows, and a grant showed there 10 s late (version 15). They count the whole catalog too, so a relay that heeded them would drop all
 entries at any temporary table or new login role. A third sum, or not renewing a fetch that waited for a lock, would only narrow the gap, so
@@ -26,4 +26,4 @@ between rounds was not built, since it would drop everything at each stall, and 
 1 and 3 ms (version 15, `pgbench`, one run each on a busy machine, before the last kinds were added). Making or dropping any cast or
 operator, or an object that is named like a word of the query, drops all entries.
 
-**Test.** `UndoneChangeTest`, where `norIsItWhenTheChangeCameAndWentWithinTheFetch` is expected to fail.
+**Test.** `UndoneChangeTest`.

@@ -1,0 +1,36 @@
+# What shows that a primary has not moved, when logins fail?
+
+An open connection cannot tell that its address has moved, so sources and feeds keep logging in to see which server they reach. A login that failed used to count as
+"no move". With a new Redis at `maxclients`, 195 of 195 reads were stale.
+
+| option | result |
+| --- | --- |
+| A failed login shows no move (0.6.0). | Stale for as long as logins fail. |
+| A failed login shows nothing. | Safe, and the rule now. But alone it would fail every lookup at a full database, and from the moment that a password is changed until the new one arrives. Not run alone. |
+| Ask the open connection whether its own server is full. | Not built. In a storm of connections the old and new primaries are both full. |
+| Ask the open connection how many logins its server has refused, before and after each of ours. | **Chosen**, as the one exception. 0 of 164 reads stale in the case above; 0 of 17,855 lookups failed at a full PostgreSQL. |
+
+Redis counts refusals in `INFO`. PostgreSQL does not, but a trial on versions 15 and 18 showed a substitute. Each login scans the index of role names once. Only a login that is
+let in scans the index of database names. The difference counts refusals, and is not moved by others' good logins. A database's own limit refuses later, and counts as a fatal session.
+
+## What an independent, model-run test then broke
+
+- **Other clients' refusals passed for ours.** Two logins in a row, with 50 ms for each to be counted, cannot fail against 50 refusals a second: 534 of 1,936 reads were stale. Redis counts
+  before it answers, so it now gets no wait, and PostgreSQL gets 25 ms. A trial takes three logins, and each failed trial doubles that, up to 24.
+- **Still open:** a count that never stands still passes every trial. Demanding a quiet interval would close that. But a fleet's own refused logins keep the count moving,
+  so by arithmetic a changed password would then be an outage for 40 servers. That is routine, and the stale case needs a failover, an old primary left running, and a storm at each.
+- **Refusals that nothing counts fail lookups**: 811 of 1,116 with no slot left at all, and 394 of 1,168 with PgBouncer at its limit. 0.6.0 failed none. That cost stays.
+- **Slow logins cost hits.** A feed vouches only up to its last login's start. With the primary 150 ms away, hits were 61% against 96%; at 80 ms they were the same (one run each).
+
+Since logins now matter, a DNS outage would have failed every lookup. So logins fall back on a name's last addresses, and TLS still checks the name.
+
+## Old primaries
+
+With two primaries in one URL, taking the later timeline looked kinder than failing. But writers with the same URL go to the first host, and a standby promoted for a drill has the later
+timeline and no writes. So both are refused.
+
+The first version remembered the latest timeline for ever. After a drill, or a restore of an older backup, every lookup failed until a restart (3,456 of 3,456, and 480 of 480). Now a timeline is forgotten when
+its host becomes a standby on an earlier one, or when a primary's log is shorter than was seen, which only a restore can cause. A restore whose log is not shorter still needs the restart.
+
+Each login at first waited for a login to every other host. A standby 80 to 200 ms away then failed 1 to 4 lookups in 1,500. Now it waits 50 ms, and otherwise takes that host's last answer.
+So a distant second primary is noticed one look later.
