@@ -159,7 +159,7 @@ class Run:
                 session = self.rig.session()
 
     def sample(self):
-        self.ages = sorted(self.metric("feed_age_seconds") for _ in self.ticks(7))
+        self.ages = [self.metric("feed_age_seconds") for _ in self.ticks(7)]
 
     def break_things(self):
         rig = self.rig
@@ -214,9 +214,11 @@ def main():
         with ThreadPoolExecutor(len(tasks)) as pool:
             list(pool.map(lambda task: task(), tasks))
         lookups, hits = (now - then for now, then in zip(run.lookups_and_hits(), before))
-        ages = run.ages
+        ages = sorted(run.ages)
         print(f"{dict(run.counts)}, {run.counts['stale']} stale, {hits / lookups:.1%} hits")
         print(f"evidence: median {ages[len(ages) // 2]:.2f} s old, oldest {ages[-1]:.2f} s")
+        late = [sample // 7 for sample, age in enumerate(run.ages) if age > 0.7]
+        print(f"{len(late)} of {len(ages)} samples over 0.7 s, in seconds {sorted(set(late))}")
         if bulk:
             done = int(re.search(r"actually processed: (\d+)", bulk.stdout.read())[1])
             print(f"{100 * done / flags.seconds:,.0f} changes a second")

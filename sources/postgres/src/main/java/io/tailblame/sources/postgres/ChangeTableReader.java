@@ -40,12 +40,16 @@ final class ChangeTableReader implements Follower.Session {
   /** A key is held as the driver's bytes, as text and as a {@link Key}. */
   private static final String WEIGHT = "sum(128 + 4 * octet_length(key))";
 
-  /** A transaction goes in one piece, so a paused reader holds nothing. */
+  /**
+   * A transaction goes in one piece, so a paused reader holds nothing. The table changes too fast
+   * for its statistics, so the planner is held to the index.
+   */
   private static final String TRANSACTION =
       """
       BEGIN ISOLATION LEVEL READ COMMITTED READ WRITE; SET LOCAL statement_timeout = '10s';
       SET LOCAL tcp_user_timeout = '10s'; SET LOCAL synchronous_commit = local;
-      SET LOCAL enable_seqscan = off; SET LOCAL jit = off; SET LOCAL max_parallel_workers_per_gather = 0;
+      SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; SET LOCAL jit = off;
+      SET LOCAL max_parallel_workers_per_gather = 0;
       %s; COMMIT
       """;
 
