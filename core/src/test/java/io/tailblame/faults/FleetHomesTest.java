@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three cells of three servers. A server's cell is the first letter of its name. */
 class FleetHomesTest {
@@ -190,6 +191,26 @@ class FleetHomesTest {
     time.pass(180 * SECOND);
 
     around("c", Wire::heal);
+    servers("").forEach(server -> server.placeAmong(NAMES));
+    time.pass(3 * SECOND);
+
+    assertNoOldValueComesBack();
+  }
+
+  @Test
+  @ExpectedToFail("a cell that is new to the map is told only of the last minute's drops")
+  void aCellThatRanAloneForMinutesUndoesNoDropWhenItJoins() {
+    List<String> mapped = NAMES.subList(0, 6);
+    for (String name : NAMES) {
+      fleet
+          .start(name, settings -> settings)
+          .placeAmong(mapped.contains(name) ? mapped : NAMES.subList(6, 9));
+    }
+    time.pass(3 * SECOND);
+    read("", KEYS);
+    writeAndDrop();
+    time.pass(90 * SECOND);
+
     servers("").forEach(server -> server.placeAmong(NAMES));
     time.pass(3 * SECOND);
 
