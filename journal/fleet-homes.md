@@ -74,3 +74,20 @@ every drop remembered for ever, and an app that drops after each write would los
 
 A cell that forms later is told only of the last minute's drops. The whole logs of 64 servers would be two million keys for each server of a
 cell that has just been halved.
+
+## Results
+
+| workload | windows over the goal | fetches for each 100 lookups | to compare |
+| --- | --- | --- | --- |
+| 200 servers in four cells, before lean backends; seeds 1 to 3 | 0 | 1.08 to 1.09 | 1.03 for an ideal cache |
+| A repricing, 12 servers in three zones; seeds 1 to 3 | 0 | 8.47 to 8.51 | 7.45 for an ideal cache |
+| A sale, 15 servers in three zones; seeds 1 to 3 | 0 | 6.24 to 6.25 | 5.35 for an ideal cache, and 5.97 in one cell |
+| Few feeds, in three zones. It was not tuned on. | 0 | 15.1 | 15.1 in one cell |
+| The same data behind 200 servers, and behind 40 | 0 | 1.24 and 4.07 | So 1.5 times the backends' load, for five times the lookups |
+| `larkspur-quick` in three zones, one lost for 30 s at the peak | 0 | 4.69 | 4.01 in one cell with no loss |
+
+In the last run, 103 B a lookup crossed zones, where one cell sends 557 B between its peers. All peer bytes rose to 747, because of the gateway's hop and fewer local copies.
+
+On real processes, the repricing at a quarter of the size, with six servers in three zones, made 7.84 fetches for each 100 lookups, and sent 138 B across zones.
+Its simulation gave 7.83 and 136. The real run shared three very busy cores: one window of 30 was over the goal, and one reply was late.
+Three runs of `bench scenarios/chaos.yaml --chaos --zones 3`, at 100 or 150 pages a second, checked a million reads. None was wrong or stale, and no fetch was a duplicate. The run on two busy cores had five late replies, and the others had none.
