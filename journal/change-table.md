@@ -22,6 +22,8 @@ A partition that came and went leaves no row. PostgreSQL's count of removed part
 A separate feed can reach a new primary a second before its source does, and would then renew the old primary's values. So a feed waits 2 s before it starts on a history that is new to it.
 A first version kept that time in the head row, to spare a restarted relay the wait. That would have missed a switch to another cluster with its own head row.
 
+The first trigger read the key's column directly. After `ALTER ... TYPE bigint`, every write from a session that was already open then failed, since PL/pgSQL keeps its plans. It now plans afresh on that error.
+
 ## Measured
 
 `sources/postgres/change-table-load.py`, on version 15 with its default settings. The database, pgbench, two relays, the server and the clients all shared two cores of a busy machine.
@@ -33,7 +35,7 @@ Clients made 3,000 lookups and 50 writes a second on 100,000 warm keys. One run 
 | 50,079, inserted | 0 of 270,000 | 98.9% | 0.29 s | 1.17 s |
 | 49,352, by trigger | 0 of 270,000 | 99.0% | 0.31 s | 1.18 s |
 | 49,789, inserted, with a transaction left open | 0 of 270,000 | 98.9% | 0.30 s | 0.79 s |
-| 49,650, by trigger, with bitmap scans off too, as shipped | 0 of 270,000 | 99.0% | 0.30 s | 0.89 s |
+| 49,650, by trigger, with bitmap scans off too | 0 of 270,000 | 99.0% | 0.30 s | 0.89 s |
 
 The aim was evidence under 0.7 s old at 50,000 changes a second. The median meets that, and the oldest sample of each run does not. In the last run, 3 of 630 samples were over, all in the
 first four seconds. The earlier runs did not note when. Turning bitmap scans off is a precaution, with no gain shown.

@@ -11,3 +11,5 @@
 **Cost.** One connection more than the limit, for a moment. With a distant Redis the links are replaced more slowly, so a move is followed later.
 
 **Test.** `FailoverTest.aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull`, in the Redis connector. It fails when such links are closed for their age.
+
+**Since then** such a user's lookups fail after 1.5 s of refused logins, [which could hide a failover](refused-logins-hide-failover.md). The Redis test is now expected to fail.

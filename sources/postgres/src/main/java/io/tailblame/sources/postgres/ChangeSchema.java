@@ -96,13 +96,20 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
       ALTER TABLE %1$s ENABLE ALWAYS TRIGGER %5$s;
       """;
 
+  /** A writer's session keeps its plan when a column changes its type, and that plan then fails. */
   private static final String BODY =
       """
 
       DECLARE
-        old_key text := %2$s;
-        new_key text := %3$s;
+        old_key text;
+        new_key text;
       BEGIN
+        BEGIN
+          old_key := %2$s;
+          new_key := %3$s;
+        EXCEPTION WHEN datatype_mismatch THEN
+          EXECUTE $keys$ SELECT %4$s, %5$s $keys$ INTO old_key, new_key USING OLD, NEW;
+        END;
         INSERT INTO tailblame.%1$s (key)
         SELECT k FROM (VALUES (old_key), (nullif(new_key, old_key))) keys(k) WHERE k IS NOT NULL;
         RETURN NULL;
@@ -122,7 +129,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
       SELECT given, (c.oid, c.xmin, t.oid, t.xmin, p.xmin,
           CASE relkind WHEN 'p' THEN pg_stat_get_tuples_deleted('pg_inherits'::regclass) END,
           ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id ORDER BY attnum))::text,
-        relpersistence = 'p' AND (given <> ? OR NOT relrowsecurity
+        relpersistence = 'p' AND relkind <> 'f' AND (given <> ? OR NOT relrowsecurity
           AND id NOT IN (SELECT srrelid FROM pg_subscription_rel)),
         prosrc, id::regclass
       FROM family LEFT JOIN pg_class c ON c.oid = id
@@ -159,7 +166,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
   }
 
   private String body(KeyTemplate key) {
-    return BODY.formatted(name, key.sql("OLD"), key.sql("NEW"));
+    return BODY.formatted(name, key.sql("OLD"), key.sql("NEW"), key.sql("($1)"), key.sql("($2)"));
   }
 
   /**
@@ -185,7 +192,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
             found
                 + (key == null
                     ? " must be logged, with no row security and no subscription to fill it"
-                    : " is unlogged, so a crash empties it; watch a logged table"));
+                    : " is unlogged or foreign, so it can change with no trigger"));
       }
       if (key != null && !squeezed(row.get(3)).equals(squeezed(body(key)))) {
         throw new Refusal("the trigger on " + found + " is missing, disabled or outdated; " + FIX);

@@ -113,6 +113,7 @@ final class ChangeTableReader implements Follower.Session {
       if (!history.equals(settledIn)) {
         Thread.sleep(settling.toMillis());
         settledIn = history;
+        rewind = "";
       }
     }
   }

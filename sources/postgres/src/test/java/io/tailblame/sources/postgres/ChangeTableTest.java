@@ -183,6 +183,19 @@ class ChangeTableTest extends EachVersion {
   }
 
   @Test
+  void aWriterThatStaysConnectedWhileTheKeysTypeChangesGoesOnWriting() throws Exception {
+    try (Connection writer = db.connect()) {
+      Database.execute(writer, "UPDATE p SET v = 'new'");
+      db.sql("ALTER TABLE p ALTER id TYPE bigint");
+      try (SteppedReader reader = new SteppedReader(changes)) {
+        Database.execute(writer, "INSERT INTO p VALUES (5000000000); DELETE FROM p WHERE id = 1");
+
+        assertThat(reader.round().keys()).map(Key::toString).containsOnly("5000000000", "1");
+      }
+    }
+  }
+
+  @Test
   void vacuumAndALostConnectionResetNothing() {
     try (OpenFeed feed = changes.openFeed()) {
       FeedReader reader = FeedReader.caughtUp(feed);

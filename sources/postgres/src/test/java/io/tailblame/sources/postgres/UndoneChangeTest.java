@@ -118,7 +118,10 @@ class UndoneChangeTest extends EachVersion {
       eventually().until(() -> db.sql(waitsFor).equals("first"));
       Database.execute(second, undoing + "; COMMIT");
 
-      assertThat(waiting.await()).singleElement().asString().matches("OLD1|expiring: .*");
+      assertThat(waiting.await())
+          .singleElement()
+          .asString()
+          .matches("OLD1|expiring: (OLD1|SECRET2|x1)");
     }
   }
 

@@ -171,6 +171,20 @@ class FailoverTest {
   }
 
   @Test
+  @ExpectedToFail("without INFO, a full Redis cannot be told from a full successor")
+  void aUserThatMayNotAskKeepsItsConnectionWhileRedisIsFull() {
+    try (OpenSource blind = withoutInfo().openSource();
+        Jedis admin = new Jedis("127.0.0.1", old.port())) {
+      assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
+      admin.configSet("maxclients", "1");
+      long endNanos = System.nanoTime() + 2_000_000_000L;
+      while (System.nanoTime() < endNanos) {
+        assertThat(Outcomes.of("a").from(blind)).containsExactly("old");
+      }
+    }
+  }
+
+  @Test
   void aUserThatMayNotAskReadsNoOldPrimaryWhileItsSuccessorIsFull() {
     try (OpenSource blind = withoutInfo().openSource();
         Jedis admin = new Jedis("127.0.0.1", promoted.port())) {
