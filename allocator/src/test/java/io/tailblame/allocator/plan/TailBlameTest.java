@@ -20,6 +20,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TailBlameTest {
   private static ToyFleet fleet(AllocatorSettings settings) {
@@ -142,6 +143,15 @@ class TailBlameTest {
             move -> assertThat(move.reason()).contains("has not been slow", "assumed ceiling"));
     assertThat(fleet.run(60).part("reviews"))
         .isCloseTo(untroubled.run(61).part("reviews"), within(0.02));
+  }
+
+  @Test
+  @ExpectedToFail("one spell does not outweigh the insurance of the backends that would give space")
+  void holdsHeadroomForAPastOffender() {
+    fleet.run(60).backend("reviews").slowdown = 5;
+    fleet.run(60).backend("reviews").slowdown = 1;
+
+    assertThat(fleet.run(300).part("reviews")).isGreaterThan(1.3 * fleet.part("media"));
   }
 
   @Test

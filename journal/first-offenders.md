@@ -1,0 +1,96 @@
+# Beating one shared cache when the culprit is new
+
+## The problem
+
+When each slowdown is its backend's first, and ends before the cache can refill, 0.6.0's allocator could do worse than none. In `first-offenders`,
+unpooled, it had 1.41% slow pages against 0.41% for `shared-lru`. It gave one cost to all backends that had never been slow. So a 2 ms backend kept
+space that a 25 ms one needed, and two small backends began their spells at twice the load that a shared cache gave them.
+`quick-offender` is the counter-case, in which the 2 ms backend is the one that slows.
+
+## How it was measured
+
+`generate` gained `--one-off` and `--lean`. With `--pooled` those make eight families. The *tuning set* is 32 scenarios from seeds 200000 on, picked from 96 because
+the policies differ in them, and the two above with three seeds each. Its ratios flatter every row. The *unseen set* is five of each family, from seeds 300000, 300100
+and so on to 300700. Nobody looked at it until the design was fixed. All is in virtual time, with one seed. A ratio is a geometric mean of slow pages, with 0.005% added to each side.
+Differences under about 5% are noise.
+
+## Measuring one shared cache
+
+We compared each estimate with a run of `shared-lru`, over the second half of the run, for backends with over 15 fetches a second. The caches are tiny, mostly 16 to 50 MB.
+
+| estimate | mean error | within 10% |
+| --- | --- | --- |
+| The real fetches, for scale | 35% | 28 of 73 |
+| Selling the cache along the miss curves | 15% | 41 of 73 |
+| The same, with key samples that remember up to 32 times as long | 18% | 39 of 73 |
+| **A sampled shadow store**, unpooled; pooled | 8%; 13% | 66 of 98; 37 of 62 |
+| The shadow on eight of its worst scenarios, unpooled; pooled | 16%; 24% | 8 of 17; 5 of 18 |
+| There, with its learning scaled to its size | 20%; 23% | 9 of 17; 4 of 18 |
+| There, with every key sampled | 3%; 11% | 16 of 17; 12 of 18 |
+
+The aim was 10% for every backend, and we missed it. The busy donor of `first-offenders` is right to 0.3% (2,779 against 2,771, while it really fetches 3,643).
+The misses are mostly backends whose keys nearly fit, where a little space halves the fetches; the worst was 2.5 times too high. Pooled, the shadow also
+sees the real fleet's spares and copies, and not those that a shared cache would have made. We have not measured it at 32 GB.
+
+The shadow adds this to a hit. We timed `PageTrace.lookup` on Zipf keys with and without it, alternately, nine times, in thread time on a busy machine.
+
+| capacity, value | without, ns | with, ns |
+| --- | --- | --- |
+| 32 GB, 20 KB | 13.9 (13.6–17.5) | 15.3 (13.2–19.1) |
+| 1 GB, 200 B | 10.9 (10.1–14.3) | 12.8 (11.6–15.4) |
+| 256 MB, 2 KB | 26.5 (25.3–28.1) | 29.9 (29.4–33.4) |
+| 16 MB, 2 KB | 26.1 (23.8–30.6) | 67.3 (50.7–78.7) |
+
+## The options
+
+All on 0.6.0's code. Each bold row is built on the bold row before it, and each other row on the bold row above it. *x* is a backend's fetches over the shadow's.
+The variants are in the history of `journal/first-offenders.patch`.
+
+| | ratio to 0.6.0 | over 1.2 times `shared-lru`, of 38 | `first-offenders`, slow pages, % |
+| --- | --- | --- | --- |
+| `shared-lru` | 2.70 | | 0.40–0.43 |
+| **0.6.0** | 1 | 12 | 1.36–1.50 |
+| **Each backend keeps its own cost, and ceilings are guessed from the shadow** | 0.74 | 6 | 0.20–0.32 |
+| Costs times *x* to a power of up to 4 | 0.75 | 4 | 0.18–0.22 |
+| A smooth penalty on log *x*, with three constants | 0.76 | 6 | 0.18–0.19 |
+| Warier guesses at ceilings | 0.80 | 7 | 0.31–0.72 |
+| **No spares on borrowed space, and Laplace's rule after a first spell** | 0.63 | 6 | 0.32–0.53 |
+| A calm record counts only up to *x* = 1.25, not 1.5 | 0.66 | 4 | 0.23–0.46 |
+| The same, with no margin on the miss curve | 0.64 | 4 | 0.20–0.23 |
+| **Insurance: P(spell) × (1 − 1/*x*)** | 0.58 | 5 | 0.16–0.17 |
+| Never trusting a guessed ceiling under *x* = 1.5 | 0.68 | 5 | |
+| **Fetches under 1% of pages are free**, and a longer memory for the shadow | 0.60 | 5 | 0.17–0.20 |
+| **Insurance lapses during a spell** | 0.62 | 6 | 0.17–0.18 |
+
+The row on spares also brought the [check for our own delay](bugs/ceilings-from-our-own-delay.md). Its gain is all in pooled scenarios (0.86 to 0.62, against 0.63 to 0.64 unpooled), so it is
+the spares'. Laplace's rule was not run alone.
+
+**Insurance has no constant to tune.** A spell overloads a backend if it is worse than ceiling / fetches. If a spell twice as bad is half as likely, then 1 − 1/*x* of the
+overloads are owed to the allocator, wherever the ceiling is. For each fetch that is dear at a backend with few fetches, and cheap at a busy one, which is the difference between the donors of `first-offenders`.
+
+**Spares were a surprise.** A dear backend that held all its keys had no capacity misses, so it gained spare homes, and kept those at the same high cost. One took 42% of the cache
+where 14% held its keys. A peer's hit that the shadow misses now counts as a capacity miss.
+
+**The lapse** gains nothing on the tuning set, and its worst loss there is 4.7 times `shared-lru`, against 2.5. We took it because insured donors starve a backend that is slow now: `blind-late` had 0.85% slow
+pages without it and 0.085% with it, against 0.66% in 0.6.0. With it, `blind-quarter` has 1.9% (0.6.0: 3.2%), `stale-policy` 2.2% (2.1%) and `wasted-moves` 0.68% (0.67%), though with 19% of windows over (14%).
+
+## The result
+
+Both allocators here run with late refresh. `shared-lru` is 0.6.0's.
+
+| windows over / slow pages, % | `shared-lru` | 0.6.0's allocator | now |
+| --- | --- | --- | --- |
+| `first-offenders`, seed 1 | 22 / 0.41 | 25 / 1.10 | **5.6** / 0.195 |
+| seed 2 | 19 / 0.40 | 33 / 1.46 | 0 / 0.159 |
+| seed 3 | 22 / 0.43 | 31 / 1.41 | 2.8 / 0.176 |
+| `quick-offender`, the worst of three seeds | 0 / 0.001 | 0 / 0.001 | 0 / 0.001 |
+| The unseen 40, mean | 19.5 / 3.55 | 13.2 / 2.15 | 13.2 / 2.12 |
+| their ratio | 2.02 | 1 | 0.89 |
+
+On the unseen set the gain is modest: 0.80 pooled, much of that from one scenario, and 0.99 unpooled, with 1% fewer fetches. Most generated spells overload a backend whatever it holds.
+Two are over 1.2 times `shared-lru`, both with next to no slow pages: `pooled-300104` (0.003% against 0.001%) and `lean-300204` (0.014% against 0.011%).
+Without the 0.005%, so is `one-off-lean-300604` (0.010% against 0.008%).
+
+With seed 1, no window is over the goal in `zone-loss` (0.001% slow pages), `rolling` (0.003%) or unpooled `larkspur-quick` (0.034%).
+
+The price is that one spell may no longer buy a backend lasting headroom. In the toy fleet it takes two, so `holdsHeadroomForAPastOffender` is now expected to fail.
