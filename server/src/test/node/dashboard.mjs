@@ -99,6 +99,12 @@ function live() {
     assert(scrollHeight < 4000, `it is ${scrollHeight} px tall`);
   });
 
+  check("on a phone, the first row's details open in view", PHONE, async (page) => {
+    await row(page, "ads").tap();
+    await shows(page, "#figures", /fetches\/s[\d,]+if shared\d/);
+    await assertInView(page, "#details");
+  });
+
   check("a finger that scrolls from a chart, or taps beside it, frees it", PHONE, async (page) => {
     const cursor = page.locator("#p99 .cursor");
     await page.locator("#p99").tap({ position: { x: 100, y: 80 } });
@@ -212,6 +218,9 @@ function live() {
       await pull("pause-s2");
       await shows(page, "#facts", "2 of 4 servers heard");
       await shows(page, "#notices", "the verdict and all rates leave out servers s2, s3");
+      await page.locator("#moves").scrollIntoViewIfNeeded();
+      await shows(page, "#verdict.WARNING", "but 2 of 4 servers are unheard");
+      await assertInView(page, "#verdict");
       await pull("pause-all");
       await shows(page, "#verdict.ALARM", "NO SERVER IS HEARD");
       assert.match(await readout(page, "p99").textContent(), /no data$/);
@@ -246,6 +255,16 @@ function report() {
     },
   );
 
+  check(
+    "it marks the warm-up, and blames the backend that broke the goal",
+    DESKTOP,
+    async (page) => {
+      await shows(page, "#p99 text.warmup", "warm-up");
+      await shows(page, "#backends-when", "blame while over the goal");
+      assert.match(await row(page, "reviews").textContent(), /^reviews87\.5%/);
+    },
+  );
+
   check("users' text stays text", DESKTOP, async (page) => {
     await shows(page, "#title", "</script><b id=planted>");
     await shows(page, "#backends", "</script><b id=planted>");
@@ -266,6 +285,17 @@ function report() {
   });
 }
 
+function starting() {
+  check(
+    "a controller that has yet to hear a server shows no broken time",
+    DESKTOP,
+    async (page) => {
+      await shows(page, "#standby", "listening");
+      assert.doesNotMatch(await page.textContent("main"), /Invalid Date|NaN/);
+    },
+  );
+}
+
 function standby() {
   check("a standby links to the leader", DESKTOP, async (page) => {
     await shows(page, "#standby", "standby");
@@ -276,4 +306,4 @@ function standby() {
   });
 }
 
-({ live, report, standby })[suite]();
+({ live, report, starting, standby })[suite]();

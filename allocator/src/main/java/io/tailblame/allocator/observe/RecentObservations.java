@@ -25,7 +25,8 @@ public final class RecentObservations {
   /** Takes the latest observation, and returns it with the window's rates. */
   public Observation add(Observation latest, long nowNanos) {
     rounds.removeIf(round -> nowNanos - round.nanos() > WINDOW_NANOS);
-    if (latest.serversHeard() == 0) {
+    // After a pause, the first round covers all of it, and must not linger in later figures.
+    if (latest.serversHeard() == 0 || latest.seconds() * 1e9 > WINDOW_NANOS) {
       return latest;
     }
     rounds.add(new Round(latest, nowNanos));

@@ -171,7 +171,12 @@ final class Roster {
   }
 
   void forgetSilent(long nowNanos) {
-    entries.values().removeIf(entry -> nowNanos - entry.receivedNanos() > FORGOTTEN_NANOS);
+    for (Entry entry : List.copyOf(entries.values())) {
+      if (nowNanos - entry.receivedNanos() > FORGOTTEN_NANOS) {
+        entries.remove(entry.id().name());
+        changes.put(entry.id().name(), Status.Change.FORGOTTEN);
+      }
+    }
     absentees.forgetBefore(nowNanos - FORGOTTEN_NANOS);
     replaced.keySet().retainAll(entries.keySet());
     shared.retainAll(entries.keySet());

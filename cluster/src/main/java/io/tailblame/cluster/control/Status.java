@@ -36,7 +36,9 @@ public record Status(
   public enum Change {
     STARTED,
     RESTARTED,
-    STOPPED
+    STOPPED,
+    /** It has been silent for so long that it no longer counts as part of the fleet. */
+    FORGOTTEN
   }
 
   /**

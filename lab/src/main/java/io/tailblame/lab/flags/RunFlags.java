@@ -86,7 +86,9 @@ public final class RunFlags {
     }
     if (html != null) {
       checkWritable("--html", html);
-      report = Dashboard.report(scenario.name() + ", pool " + (pooled() ? "on" : "off"));
+      report =
+          Dashboard.report(
+              scenario.name() + ", " + policyName() + ", pool " + (pooled() ? "on" : "off"));
     }
     Scenario changed =
         scenario.withRun(
@@ -162,6 +164,7 @@ public final class RunFlags {
       report.finish(
           new Dashboard.Scores(
               scenario.goalNanos() / 1e6,
+              scenario.warmupNanos() / 1e9,
               summary.windowsOverGoal(),
               summary.slowPages(),
               summary.failedPages(),

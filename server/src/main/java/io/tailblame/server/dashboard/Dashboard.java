@@ -37,6 +37,7 @@ public final class Dashboard {
   /** A whole run, as its clients measured it. Shares are from 0 to 1. */
   public record Scores(
       double goalMs,
+      double warmupSeconds,
       double windowsOverGoal,
       double slowPages,
       double failedPages,

@@ -3,6 +3,7 @@ package io.tailblame.server.dashboard;
 import io.tailblame.server.status.FleetStatus;
 import io.tailblame.server.status.Notice;
 import io.tailblame.server.status.Notice.Level;
+import io.tailblame.server.status.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -54,7 +55,9 @@ final class Timeline {
     }
     if (status.verdict().isAlarm()) {
       double size =
-          status.failedPagesPerSecond() + Objects.requireNonNullElse(status.p99Seconds(), 0.0);
+          status.verdict() == Verdict.FAILING
+              ? status.failedPagesPerSecond() / status.pagesPerSecond()
+              : Objects.requireNonNullElse(status.p99Seconds(), 0.0);
       add(seconds, new Notice(status.verdict().name(), Level.ALARM, null, size, status.headline()));
     }
     status.notices().forEach(notice -> add(seconds, notice));

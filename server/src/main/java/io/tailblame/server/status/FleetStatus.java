@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param policyLagSeconds the time in which its latest policies reached 99% of the heard servers
  * @param serverChanges the servers that came or went in this round
  * @param coverage the heard servers' part of the fleet's pages
+ * @param reportAgeSeconds how long ago the stretch that its last round covers began
  * @param p99Seconds null with no pages. A failed page counts as over 15 s.
  * @param blameOnPeers the part of the pages near p99 that waited longest for a peer
  * @param blameOutside the part that no lookup held up, or that their server shed
@@ -54,6 +55,7 @@ public record FleetStatus(
     List<String> unheard,
     Map<String, Change> serverChanges,
     double coverage,
+    double reportAgeSeconds,
     double goalSeconds,
     @Nullable Double p99Seconds,
     double pagesPerSecond,
@@ -109,6 +111,7 @@ public record FleetStatus(
         view.servers().stream().filter(s -> !s.heard()).map(s -> s.id().name()).toList(),
         view.changes(),
         seen.coverage(),
+        seen.ageSeconds() + seen.seconds(),
         settings.allocator().goalNanos() / 1e9,
         seen.pages().perSecond() > 0 ? seen.p99Nanos() / 1e9 : null,
         seen.pages().perSecond(),
@@ -161,7 +164,7 @@ public record FleetStatus(
     String p99 = "p99 " + Text.duration(requireNonNullElse(p99Seconds, 0.0));
     String goal = " the goal of " + Text.duration(goalSeconds);
     return switch (verdict()) {
-      case WITHIN_GOAL -> p99 + ", within" + goal;
+      case WITHIN_GOAL -> p99 + ", within" + goal + butUnheard();
       case OVER_GOAL -> p99 + ", OVER" + goal;
       case FAILING ->
           Text.percent(failedPagesPerSecond / pagesPerSecond)
@@ -170,6 +173,14 @@ public record FleetStatus(
       case NO_PAGES -> "no pages, so no p99";
       case NO_SERVERS -> "NO SERVER IS HEARD, so the p99 is unknown";
     };
+  }
+
+  private String butUnheard() {
+    int missing = serversKnown - serversHeard;
+    return missing == 0
+        ? ""
+        : ", but %d of %d servers %s unheard"
+            .formatted(missing, serversKnown, missing == 1 ? "is" : "are");
   }
 
   /** Returns the part of all lookups that were kept off the backends, or null if there are none. */

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Works out the {@link Notice notices} of a fleet's status. */
 final class Notices {
   private static final int MAX_NAMES_SHOWN = 10;
+  private static final double OLD_SECONDS = 6;
 
   private final FleetStatus fleet;
   private final List<Notice> notices = new ArrayList<>();
@@ -47,6 +48,15 @@ final class Notices {
     if (!unheard.isEmpty()) {
       String text = "the verdict and all rates leave out " + servers(unheard) + ", unheard";
       add("unheard", Level.WARNING, null, unheard.size(), text);
+    }
+    double ageSeconds = fleet.reportAgeSeconds();
+    if (ageSeconds > OLD_SECONDS && fleet.serversHeard() > 0) {
+      add(
+          "old",
+          Level.WARNING,
+          null,
+          ageSeconds,
+          "these figures are up to " + Math.round(ageSeconds) + " s old");
     }
     List<String> failing = fleet.failingOutsideOn();
     if (!failing.isEmpty()) {
@@ -194,6 +204,9 @@ final class Notices {
             .toList();
     if (!names.isEmpty()) {
       String text = servers(names) + " " + change.name().toLowerCase(Locale.ROOT);
+      if (change == Change.FORGOTTEN) {
+        text += " after ten minutes of silence, and no longer counted";
+      }
       add(text, Level.EVENT, null, 0, text);
     }
   }

@@ -56,12 +56,23 @@ export function gapAtTheEnd({ frames, measured }) {
   return to - from > GAP_SECONDS ? [[from, to]] : [];
 }
 
+/** Returns a backend's mean blame over a report's scored breaches, or null if it has none. */
+export function blameInBreaches({ frames, scores }, name) {
+  const breaches = frames.filter(
+    (frame) =>
+      frame.seconds > scores?.warmup_seconds && ["OVER_GOAL", "FAILING"].includes(frame.verdict),
+  );
+  const parts = breaches.map((frame) => Math.max(0, frame.backends[name]?.[BLAME] ?? 0) / 1000);
+  return parts.length ? mean(parts) : null;
+}
+
 /** Draws every chart, and returns them. */
 export function drawCharts(data, colours) {
   const { frames, measured } = data;
   const times = [frames[0], frames.at(-1), measured[0], measured.at(-1)]
     .filter(Boolean)
     .map((point) => point.seconds);
+  if (times.length === 0) return [];
   const span = { from: Math.min(...times), to: Math.max(...times) };
   const gaps = [
     ...spansOf(frames, (frame) => frame.after_gap || frame.verdict === "NO_SERVERS"),
@@ -98,6 +109,8 @@ export function drawCharts(data, colours) {
     );
 
   const goalMs = data.scores?.goal_ms ?? data.status.goal_seconds * 1000;
+  const warmup =
+    data.scores?.warmup_seconds > span.from ? [[span.from, data.scores.warmup_seconds]] : [];
   const windows = measured.length ? measured : frames;
   const p99 = fleet(windows, "p99_ms");
   const p99Ticks = decadesAround(goalMs, p99[0].values.filter(Boolean));
@@ -107,6 +120,7 @@ export function drawCharts(data, colours) {
       "failing",
       "pages fail",
     )
+    .shade(warmup, "warmup", "warm-up")
     .limit(goalMs, `goal ${millis(goalMs)}`)
     .lines(p99);
   for (const { start_seconds, notice } of data.timeline) {

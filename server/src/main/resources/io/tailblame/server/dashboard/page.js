@@ -33,6 +33,8 @@ function summariseFleet(status) {
   view.verdict = status.verdict;
   setText(byId("verdict"), status.headline);
   byId("verdict").classList.toggle("ALARM", !["WITHIN_GOAL", "NO_PAGES"].includes(status.verdict));
+  const doubtful = status.notices.some(({ topic }) => topic === "unheard" || topic === "old");
+  byId("verdict").classList.toggle("WARNING", doubtful && status.verdict === "WITHIN_GOAL");
   const notices = new Map(status.notices.map((notice) => [notice.topic, notice]));
   setChildren(byId("notices"), "notice", notices, (item, notice) => {
     item.classList.add(notice.level);
@@ -59,9 +61,12 @@ function summariseFleet(status) {
 
 function whenLastHeard() {
   const [gap] = gapAtTheEnd(data);
-  return gap
+  const when = gap
     ? `at ${formatTime(data, gap[0])}, when a controller was last heard`
     : "at the end of the run";
+  return blameInBreaches(data, "") === null
+    ? when
+    : `blame while over the goal, and the rest ${when}`;
 }
 
 function draw() {

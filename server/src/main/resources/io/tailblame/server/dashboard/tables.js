@@ -14,7 +14,7 @@ export function drawBackends(data, colours, picked) {
     row.querySelector("button").ariaPressed = name === picked;
     row.querySelector(".swatch").style.background = colours.get(name);
     setText(row.querySelector(".name"), name);
-    fillCells(row.querySelectorAll("td"), figuresOf(backend, status));
+    fillCells(row.querySelectorAll("td"), figuresOf(data, name));
   });
   const names = [...new Set([...colours.keys(), picked || undefined])].filter(Boolean);
   const choices = new Map([["", "All backends"], ...names.map((name) => [name, name])]);
@@ -25,10 +25,12 @@ export function drawBackends(data, colours, picked) {
   if (byId("pick").value !== picked) byId("pick").value = picked;
 }
 
-function figuresOf(backend, status) {
+function figuresOf(data, name) {
+  const { status } = data;
+  const backend = status.backends[name];
   const shared = backend.shared_fetches_per_second;
   return [
-    ifAny(status.pages_per_second, percent(backend.blame)),
+    ifAny(status.pages_per_second, percent(blameInBreaches(data, name) ?? backend.blame)),
     ifAny(backend.fetches_per_second, percent(backend.failure_ratio)),
     ifAny(backend.lookups_per_second, percent(backend.hit_ratio)),
     backend.more_space,
@@ -51,7 +53,7 @@ export function drawDetails(data, picked) {
   if (!backend) return;
   const headings = [...document.querySelectorAll(".headings th")].slice(1);
   const figures = new Map([
-    ...figuresOf(backend, data.status).map((text, i) => [headings[i].textContent, text]),
+    ...figuresOf(data, picked).map((text, i) => [headings[i].textContent, text]),
     ["local hits", ifAny(backend.lookups_per_second, percent(backend.local_hit_ratio))],
     ...Object.entries(backend.per_second).map(([label, rate]) => [
       `${label.replaceAll("_", " ")}/s`,

@@ -59,6 +59,11 @@ class DashboardTest {
             .put("reason", reason);
   }
 
+  private static Consumer<ObjectNode> breach(double blameOnReviews) {
+    return json ->
+        json.put("p99_seconds", 0.2).withObject("/backends/reviews").put("blame", blameOnReviews);
+  }
+
   private static void holdThreeGigabytesWithNoFeed(ObjectNode json) {
     json.withObject("/backends/reviews").put("held_bytes", 3L << 30).put("feed_age_seconds", -1);
   }
@@ -128,7 +133,8 @@ class DashboardTest {
     fleet = new VirtualFleet("reviews", PLANTED);
     dashboard = Dashboard.report(PLANTED);
     for (int second = 1; second < 19; second++) {
-      dashboard.add(second, edited(fleet.run(1), json -> json.putArray("moves")));
+      FleetStatus calm = edited(fleet.run(1), json -> json.putArray("moves"));
+      dashboard.add(second, second % 6 == 0 ? edited(calm, breach(second < 8 ? 0 : 0.875)) : calm);
     }
     dashboard.add(19, edited(fleet.run(1), move(0.5, 0.6, "<i id=planted> is slow")));
     dashboard.add(
@@ -140,11 +146,34 @@ class DashboardTest {
     for (int window = 0; window < 20; window++) {
       dashboard.addMeasured(2 * window, window == 3 ? 9000 : window < 7 ? 200 : 20);
     }
-    dashboard.finish(new Dashboard.Scores(150, 0.7, 0.05, 0, 210, 35, 0.02));
+    dashboard.finish(new Dashboard.Scores(150, 8, 0.7, 0.05, 0, 210, 35, 0.02));
 
     check(
         "report",
         Files.writeString(folder.resolve("report.html"), dashboard.html()).toUri().toString());
+  }
+
+  @Test
+  void aPageFromAControllersFirstSecond() throws Exception {
+    dashboard = Dashboard.live("c1");
+    dashboard.add(
+        1, edited(new VirtualFleet("reviews").run(1), json -> json.put("role", "LISTENING")));
+
+    check(
+        "starting",
+        Files.writeString(folder.resolve("page.html"), dashboard.html()).toUri().toString());
+  }
+
+  @Test
+  void theTimelineGivesABreachAtItsHighestP99() throws IOException {
+    FleetStatus calm = new VirtualFleet("reviews").run(10);
+    dashboard = Dashboard.report("breach");
+    dashboard.add(1, edited(calm, json -> json.put("p99_seconds", 0.4)));
+    dashboard.add(
+        2, edited(calm, json -> json.put("p99_seconds", 0.2).put("failed_pages_per_second", 1)));
+    dashboard.add(3, calm);
+
+    assertThat(dashboard.html()).containsPattern("p99 400(.0)? ?ms, OVER");
   }
 
   @Test

@@ -36,6 +36,17 @@ class FleetStatusTest {
   }
 
   @Test
+  void aControllerThatWakesSaysThatItsFiguresAreOldAndDropsThemInItsNextRound() {
+    fleet.pauseController(20);
+    fleet.backend("stock").millis = 300;
+    fleet.run(15);
+    fleet.backend("stock").millis = 5;
+
+    assertThat(fleet.run(5).describe()).containsPattern("these figures are up to 2\\d s old");
+    assertThat(fleet.run(1).describe()).contains("within the goal").doesNotContain("s old");
+  }
+
+  @Test
   void hearingNoServerIsAnAlarmAndNotAZero() {
     fleet.silence("s1");
     fleet.silence("s2");

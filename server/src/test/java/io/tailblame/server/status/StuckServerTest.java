@@ -29,4 +29,18 @@ class StuckServerTest {
     fleet.stuck = "";
     assertThat(fleet.run(3).serversBehind()).isZero();
   }
+
+  @Test
+  void aServerThatStaysSilentIsSaidToBeForgotten() {
+    var fleet = new VirtualFleet("stock");
+    fleet.run(10);
+    fleet.silence("s2");
+    FleetStatus status = fleet.run(590);
+    while (status.serversKnown() == 3) {
+      status = fleet.run(1);
+    }
+
+    assertThat(status.notices())
+        .anyMatch(notice -> notice.text().startsWith("server s2 forgotten"));
+  }
 }

@@ -168,6 +168,7 @@ public final class VirtualFleet implements Scheduler {
   private Controller controller;
   private long nanos;
   private long order;
+  private long controllerWakesNanos;
   private int turn;
   private long pages;
   public boolean idle;
@@ -200,7 +201,7 @@ public final class VirtualFleet implements Scheduler {
     List.of(backends).forEach(name -> origins.put(name, new Origin()));
     List.of("s1", "s2", "s3").forEach(this::start);
     restartController();
-    every(Controller.TICK_NANOS, () -> controller.tick(nanos));
+    every(Controller.TICK_NANOS, this::tick);
     every(Reporter.REPORT_EVERY_NANOS, () -> servers.forEach(this::reportIfDue));
     every(1000 * MS / 300, this::page);
   }
@@ -269,6 +270,17 @@ public final class VirtualFleet implements Scheduler {
 
   public void restartController() {
     controller = new Controller(new ControllerId("c1", ++order), SETTINGS, this::direct, nanos);
+  }
+
+  /** Stops the controller's rounds. Reports still reach it, as they would wait in its sockets. */
+  public void pauseController(int seconds) {
+    controllerWakesNanos = nanos + 1000 * MS * seconds;
+  }
+
+  private void tick() {
+    if (nanos >= controllerWakesNanos) {
+      controller.tick(nanos);
+    }
   }
 
   public void configure(ControllerSettings settings) {
