@@ -11,7 +11,7 @@
 that a 0.6.0 home offers on the old terms: the asker refuses it. The judge of the virtual-time tests has lost its exception for these misses.
 
 **Cost.** Such a lookup fails. That needs a fetch of over about 0.92 s, and so a deadline of over 1 s, and a key that no feed vouches for. With a
-deadline of 1.5 s and no feed, no lookup of a hot key fails at a 900 ms backend, and by arithmetic a third do at a 1.1 s one. With a feed, none
+deadline of 1.5 s and no feed, no lookup of a hot key fails at a 900 ms backend, and a third do at a 1.1 s one (51 of 150 on a real server). That is the earlier bug, open again. With a feed, none
 fails at either. Promise 5 rules out a second fetch beside the first on one server. A peer could make it, as for a fresh read, but that is not built.
 
 **Test.** `SlowBackendTest.aLateJoinerFailsRatherThanTakeAValueThatEndsBeforeItsDeadline`, alone and pooled, and

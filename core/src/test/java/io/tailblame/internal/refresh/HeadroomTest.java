@@ -1,0 +1,64 @@
+package io.tailblame.internal.refresh;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import org.junit.jupiter.api.Test;
+
+/** How a server with no grant judges a backend. */
+class HeadroomTest {
+  private static final long MS = 1_000_000;
+  private static final long DEADLINE_NANOS = 500 * MS;
+
+  private final Headroom headroom = new Headroom(1);
+  private long nowNanos;
+  private long answers;
+
+  @Test
+  void oneLuckyBatchDoesNotMakeTheUsualSpeedLookSlow() {
+    answer(100, 10 * MS);
+    answer(100, MS);
+    answer(100, 10 * MS);
+
+    assertBackgroundFetchesAllowed(true);
+  }
+
+  @Test
+  void aFewQuickProbesDoNotMakeRealTrafficLookSlow() {
+    answer(20, MS);
+    answer(200, 10 * MS);
+
+    assertBackgroundFetchesAllowed(true);
+  }
+
+  @Test
+  void aBackendThatSlowsIsSparedUntilItRecovers() {
+    answer(1000, 10 * MS);
+    answer(10, 30 * MS);
+    assertBackgroundFetchesAllowed(false);
+
+    answer(10, 10 * MS);
+    assertBackgroundFetchesAllowed(true);
+  }
+
+  @Test
+  void aQueueThatHasStoodSinceTheStartIsNotTakenForTheUsualSpeed() {
+    answer(100, DEADLINE_NANOS);
+
+    assertBackgroundFetchesAllowed(false);
+  }
+
+  private void answer(int count, long tookNanos) {
+    nowNanos += 300 * MS;
+    for (int i = 0; i < count; i++) {
+      headroom.answered(Key.of("k" + answers++), tookNanos, DEADLINE_NANOS, nowNanos);
+    }
+    headroom.tick(answers, 0, nowNanos);
+  }
+
+  private void assertBackgroundFetchesAllowed(boolean allowed) {
+    assertThat(headroom.allowsRefresh()).isEqualTo(allowed);
+    assertThat(headroom.allowsSpotCheck(/* followsUp= */ false, DEADLINE_NANOS, nowNanos))
+        .isEqualTo(allowed);
+  }
+}
