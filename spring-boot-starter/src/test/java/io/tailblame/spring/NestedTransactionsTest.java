@@ -192,6 +192,14 @@ class NestedTransactionsTest {
     assertThat(runs.tryAcquire(1, SECONDS)).isFalse();
   }
 
+  @Test
+  void aChangeInsideTwoEmptyScopesIsRepeatedAtItsCommit() {
+    catalog.addListener(OpenTransaction.LISTENER);
+    inEmptyTemplate(() -> inEmptyTemplate(() -> announceIn(catalog, PROPAGATION_REQUIRES_NEW)));
+
+    assertThat(announcedAfterCommit.getCount()).isZero();
+  }
+
   private void inEmptyTemplate(Runnable job) {
     TransactionTemplate empty = new TransactionTemplate(catalog);
     empty.setPropagationBehavior(PROPAGATION_NOT_SUPPORTED);

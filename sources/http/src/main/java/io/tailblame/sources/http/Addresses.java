@@ -1,7 +1,10 @@
 package io.tailblame.sources.http;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.tailblame.time.Clock;
 import java.net.InetAddress;
 import java.util.ArrayList;
@@ -19,6 +22,11 @@ import java.util.Map;
  */
 final class Addresses {
   private static final long NOT_AVOIDED = Long.MIN_VALUE;
+
+  /** Trying a silent address again delays a connection. Trying one that refused costs nothing. */
+  private static final long AVOID_SILENT_NANOS = SECONDS.toNanos(60);
+
+  private static final long AVOID_REFUSED_NANOS = SECONDS.toNanos(1);
 
   /** One address, and the load that the pool puts on it. */
   static final class Destination {
@@ -84,8 +92,10 @@ final class Addresses {
     to.connections += count;
   }
 
-  synchronized void avoid(Destination failed, long forNanos) {
-    failed.avoidedUntilNanos = clock.nanos() + forNanos;
+  synchronized void avoid(Destination failed, Throwable cause) {
+    boolean silent =
+        cause instanceof ConnectTimeoutException || cause instanceof SslHandshakeTimeoutException;
+    failed.avoidedUntilNanos = clock.nanos() + (silent ? AVOID_SILENT_NANOS : AVOID_REFUSED_NANOS);
     preferred = preferred.stream().filter(each -> !each.equals(failed)).toList();
   }
 

@@ -9,7 +9,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
-import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.FixedRecvByteBufAllocator;
@@ -17,7 +16,6 @@ import io.netty.channel.nio.NioEventLoopGroup;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Promise;
@@ -47,11 +45,6 @@ final class Dialer implements AutoCloseable {
 
   /** With several addresses, each first gets this long, so that a silent one fails no lookup. */
   private static final int FIRST_TRY_MILLIS = 200;
-
-  /** Trying a silent address again delays a connection. Trying one that refused costs nothing. */
-  private static final long AVOID_SILENT_NANOS = SECONDS.toNanos(60);
-
-  private static final long AVOID_REFUSED_NANOS = SECONDS.toNanos(1);
 
   private record Attempt(Destination to, int timeoutMillis) {}
 
@@ -197,7 +190,7 @@ final class Dialer implements AutoCloseable {
               return;
             }
             addresses.addConnections(attempt.to(), -1);
-            avoid(attempt.to(), done.cause());
+            addresses.avoid(attempt.to(), done.cause());
             if (attempts.hasNext()) {
               connect(attempts, tls);
             } else {
@@ -224,17 +217,11 @@ final class Dialer implements AutoCloseable {
                 if (done.isSuccess()) {
                   opened.setSuccess(socket);
                 } else {
-                  avoid(socket.to(), done.cause());
+                  addresses.avoid(socket.to(), done.cause());
                   opened.setFailure(done.cause());
                   channel.close();
                 }
               });
-    }
-
-    private void avoid(Destination failed, Throwable cause) {
-      boolean silent =
-          cause instanceof ConnectTimeoutException || cause instanceof SslHandshakeTimeoutException;
-      addresses.avoid(failed, silent ? AVOID_SILENT_NANOS : AVOID_REFUSED_NANOS);
     }
   }
 

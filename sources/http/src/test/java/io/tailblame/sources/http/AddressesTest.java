@@ -4,11 +4,13 @@ import static io.tailblame.sources.http.Service.reply;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.ConnectTimeoutException;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.http.Addresses.Destination;
 import io.tailblame.sources.support.OpenSource;
 import io.tailblame.sources.testkit.Outcomes;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -35,10 +37,12 @@ class AddressesTest {
     addresses.addConnections(order.get(1), 1);
     addresses.addConnections(order.get(2), 2);
 
-    addresses.avoid(order.get(1), SECONDS.toNanos(59));
-    addresses.avoid(order.get(0), SECONDS.toNanos(60));
+    addresses.avoid(order.get(1), new ConnectException());
+    addresses.avoid(order.get(0), new ConnectTimeoutException());
 
     assertThat(addresses.inOrder(all)).containsExactly(order.get(2), order.get(1), order.get(0));
+    nowNanos = SECONDS.toNanos(59);
+    assertThat(addresses.inOrder(all)).containsExactly(order.get(1), order.get(2), order.get(0));
     nowNanos = SECONDS.toNanos(61);
     assertThat(addresses.inOrder(all)).isEqualTo(order);
   }
