@@ -115,6 +115,28 @@ class FleetHomesTest {
     assertThat(read("[ab]", KEYS)).containsOnly("v0");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCellWhoseFetchesFailSlowlyOrComeLateSoonStopsFailingOthersLookups(boolean late) {
+    servers("").forEach(server -> server.fetchReplies.delay(280 * MS, 0));
+    read("", keys("usual"));
+    for (Server sick : servers("c")) {
+      sick.refused = late ? 0 : 1;
+      sick.fetchReplies.delay((late ? 800 : 280) * MS, 0);
+    }
+    read("[ab]", keys("early"));
+
+    assertThat(read("[ab]", KEYS)).containsOnly("v0");
+
+    servers("").forEach(server -> server.fetchReplies.heal());
+    servers("").forEach(server -> server.refused = 0);
+    time.pass(31 * SECOND);
+    read("", keys("trial"));
+    takeFetches("");
+    read("", keys("later"));
+    assertThat(takeFetches("")).as("once each, and a few spot checks").isBetween(90, 96);
+  }
+
   @Test
   void aDropReachesEveryCellAndThenTheLinksAreQuiet() {
     read("", KEYS);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -98,9 +99,17 @@ final class OtherCells {
   }
 
   /** Returns whether the key's home here should ask another cell for it. */
-  boolean shouldAsk(PooledBackend backend, Key key) {
+  boolean shouldAsk(PooledBackend backend, Key key, Clock clock) {
     Peer owner = ownerOf(backend, key);
-    return owner != null && !owner.isBehindOnDrops(backend.id);
+    if (owner == null || owner.isBehindOnDrops(backend.id)) {
+      return false;
+    }
+    Letdowns letdowns = owner.letdowns.isEmpty() ? null : owner.letdowns.get(backend.id);
+    // If fetches are slow here too, the backend is in trouble, and more of them would make it
+    // worse.
+    return letdowns == null
+        || !letdowns.areManyAndRecent(clock.nanos())
+        || !backend.fetcher().answersWithin(backend.deadlineNanos() * 7 / 10);
   }
 
   /** Takes a ping from any server of another cell, or a pong from a gateway. */

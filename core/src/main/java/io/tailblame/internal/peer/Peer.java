@@ -44,6 +44,9 @@ final class Peer {
   /** By backend id, once it has been too slow to fetch for an ask. */
   final Map<Long, LateFetches> lateFetches = new HashMap<>();
 
+  /** By backend id, if it is another cell. */
+  final Map<Long, Letdowns> letdowns = new HashMap<>();
+
   /** How far it has heard of the drops that this server has for it. */
   final Map<DropLog.Section, DropLog.Cursor> drops = new HashMap<>();
 
@@ -65,6 +68,13 @@ final class Peer {
   /** Returns whether it stands for one of the {@link OtherCells}, and not for a server. */
   boolean isCell() {
     return OtherCells.isCell(name);
+  }
+
+  /** Notes that its fetch for a search has failed, or is too late. */
+  void letDown(Search search, long nowNanos) {
+    if (isCell()) {
+      letdowns.computeIfAbsent(search.pooled.id, id -> new Letdowns()).add(search.key, nowNanos);
+    }
   }
 
   /** Returns whether misses are sent to it. */

@@ -181,6 +181,9 @@ final class PeerClient {
         if (late != null) {
           late.inTime();
         }
+        if (outcome.ageNanos() < backendNanos && !ask.peer.letdowns.isEmpty()) {
+          ask.peer.letdowns.remove(search.pooled.id); // An older value came from memory.
+        }
       }
       if (search != null && !takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
         goWithout(ask, search, outcome, nowNanos, dispatch);
@@ -248,6 +251,9 @@ final class PeerClient {
   private void goWithout(
       Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
     Failure failure = outcome.failure();
+    if (failure != null && failure.kind() == Failure.Kind.BACKEND) {
+      ask.peer.letDown(search, nowNanos);
+    }
     if (!search.waiting(nowNanos) || search.isOptional()) {
       return;
     }
@@ -342,6 +348,9 @@ final class PeerClient {
   private void giveUp(Ask ask, boolean repeat, long nowNanos, Dispatch dispatch) {
     ask.awaited = false;
     for (Search search : ask.waiting(nowNanos)) {
+      if (ask.acknowledged() && nowNanos - search.firstAskedNanos >= lateNanos(search)) {
+        ask.peer.letDown(search, nowNanos);
+      }
       boolean overdue = ask.acknowledged() && judgeOverdue(ask.peer, search, nowNanos);
       boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
       if (!overdue && (repeat || (early && !ask.peer.prompt))) {

@@ -120,7 +120,7 @@ public final class Pool {
   }
 
   private @Nullable PeerClient beyondCell(PooledBackend backend, Key key) {
-    return otherCells.shouldAsk(backend, key) ? otherCells.client : null;
+    return otherCells.shouldAsk(backend, key, scheduler) ? otherCells.client : null;
   }
 
   /** Starts its timers. */

@@ -1,0 +1,9 @@
+# One zone's trouble with a backend failed the other zones' lookups
+
+A backend took 280 ms, and gave errors to one zone alone. About 30% of the other zones' cold lookups timed out, for as long as that lasted.
+They asked the owner first, and then had no time for a fetch of their own. Nothing learned from the errors.
+
+A home now stops asking a cell for a backend for 30 s, once three keys in a row have failed there or come too late. It does so only while its own fetches
+are in time, since a backend in overload would otherwise get a fetch from every cell. The lookups that show the trouble still fail, again after each 30 s.
+
+Test: `FleetHomesTest.aCellWhoseFetchesFailSlowlyOrComeLateSoonStopsFailingOthersLookups`. Only its case of errors failed before the fix.
