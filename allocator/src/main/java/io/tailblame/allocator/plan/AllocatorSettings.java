@@ -10,6 +10,7 @@ import java.util.TreeMap;
  * @param goalNanos the goal for the p99 of page latency
  * @param pooling whether servers read from each other
  * @param pacing whether servers hold fetches back from a backend that is past its ceiling
+ * @param prefetching whether it may have servers fetch changed keys that they do not hold
  * @param rules by backend. These get a share even before any server reports them; a reported
  *     backend that has no rule gets {@link BackendRule#FREE}.
  * @param taxPeriodNanos how often {@code robinhood} taxes
@@ -19,6 +20,7 @@ public record AllocatorSettings(
     long goalNanos,
     boolean pooling,
     boolean pacing,
+    boolean prefetching,
     Map<String, BackendRule> rules,
     long taxPeriodNanos,
     double tax) {
@@ -36,27 +38,36 @@ public record AllocatorSettings(
     requireFit("shares", rules.values().stream().mapToDouble(BackendRule::staticShare).sum());
   }
 
-  /** Returns settings with pacing, no pooling, no rules, and RobinHood's published 1% every 5 s. */
+  /**
+   * Returns settings with pacing and prefetching, no pooling, no rules, and RobinHood's published
+   * 1% every 5 s.
+   */
   public static AllocatorSettings of(long goalNanos) {
-    return new AllocatorSettings(goalNanos, false, true, Map.of(), 5_000_000_000L, 0.01);
+    return new AllocatorSettings(goalNanos, false, true, true, Map.of(), 5_000_000_000L, 0.01);
   }
 
   public AllocatorSettings withPooling(boolean on) {
-    return new AllocatorSettings(goalNanos, on, pacing, rules, taxPeriodNanos, tax);
+    return new AllocatorSettings(goalNanos, on, pacing, prefetching, rules, taxPeriodNanos, tax);
   }
 
   public AllocatorSettings withPacing(boolean on) {
-    return new AllocatorSettings(goalNanos, pooling, on, rules, taxPeriodNanos, tax);
+    return new AllocatorSettings(goalNanos, pooling, on, prefetching, rules, taxPeriodNanos, tax);
+  }
+
+  public AllocatorSettings withPrefetching(boolean on) {
+    return new AllocatorSettings(goalNanos, pooling, pacing, on, rules, taxPeriodNanos, tax);
   }
 
   public AllocatorSettings withRule(String backend, BackendRule rule) {
     Map<String, BackendRule> more = new TreeMap<>(rules);
     more.put(backend, rule);
-    return new AllocatorSettings(goalNanos, pooling, pacing, more, taxPeriodNanos, tax);
+    return new AllocatorSettings(
+        goalNanos, pooling, pacing, prefetching, more, taxPeriodNanos, tax);
   }
 
   public AllocatorSettings withRobinHood(long periodNanos, double taxEachPeriod) {
-    return new AllocatorSettings(goalNanos, pooling, pacing, rules, periodNanos, taxEachPeriod);
+    return new AllocatorSettings(
+        goalNanos, pooling, pacing, prefetching, rules, periodNanos, taxEachPeriod);
   }
 
   public BackendRule rule(String backend) {

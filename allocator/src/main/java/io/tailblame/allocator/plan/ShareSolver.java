@@ -74,7 +74,7 @@ final class ShareSolver {
     dearest = Arrays.stream(costs).max().orElse(0) + Double.MIN_NORMAL;
   }
 
-  Share share(int backend) {
+  Share share(int backend, boolean mayPrefetch) {
     ShareBounds its = bounds.get(backend);
     int all = Split.millionths(shares[backend]);
     var terms =
@@ -86,7 +86,7 @@ final class ShareSolver {
         all,
         Math.min(all, Split.millionths(copies[backend])),
         its.pooled,
-        its.isWorthPrefetching(price),
+        mayPrefetch && its.isWorthPrefetching(price),
         terms);
   }
 

@@ -74,7 +74,8 @@ public final class TailBlame implements Allocator {
       bounds.add(its);
     }
     var solver = new ShareSolver(bounds, observation, outlook);
-    Allocation sold = split.allocation(Mode.LENDING, solver::share);
+    Allocation sold =
+        split.allocation(Mode.LENDING, backend -> solver.share(backend, settings.prefetching()));
     Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
     return explain(split, bounds, solver, current, next);
   }

@@ -100,7 +100,11 @@ final class SimControl {
     this.world = world;
     this.time = time;
     machine = time.newService();
-    settings = new ControllerSettings(world.setup.policy(), world.setup.allocator(), false);
+    settings =
+        new ControllerSettings(
+            world.setup.policy(),
+            world.setup.allocator().withPrefetching(world.setup.prefetch() != Prefetch.OFF),
+            false);
     seats.add(new Seat(NAME, 0));
     if (!world.timeline.spells(Effect.SPLIT_SERVERS).isEmpty()) {
       seats.add(new Seat(NAME + "-2", world.scenario.servers() - 1));
