@@ -36,8 +36,9 @@ Clients made 3,000 lookups and 50 writes a second on 100,000 warm keys. One run 
 | 49,352, by trigger | 0 of 270,000 | 99.0% | 0.31 s | 1.18 s |
 | 49,789, inserted, with a transaction left open | 0 of 270,000 | 98.9% | 0.30 s | 0.79 s |
 | 49,650, by trigger, with bitmap scans off too | 0 of 270,000 | 99.0% | 0.30 s | 0.89 s |
+| 49,732, by the trigger that can plan afresh, as shipped | 0 of 269,990 | 99.0% | 0.30 s | 0.78 s |
 
-The aim was evidence under 0.7 s old at 50,000 changes a second. The median meets that, and the oldest sample of each run does not. In the last run, 3 of 630 samples were over, all in the
-first four seconds. The earlier runs did not note when. Turning bitmap scans off is a precaution, with no gain shown.
+The aim was evidence under 0.7 s old at 50,000 changes a second. The median meets that, and the oldest sample of each run does not. In the last two runs, 3 and 1 of 630 samples were over.
+The earlier runs did not count them. Turning bitmap scans off is a precaution, with no gain shown.
 
 With `--faults`, for 70 s of paused and killed relays and two crashes of the database, none of 209,990 reads was stale, and 34 failed. Restores and failovers are tested in `ChangeTableFaultTest`, and not under load.

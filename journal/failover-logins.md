@@ -16,7 +16,8 @@ let in scans the index of database names. The difference counts refusals, and is
 ## What an independent, model-run test then broke
 
 - **Other clients' refusals passed for ours.** Two logins in a row, with 50 ms for each to be counted, cannot fail against 50 refusals a second: 534 of 1,936 reads were stale. Redis counts
-  before it answers, so it now gets no wait, and PostgreSQL gets 25 ms. A trial takes three logins, and each failed trial doubles that, up to 24.
+  before it answers, so it now gets no wait, and PostgreSQL gets 25 ms. A trial takes three logins, and each failed trial doubles that, up to 24. That case then had no stale read.
+  The trials add refused logins: 852 in 30 s from a relay and a server, against 363.
 - **Still open:** a count that never stands still passes every trial. Demanding a quiet interval would close that. But a fleet's own refused logins keep the count moving,
   so by arithmetic a changed password would then be an outage for 40 servers. That is routine, and the stale case needs a failover, an old primary left running, and a storm at each.
 - **Refusals that nothing counts fail lookups**: 811 of 1,116 with no slot left at all, and 394 of 1,168 with PgBouncer at its limit. 0.6.0 failed none. That cost stays.
@@ -33,4 +34,4 @@ The first version remembered the latest timeline for ever. After a drill, or a r
 its host becomes a standby on an earlier one, or when a primary's log is shorter than was seen, which only a restore can cause. A restore whose log is not shorter still needs the restart.
 
 Each login at first waited for a login to every other host. A standby 80 to 200 ms away then failed 1 to 4 lookups in 1,500. Now it waits 50 ms, and otherwise takes that host's last answer.
-So a distant second primary is noticed one look later.
+So a distant second primary is noticed one look later. No lookup then failed at those distances, but 1 of 1,100 did as the standby fell silent, which is not explained.
