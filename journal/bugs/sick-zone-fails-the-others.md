@@ -6,4 +6,7 @@ They asked the owner first, and then had no time for a fetch of their own. Nothi
 A home now stops asking a cell for a backend for 30 s, once three keys in a row have failed there or come too late. It does so only while its own fetches
 are in time, since a backend in overload would otherwise get a fetch from every cell. The lookups that show the trouble still fail, again after each 30 s.
 
+On six real servers, in one run each, the healthy zones' failures from 3 to 8 s into the trouble fell from 70 to 0. They still had 22 in the first 3 s.
+While a cell was not asked, each key was fetched 1.6 to 2.2 times.
+
 Test: `FleetHomesTest.aCellWhoseFetchesFailSlowlyOrComeLateSoonStopsFailingOthersLookups`. Only its case of errors failed before the fix.
