@@ -17,3 +17,5 @@ A third was the loop, which woke for every waiting miss and now wakes once for a
 **Cost.** None.
 
 **Test.** `OpenBugsTest.aMissEndsByItsDeadlineWhileItsLoopHasNoCore`, expected to fail.
+
+**Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 511 of 5,979 pages were late, beside 444 for 0.6.0, in one run each.

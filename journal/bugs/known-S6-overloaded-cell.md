@@ -46,3 +46,5 @@ Ten other runs of prototypes, most with several kinds in one fleet, had 322 to 6
 **Test.** `StartAndStopTest.theKernelHasRoomForACrowdOfClientsBeforeTheFirstComes`, and `DeadlineTest`'s
 `aMissThatIsWaitingFailsEarlyOnceItsLoopHasStalledTwice` and `whatADueTimerLeavesToDoComesBeforeABacklogOfPages`. What is open shares `OpenBugsTest.aMissEndsByItsDeadlineWhileItsLoopHasNoCore`
 with [known-S5-late-when-short-of-cores](known-S5-late-when-short-of-cores.md). No test shows the wait to be accepted.
+
+**Since [the gate](../processor-gate.md)** replaced the earlier rules for shedding: 30 pages were late in five surges, the longest taking 635 ms, in one run. The test of failing early went with the forecast.

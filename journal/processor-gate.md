@@ -1,0 +1,131 @@
+# How does a server keep serving past its capacity?
+
+## The problem
+
+Ten sidecars on 4 cores served 8,000 pages a second within the goal. Offered 28,000, they served 395. Ten embedded servers served none, and had not recovered 15 s after the surge.
+
+- The sidecar's queue gave full service to its oldest pages, and gave the rest their hits, which took the time that the others needed.
+- `Shedding` timed the cache's timer thread, and not the event loop that was behind.
+- Round trips passed the 60 ms cap on patience, so busy peers looked silent.
+
+Unless it says otherwise, each figure is one run of `highest-rate.yaml`'s fleet on 4 pinned cores of an EPYC virtual machine whose other cores were busy. *Good* pages are answered
+in full within 150 ms. Settings were switched inside one run, 6 to 12 s each. The same setting moved by a fifth between windows, mostly with the compiler, so only larger differences mean anything.
+
+## The first design: an allowance of pages for each turn
+
+A probe timed the loop. Each probe granted `pages admitted × target / lateness` more pages, with a reserve of 256 for bursts.
+
+| sidecars, offered 36,000 | good pages a second |
+| --- | --- |
+| A target of 4 ms | 13,300, 14,700 |
+| 6 ms | 16,600, 16,200, 14,400 |
+| 9 ms | 12,400, 12,800 |
+| 13 ms | 12,200, 9,600 |
+| No gate: only refusing whole pages, newest first | 8,500, 8,900 |
+| No gate, and slices of 1 ms; of 0.5 ms | 10,300, 13,400; 12,600, 11,500 |
+| Later, 6 ms with patience capped at 60 ms | 10,400, 11,600, with 2,400 to 6,600 asks a second overdue |
+| Just before that, with patience from the median | 13,000, 12,500, with none overdue |
+
+So refusing whole pages gives over half of the gain, the gate most of the rest, and the median about a tenth. A short fixed slice does nearly as well as the gate here, but an app has no slice.
+
+The allowance was dropped on paper. If a loop is late for a reason that refusing does not cure, such as an app with many busy threads, the allowance falls to its floor. A batch job
+whose misses are answered in microseconds would then get 300 pages a second. It was not committed.
+
+## The second: a limit on waiting pages
+
+The limit is `80 × (6 ms / lateness)²`. It needs no reserve, and a server whose pages end quickly is not limited however late its loop is.
+
+| embedded | good pages a second |
+| --- | --- |
+| The allowance, offered 20,000, with a target of 8, 5 and 3 ms | 5,600 to 9,700; 11,700 to 14,000; 8,500 to 10,600 |
+| The limit, offered 24,000, with 50, 80 and 120 pages | 12,800 to 13,400; 9,100 to 15,100; 13,300 to 13,800 |
+| With no square | 13,400 |
+
+It hardly depends on its constants, which is why it was chosen. The square is for a fast server, which needs thousands of pages in flight while its loop is prompt.
+
+- **Only pages of the last 100 to 200 ms count.** Otherwise a hung backend's pages would fill the limit.
+- **It is lenient until a page has been refused.** Ticks and a busy compiler alone make a loop 3 to 6 ms late.
+- **Peers' asks are not refused.** Each belongs to a page that some gate has admitted, and a refusal would turn a cheap hit into a fetch. Asks make the loop late, and so push the home's own new pages out.
+
+## Wrong guesses
+
+- **That an app could keep a refused page's hits.** At twice the load, warm, they cost 7%. At 28,000 they left *no* good page: a refused page took about 40 µs of the app's thread, against 15, so that thread
+  fell 2 s behind while the loop looked fine. A refused page now gets nothing after its first miss. The gate still cannot see a queue in front of the app's threads.
+- **That a burst could wait 250 ms.** The first 5 s of a surge then had 520 pages past their deadline. It is 150 ms again.
+- **Newest first.** It serves an open load well, but the pages that wait to be refused doubled the time of the other threads, probably the collector's. On paper it also starves clients that each wait for their reply. The queue is oldest first, with a short wait.
+- **No speculative compiling** (`PerMethodTrapLimit=0`): 8,700 to 13,000 at 40,000 offered, against 9,500 to 15,800.
+- **The median alone for patience.** With small steps it learned a distant cell too slowly, and with large ones it overshot: each failed three of `PeerCasesTest`. The old estimate stays for jitter.
+
+## Results
+
+0.6.0 and `58f16904` ran alternately, three times each, on a 32-core EPYC machine that ran only these three fleets. The later build has other changes too, such as late refresh.
+One embedded run of 0.6.0 gave no result within its time limit. The highest rate is the last within the goal before two windows in a row are over.
+
+```sh
+taskset -c 4-13 scripts/overload scenarios/highest-rate.yaml 19000 --cpus 0-3
+taskset -c 4-7 scripts/overload scenarios/highest-rate.yaml 14000 --cpus 0-3 --embedded
+```
+
+| good pages a second | 0.6.0 | the gate |
+| --- | --- | --- |
+| Sidecars: highest rate, of a ramp to 18,700 | 14,100, 12,600, 18,700 | 18,700, 17,100, 12,600 |
+| offered 23,900 | 6,100, 9,500, 4,400 | 19,100, 19,300, 14,300 |
+| offered 32,400 | 704, 56, 288 | 17,900, 17,500, 16,200 |
+| offered 47,200 | 0, 0, 17 | 14,200, 13,600, 11,700 |
+| Embedded: highest rate, of a ramp to 13,800 | 13,800, 13,800 | **12,100, 11,000, 10,400** |
+| offered 17,600 | 17,300, 3,500 | 16,800, 17,100, 13,400 |
+| offered 23,900 | 377, 0 | 15,300, 16,000, 15,000 |
+| offered 34,800 | 0, 0 | 14,400, 14,300, 13,300 |
+| Sidecars, in one step from 8,000 to 28,000: after its first 5 s | 84, 0, 954 | 15,300, 13,300, 9,800 |
+| Pages past their deadline in that run | 59, 0, 3,303 | **52, 1,168, 1,470** |
+
+In the ramps' overloads, 2.4 to 2.9% of served lookups were fetched, against 2.6 to 3.5% at the highest rate. The first window after had no slow page.
+
+A workload that nothing was tuned on: `true-size.yaml` with 4 servers of 1 GB on 4 cores and ten times the workers, once each on the busy machine. Both builds held 2,600 pages a second.
+Offered 3,800, 5,100 and 7,500, the gate served 2,800, 3,200 and 3,100 good pages, and 0.6.0 served 2,200, 1,500 and 8.
+
+Four aims were **missed**:
+
+- **An embedded fleet's highest rate is lower**, by at least 12 to 25%. Single windows have 2 to 38% slow or failed pages, though the fleet serves 15,000 later. Probably the gate refuses a passing backlog that 0.6.0 worked off. More leniency is the first thing to try.
+- **Nothing shed at 80% of the highest rate.** Each sidecar run had a window below that with 11 to 15% slow or failed pages. Each of 0.6.0's had one with 2.5 to 21%. Where such a dip was traced, the compiler's time rose with it.
+- **80% at three times the highest rate.** The sidecar runs gave 76% at 2.5 times, 80% at 2.8 and 93% at 3.8. By a profile a refusal costs about 20 µs, mostly in its read and write.
+- **No late page.** A fleet's first surge still has them, probably from its new connections and from code that has never refused a page. Five half-second surges to 30,000 left 30 in one run, where [earlier builds](bugs/known-S6-overloaded-cell.md) had hundreds or thousands.
+
+## Mechanisms and constants
+
+| | 0.6.0 | now |
+| --- | --- | --- |
+| Mechanisms | The queue, its hits-only service, `Shedding`, `Stalls`, and the margin that followed stalls in `Round`: 5 | The queue and `ProcessorGate`: 2 |
+| Their named constants | 5 + 8 + 4 = 17 | 6 + 9 = 15 |
+| `RoundTrips` | One estimate, 3 constants | Two estimates, 4 constants |
+
+That is 6 mechanisms and 20 constants before, and 4 and 19 now. The rule for `/ready` is a new feature, `StallHistory`, with 3 more. It reads the pool's ticks, since the gate's probes stop when the pages do.
+
+Deleting the forecast has a price: a loop that keeps stalling refuses a queued page one stall later. Two cases in `AdmissionQueueTest` are expected to fail for that. Its effect under `bench --chaos` on few cores was not measured.
+
+## A server that has just started
+
+One sidecar on one core, empty, with a Redis backend and pages of 50 keys from the moment that it is ready. At 300 pages a second, which is Larkspur's peak, its first second had a p99 of 14 and 47 ms before any change here.
+At 1,500, the Redis client, which no rehearsal ran, took more time than the loop. It now runs against `RedisStandIn`.
+
+| 1,500 pages a second | first second's p99, ms | failed pages |
+| --- | --- | --- |
+| 0.6.0 | 175, 256, 267 | 0, 576, 1,158 |
+| **Redis rehearsed** | 61, 105, 145, 219 | 0, 0, 0, 274 |
+| And 1,500 or 4,000 turns, not 400, some with a rest | 104, 111, 137, 141 | 0, 0, 0, 0 |
+| And further turns for up to 5 s, on a busier machine | 124 to 223 | 0, 0, 0, 204, 238, 542 |
+| Redis rehearsed, and no speculation | 140, 166, 183 | 0, 271, 203 |
+| Redis rehearsed, and the optimiser's thresholds ten times as high | 96, 191, 196 | 0, 234, 570 |
+
+So it is better, and not cured. The turns for up to 5 s were committed and taken back, since every start and test pays for them. PostgreSQL's client is still not rehearsed, and Java 25's ahead-of-time cache was not tried.
+
+Eight cold servers on 3 cores, with a backend of 280 ms, show what is left. Of about 1,530 pages of that backend:
+
+| | failed |
+| --- | --- |
+| 0.6.0 | 194, 333 |
+| The gate; and Redis rehearsed | 654; 213 |
+| With that, 1,500 turns; the higher thresholds | 45; 25 |
+| With that, no optimising compiler | **0**, with a p99 of 66 ms in the first second against 511 |
+
+The optimiser and its profiling are the whole cause there. Doing without it costs a warm server [half as much time again](cold-start.md#the-minute-after-that-the-compiler-after-all), so it stays.
