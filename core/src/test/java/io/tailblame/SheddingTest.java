@@ -78,6 +78,21 @@ class SheddingTest {
   }
 
   @Test
+  @ExpectedToFail("the gate counts only recent pages, so a trickle waits out its deadlines")
+  void aCacheWhoseTimerIsStuckFailsEvenATrickleOfMissesAtOnce() throws InterruptedException {
+    BackendCache<String> hung = hungWithTheTimerHeldUp();
+    for (int key = 0; key < 300; key++) {
+      var unused = hung.getAsync("early " + key);
+    }
+    for (int tries = 0; tries < 4; tries++) {
+      MILLISECONDS.sleep(60);
+      var unused = hung.getAsync("later " + tries);
+    }
+
+    assertThat(hung.getAsync("shed")).isCompletedExceptionally();
+  }
+
+  @Test
   void aMissThatBeganBeforeThatEndsByItsDeadline() {
     BackendCache<String> hung = hungWithTheTimerHeldUp();
 

@@ -125,6 +125,20 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void aLoopThatIsRefusingAlreadyLeavesNoPageToSitThroughTwoStalls() {
+    offer(3000, 1);
+    served.clear();
+
+    offerBetweenStalls();
+
+    long oneTurnNanos = MILLISECONDS.toNanos(10);
+    assertThat(served)
+        .hasSize(1000)
+        .allMatch(page -> page.waitedNanos() < STALL_NANOS + oneTurnNanos);
+    assertThat(count(Service.FULL)).isGreaterThanOrEqualTo(20);
+  }
+
+  @Test
   void clientsThatEachWaitForTheirHitsAreNotRefusedForGoodAfterAPause() {
     pagesMiss = false;
     for (int client = 0; client < 100; client++) {
@@ -176,7 +190,10 @@ class AdmissionQueueTest {
       tasks.remove().run();
       nowNanos += STALL_NANOS;
     }
-    drain();
+    while (!tasks.isEmpty()) {
+      tasks.remove().run();
+      nowNanos += STALL_NANOS;
+    }
   }
 
   private void offer(int pagesPerSecond, int seconds) {
