@@ -10,16 +10,20 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | The score | [allocation](allocation.md) | What is a byte worth to each backend? |
 | | [foresight](foresight.md) | How much better could any allocator do? |
 | | [scarce memory](scarce-memory.md) | What halves slow pages in an overload, and insures the donors? |
+| | [first offenders](first-offenders.md) | How can the allocator beat one shared cache when the culprit is new? |
 | | [hedging](hedging.md) | Does a second server's try of a long fetch help? |
 | | [usual latency](usual-latency.md) | Why did the allocator do worse on real processes? |
 | | [attribution](attribution.md) | How is blame counted, and what more space would do? |
 | | [refetch](refetch.md) | What can be done about misses that space cannot cure? |
+| | [late refresh](late-refresh.md) | When should a key be fetched with no lookup waiting? |
 | | [pacing](pacing.md) | What can be saved when a backend is past its ceiling anyway? |
 | | [pool](pool.md) | Who fetches, and when is a peer given up on? |
+| | [fleet homes](fleet-homes.md) | How can several cells ask the backends for no more than one cell would? |
 | | [hubs](hubs.md) | How can hops share messages, and how far is that from the floor? |
 | | [ticks](ticks.md) | What does a server gain by waking less, and why is a third of the time out of reach? |
 | | [spares](spares.md) | How does the pool survive servers that come and go? |
 | | [a busy cell](busy-cell.md) | What gives way when the pool runs out of processor time? |
+| | [processor gate](processor-gate.md) | How does a server keep serving past its capacity? |
 | | [first version](first-version.md) | The commit that later ones are measured against. |
 | The store | [eviction](eviction.md) | Which entries are kept? |
 | | [store layout](store-layout.md) | How do entries lie in the arena? |
@@ -29,10 +33,18 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [embedded speed](embedded-speed.md) | Where does a lookup's time go? |
 | Freshness | [freshness](freshness.md) | How is the 2 s bound kept on every path? |
 | | [HTTP](http-feed.md), [PostgreSQL](postgres-feed.md), [Redis](redis-feed.md) | How does each prove that a value has not changed? |
+| | [contract](contract.md) | What must a source and a feed be able to say? |
+| | [groups](groups.md) | How does one change reach many keys? |
+| | [carried values](carried-values.md) | When may a change replace an entry with no fetch? |
+| | [private logs](private-logs.md) | What should an app's own change log do in a fleet? |
+| | [change table](change-table.md) | How is a table of changes read, when rows commit out of order? |
+| | [failover logins](failover-logins.md) | What shows that a primary has not moved, when logins fail? |
 | | [PostgreSQL proof](postgres-proof.md) | How is it shown what a query depends on? |
 | | [wrong answers](wrong-answers.md) | Does each test of a wrong answer fail on the code that gave it, and what can still be wrong? |
 | | [spot checks](spot-checks.md) | How is a feed that omits changes caught? |
 | | [bulk loss](bulk-loss.md) | How are entries kept through storms, and refilled after a reset? |
+| | [HTTP services](http-services.md) | How are unmodified services batched, and what does a miss cost? |
+| | [rotation](rotation.md) | How does a secret change under an open source? |
 | | [backend clients](backend-clients.md) | Which library does each source use, and what bounds its memory? |
 | The fleet | [controllers](controllers.md) | How do they manage with no disk and no quorum? |
 | | [links](links.md) | Why one kind of link? |
@@ -56,6 +68,8 @@ time of each decision. Current ones are in [the manual](../README.md#documents).
 | | [rivals](rivals.md) | How are the rival caches built and tuned? |
 | | [bench load](bench-load.md) | How is load made cheap, and spread over machines? |
 | | [real processes](real-processes.md) | How do forty servers run on one machine? |
+| | [JSON content](json-content.md) | What should the lab's values be made of? |
+| | [a repricing](repricing-on-real-processes.md) | Why did it pass in virtual time, and fail on real processes? |
 | | [real size](real-size.md) | What happens at true value sizes, and with 1,000 servers? |
 | | [many machines](many-machines.md) | Why did forty machines miss the goal, and how is their load checked? |
 | | [checker](checker.md), [audit](audit.md), [fuzzing](fuzzing.md) | How are the promises tested, and what did that find? |

@@ -43,6 +43,7 @@
 | [by-hand-inner-hides-outer-transaction](by-hand-inner-hides-outer-transaction.md) | A transaction that was run by hand hid an outer one |
 | [callbacks-start-late](callbacks-start-late.md) | In a burst of thousands of callbacks that block, some start past the deadline |
 | [cast-taken-for-a-secret](cast-taken-for-a-secret.md) | A query with `secret::text` was refused |
+| [ceilings-from-our-own-delay](ceilings-from-our-own-delay.md) | Servers that were short of processor time taught the allocator false ceilings |
 | [changed-role-default-serves-old-schema](changed-role-default-serves-old-schema.md) | Fetches went on with a role's old defaults |
 | [changelog-on-connector-serves-late](changelog-on-connector-serves-late.md) | A connector's value was renewed between a ChangeLog's repeats |
 | [changelog-reset-skips-settling](changelog-reset-skips-settling.md) | After a ChangeLog's reset, a value from before a commit was renewed |
@@ -55,6 +56,7 @@
 | [cut-home-multiplies-fetches](cut-home-multiplies-fetches.md) | When one server lost its route to a backend, every other fetched its keys |
 | [cut-off-home-fails-peers](cut-off-home-fails-peers.md) | A cut-off server with no pages of its own kept failing its peers' lookups |
 | [cut-off-relay-expires-entries](cut-off-relay-expires-entries.md) | A cut-off relay expired entries every 5 s when any deadline was 1.5 s |
+| [database-field-faults](database-field-faults.md) | Five faults of the database sources in ordinary set-ups |
 | [datestyle-default-ignored](datestyle-default-ignored.md) | The database's order of dates was ignored |
 | [dead-address-returns-each-minute](dead-address-returns-each-minute.md) | A dead machine behind an HTTP name failed lookups once a minute |
 | [dead-idle-links-tested-in-turn](dead-idle-links-tested-in-turn.md) | Idle connections that had been dropped were tested one after another |
@@ -106,6 +108,7 @@
 | [function-own-setting-fails-pooled-fetches](function-own-setting-fails-pooled-fetches.md) | A query that set its own variable failed every pooled lookup |
 | [gateway-errors-starve-good-keys](gateway-errors-starve-good-keys.md) | A gateway's quick 502s for some keys made other keys time out |
 | [get-runs-other-tasks](get-runs-other-tasks.md) | A blocking lookup ran the app's other tasks, and came back late with an old value |
+| [grant-within-one-fetch](grant-within-one-fetch.md) | A grant that came and went within one fetch left its value cached |
 | [grouped-view-scans-table-again](grouped-view-scans-table-again.md) | A grouped view was worked out in full again, for large pages |
 | [grouped-view-scans-table](grouped-view-scans-table.md) | A query on a grouped view scanned its whole table |
 | [grown-view-scanned-for-good](grown-view-scanned-for-good.md) | Pages failed after a grouped view's table had grown |
@@ -122,6 +125,7 @@
 | [herd-fetched-by-every-server](herd-fetched-by-every-server.md) | A herd on a slow key was fetched by every server |
 | [hidden-activity-fails-direct-fetches](hidden-activity-fails-direct-fetches.md) | A database that hides its activity failed every lookup |
 | [home-lost-during-slow-fetch](home-lost-during-slow-fetch.md) | At a slow backend, lookups fail just as their key's home or its route is lost |
+| [hot-large-value](hot-large-value.md) | A hot, large value was never copied |
 | [http-asked-encoding-refused](http-asked-encoding-refused.md) | An encoding that was asked for was refused |
 | [http-dead-first-address](http-dead-first-address.md) | One dead machine behind an HTTP name failed lookups in waves |
 | [http-deploy-behind-balancer](http-deploy-behind-balancer.md) | A deploy behind a balancer left the feed on the old process |
@@ -143,6 +147,7 @@
 | [idle-connections-fail-probes](idle-connections-fail-probes.md) | 256 idle connections failed the probes for 10 s |
 | [idle-failure-ratio-zero](idle-failure-ratio-zero.md) | A backend with no fetches had a failure ratio of 0 |
 | [idle-link-keeps-removed-default](idle-link-keeps-removed-default.md) | An idle connection served values under a removed default |
+| [inherited-collector-stops-start](inherited-collector-stops-start.md) | A collector named in the environment stopped every start |
 | [install-over-old](install-over-old.md) | Installing over an earlier release mixed their jars |
 | [interrupted-load-cached](interrupted-load-cached.md) | What a cancelled load returned was cached |
 | [java25-get-runs-other-tasks](java25-get-runs-other-tasks.md) | On Java 25 a blocking lookup still ran the app's other tasks |
@@ -234,6 +239,7 @@
 | [not-supported-job-keeps-every-write](not-supported-job-keeps-every-write.md) | A job with no transaction replayed every write at its end |
 | [old-bad-keys-shut-retries](old-bad-keys-shut-retries.md) | Keys that had failed long ago kept a home's refusals from being retried |
 | [old-drops-void-newcomers-fill](old-drops-void-newcomers-fill.md) | Old drops void the fill of a new server that is read before it is ready |
+| [old-primary-returns-first-in-url](old-primary-returns-first-in-url.md) | An old primary that started again was read in place of its successor |
 | [old-survivor-revives-policy](old-survivor-revives-policy.md) | A server that outlived a restart of the rest brought its old policy back |
 | [older-kept-cache-undoes-drops](older-kept-cache-undoes-drops.md) | A server that returned to an older kept cache undid the drops that it had heard elsewhere |
 | [one-late-fetch-ends-herd-coalescing](one-late-fetch-ends-herd-coalescing.md) | After a few nearly late fetches, every server fetched each slow key for itself |
@@ -291,6 +297,7 @@
 | [redis-write-never-times-out](redis-write-never-times-out.md) | A blocked write to Redis took a fetch thread for good |
 | [refetched-loader-values-expire](refetched-loader-values-expire.md) | A loader's background refetches were all wasted |
 | [refill-limit-fails-idle-backend](refill-limit-fails-idle-backend.md) | With the relay down, a latency tail was taken for a queue |
+| [refused-logins-hide-failover](refused-logins-hide-failover.md) | A new primary that refused logins hid the failover |
 | [refused-query-floods-logins](refused-query-floods-logins.md) | A broken query cost a login for each batch |
 | [refused-tls-client-held](refused-tls-client-held.md) | A TLS client past the limit was taken for a slow reader |
 | [relay-becomes-sync-standby](relay-becomes-sync-standby.md) | A relay became PostgreSQL's synchronous standby |
@@ -330,6 +337,7 @@
 | [shed-pages-unseen](shed-pages-unseen.md) | An overloaded sidecar's failures and waits were unseen |
 | [shell-default-taken-literally](shell-default-taken-literally.md) | `${NAME:-default}` was taken as plain text |
 | [short-stall-drops-all-entries](short-stall-drops-all-entries.md) | A 3 s stall inside a replication message dropped all entries |
+| [sick-zone-fails-the-others](sick-zone-fails-the-others.md) | One zone's trouble with a backend failed the other zones' lookups |
 | [sidecar-refuses-hits-for-good](sidecar-refuses-hits-for-good.md) | After two short pauses, a busy sidecar kept refusing its hits |
 | [sidecar-waits-for-dead-controller](sidecar-waits-for-dead-controller.md) | A sidecar waited for controllers that were down |
 | [silent-feed-throttles-idle-backend](silent-feed-throttles-idle-backend.md) | Losing the relay failed pages at backends with no queue |

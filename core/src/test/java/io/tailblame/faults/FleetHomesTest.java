@@ -118,12 +118,7 @@ class FleetHomesTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aCellWhoseFetchesFailSlowlyOrComeLateSoonStopsFailingOthersLookups(boolean late) {
-    servers("").forEach(server -> server.fetchReplies.delay(280 * MS, 0));
-    read("", keys("usual"));
-    for (Server sick : servers("c")) {
-      sick.refused = late ? 0 : 1;
-      sick.fetchReplies.delay((late ? 800 : 280) * MS, 0);
-    }
+    sickenCellC(late);
     read("[ab]", keys("early"));
 
     assertThat(read("[ab]", KEYS)).containsOnly("v0");
@@ -135,6 +130,24 @@ class FleetHomesTest {
     takeFetches("");
     read("", keys("later"));
     assertThat(takeFetches("")).as("once each, and a few spot checks").isBetween(90, 96);
+  }
+
+  @Test
+  @ExpectedToFail("a cell is avoided only once it has failed, and a second fetch does not fit")
+  void aCellWhoseFetchesTurnLateFailsNoneOfOthersFirstLookups() {
+    sickenCellC(/* late= */ true);
+
+    assertThat(read("[ab]", KEYS)).containsOnly("v0");
+  }
+
+  /** Makes the backend slow for all, and then has cell c's fetches fail or come too late. */
+  private void sickenCellC(boolean late) {
+    servers("").forEach(server -> server.fetchReplies.delay(280 * MS, 0));
+    read("", keys("usual"));
+    for (Server sick : servers("c")) {
+      sick.refused = late ? 0 : 1;
+      sick.fetchReplies.delay((late ? 800 : 280) * MS, 0);
+    }
   }
 
   @Test
