@@ -131,8 +131,11 @@ class TailBlameTest {
   @ValueSource(ints = {0, 90})
   void aDelayThatEveryBackendShowsTeachesNoCeilingAndNoSpell(int calmSeconds) {
     ToyFleet untroubled = fleet(SETTINGS).run(calmSeconds + 35);
-    fleet.run(calmSeconds).backends.values().forEach(backend -> backend.delayNanos = 60 * MS);
-    fleet.run(15).backends.values().forEach(backend -> backend.delayNanos = 0);
+    fleet.run(calmSeconds).backends.values().forEach(backend -> backend.delayNanos = 65 * MS);
+    fleet.backends.values().forEach(backend -> backend.incurable += 0.01);
+    fleet.run(10).backends.values().forEach(backend -> backend.delayNanos = 60 * MS);
+    fleet.run(5).backends.values().forEach(backend -> backend.delayNanos = 0);
+    fleet.backends.values().forEach(backend -> backend.incurable -= 0.01);
     fleet.run(20).backend("reviews").slowdown = 5;
     untroubled.backend("reviews").slowdown = 5;
 
