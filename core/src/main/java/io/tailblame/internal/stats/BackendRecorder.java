@@ -42,8 +42,6 @@ public final class BackendRecorder {
   /** An estimate of the peers' asks that hit, and would have missed in one shared cache. */
   private final LongAdder favouredHits = new LongAdder();
 
-  private volatile boolean favourIsCostly;
-
   /** Null until the first measurement. */
   private volatile @Nullable ShadowPartition shadow;
 
@@ -62,8 +60,7 @@ public final class BackendRecorder {
 
   /**
    * Returns about how many misses of keys at home here more space would have made hits. Peers' asks
-   * that hit only in space taken from other backends count too, while those backends pay much for
-   * it.
+   * that hit only in space taken from other backends count too.
    */
   public long capacityMisses() {
     return homeKeys.capacityMisses() + favouredHits.sum();
@@ -74,7 +71,7 @@ public final class BackendRecorder {
     unsampledPeerLookup(hitSizeBytes >= 0);
     homeKeys.use(keyHash, hitSizeBytes);
     ShadowPartition sampling = shadowOf(keyHash);
-    if (sampling != null && sampling.use(keyHash, Tier.HOME, hitSizeBytes) && favourIsCostly) {
+    if (sampling != null && sampling.use(keyHash, Tier.HOME, hitSizeBytes)) {
       favouredHits.add(sampling.scale());
     }
   }
@@ -207,7 +204,6 @@ public final class BackendRecorder {
   }
 
   BackendMeasurements measure(Usage usage, long capacityBytes, ShadowCache shared, long nowNanos) {
-    favourIsCostly = shared.isFavourCostly();
     ShadowPartition itsShadow = shadow;
     if (itsShadow == null) {
       itsShadow = shared.open(this, salt);

@@ -72,7 +72,6 @@ public final class Recorder {
     }
     ShadowCache shared = shadow != null ? shadow : new ShadowCache(store.capacityBytes());
     shadow = shared;
-    shared.compare(total(Counter.SAMPLED_MISSES), total(Counter.SHADOW_MISSES), nowNanos);
     Map<String, Usage> usage = store.usage();
     Map<String, BackendMeasurements> measured = new HashMap<>();
     backends.forEach(
@@ -89,10 +88,6 @@ public final class Recorder {
         blockedByPeers.sums(0, LatencyScale.BUCKETS),
         blockedOutside.sums(0, LatencyScale.BUCKETS),
         measured);
-  }
-
-  private long total(Counter counter) {
-    return backends.values().stream().mapToLong(backend -> backend.total(counter)).sum();
   }
 
   Stripe stripe() {

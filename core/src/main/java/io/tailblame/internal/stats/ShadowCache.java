@@ -17,20 +17,10 @@ final class ShadowCache {
 
   private static final int MAX_SHIFT = 8;
 
-  /** The real store is paying for the allocator's choices if it misses this many times as often. */
-  private static final double COSTLY = 1.1;
-
-  private static final double MEMORY_NANOS = 30e9;
-
   private final Store store;
 
   /** One key in 2^shift is sampled. */
   private final int shift;
-
-  // Guarded by the recorder.
-  private double countedExcess;
-  private double recentExcess;
-  private long comparedNanos;
 
   ShadowCache(long realCapacityBytes) {
     long scale = Math.max(1, realCapacityBytes / LEAST_CAPACITY_BYTES);
@@ -41,19 +31,5 @@ final class ShadowCache {
 
   ShadowPartition open(BackendRecorder backend, long salt) {
     return new ShadowPartition(store.open(backend.name), backend, salt, shift);
-  }
-
-  /** Takes all backends' sampled misses so far, in the real store and in this one. */
-  void compare(long realMisses, long shadowMisses, long nowNanos) {
-    double excess = realMisses - COSTLY * shadowMisses;
-    double kept = Math.exp(Math.min(0, comparedNanos - nowNanos) / MEMORY_NANOS);
-    recentExcess = recentExcess * kept + excess - countedExcess;
-    countedExcess = excess;
-    comparedNanos = nowNanos;
-  }
-
-  /** Returns whether the space that some backends are favoured with has lately cost many misses. */
-  boolean isFavourCostly() {
-    return recentExcess > 0;
   }
 }

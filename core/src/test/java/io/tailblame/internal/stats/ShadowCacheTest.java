@@ -81,23 +81,13 @@ class ShadowCacheTest {
   }
 
   @Test
-  void aBackendThatFitsOnlyByFavourIsShortOfSpaceOnceAnotherPaysForIt() {
-    Store real = sampleEveryKey();
-    askForTwiceTheCapacity();
-    assertThat(favoured.capacityMisses()).isZero();
-
-    for (int lookup = 0; lookup < 20_000; lookup++) {
-      note(starved, 7, false);
-    }
-    recorder.measure(real, 1);
-    askForTwiceTheCapacity();
-    assertThat(favoured.capacityMisses()).isGreaterThan(3000);
-  }
-
-  private void askForTwiceTheCapacity() {
+  void aBackendThatFitsOnlyByFavourCountsAsShortOfSpace() {
+    sampleEveryKey();
     for (int ask = 0; ask < 10_000; ask++) {
       favoured.peerLookup(ask % 1000, VALUE_BYTES);
     }
+
+    assertThat(favoured.capacityMisses()).isGreaterThan(3000);
   }
 
   /** A cache this small is modelled at its full size. */
