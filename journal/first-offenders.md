@@ -94,3 +94,13 @@ Without the 0.005%, so is `one-off-lean-300604` (0.010% against 0.008%).
 With seed 1, no window is over the goal in `zone-loss` (0.001% slow pages), `rolling` (0.003%) or unpooled `larkspur-quick` (0.034%).
 
 The price is that one spell may no longer buy a backend lasting headroom. In the toy fleet it takes two, so `holdsHeadroomForAPastOffender` is now expected to fail.
+
+## On real processes
+
+`bench scenarios/first-offenders.yaml --pool off` gave 2.8% of windows over and 0.18% slow pages, against 19.4% and 0.39% with `--policy shared-lru`. That is one run each, side by side on four busy cores.
+
+## Still open
+
+Simulated `deploys`, seed 1, has 0.15% slow pages (0.25% before fleet homes), in its network split. 0.6.0 had 0.056%, and late refresh alone had none. We guessed that the rule on spares
+was the cause. It is not: with the rule off the figure is also 0.15%. Applying the rule only while the real store misses 10% more than the shadow did no better there, and had 3.2 times
+the slow pages on four pooled scenarios, though on a later build. The new costs, the store's saturated keys and chance remain as suspects.

@@ -18,3 +18,5 @@ The first version let a peer's hint erase a key's saturation, so a deploy lost l
 | `crowded` | 37.38 | 37.40 |
 | `orm-busy` at 12, 52 and 200 MB; with uneven sizes | 26.11, 16.38, 9.34; 17.18 | 26.03, 16.30, 9.35; 17.13 |
 | `web07` at 6, 24 and 100 MB | 53.75, 44.60, 35.61 | the same |
+
+On real processes peers sent 850 bytes a lookup. That run had four cores for ten servers and could not keep up, so its latency (a p99 of 517 ms, and some lookups past their deadline) shows nothing.
