@@ -554,3 +554,17 @@ All were on the server that was taking volleys of large values. The late pages t
 `examples/three-backends/run check` pauses, kills and restarts PostgreSQL, Redis, an HTTP service and the relay. At e1e7acc, before release 0.3.0,
 on such a machine, it checked 765,497 reads against 7,424 writes, and none was wrong or stale. The oldest had been
 replaced 1.47 s before. 15,403 lookups failed, and every feed was current within 0.9 s of the end of each fault.
+
+## The results of 0.6.0
+
+On the last builds of 0.6.0, the audit judged 49 million reads through 410 faults, on 11 cores of a busy machine. No value was wrong or stale.
+Upgrades from 0.5.0, named and unnamed, kept every line that they reach. `--seed 9203 --parts faults,deploys` broke only `FETCH_CAP`, in 55 cases. The whole audit, with `--seed 1 --tls`, broke six lines:
+
+| line | cases |
+| --- | --- |
+| `FETCH_CAP` | 368 of 1.5 million fetches. After a service had dropped its connections, it had 114 or more of a server's keys, where the limit was 64. |
+| `CONTAINED` | 11 of 17 million lookups failed with no fault of their server or backend. |
+| `DEADLINE` | 4 of 1.4 million pages were late, all at a server that was sending large values. |
+| `NO_DATA_LOST` | One of 90,624 last reads timed out. None gave an old value. |
+| `ONE_QUERY` | In 1 case of 8, a paused database got three queries of a key from the cell, not two. |
+| `HUB` | In 1 case of 5, the hub carried 24% of its cell's bytes, where over a quarter is expected. |
