@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * <p>The old process may close that connection and still finish the writes that it has, and behind
  * a proxy it cannot be watched at all. So it is given 15 s more.
  *
- * <p>Until then the feed stands at {@link Positions#HANDOVER} or {@link Positions#RIVALRY}, and
+ * <p>Until then the feed stands at {@link Positions#handoverFrom} or {@link Positions#RIVALRY}, and
  * gives no evidence. Each is an epoch of its own, so readers behind a relay are reset when it ends
  * too, even if the service goes back to the log that they were reading.
  */
@@ -46,6 +46,7 @@ final class HttpFeed implements OpenFeed {
   private final Clock clock;
   private final RivalLogs rivals = new RivalLogs();
   private @Nullable Followed followed;
+  private volatile long endedEpoch;
   private volatile long handoverEndsNanos = Long.MIN_VALUE;
 
   HttpFeed(Client client, FeedUrl url, Clock clock) {
@@ -57,7 +58,7 @@ final class HttpFeed implements OpenFeed {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     long sentNanos = clock.nanos();
-    boolean inNoLog = Positions.HANDOVER.equals(since) || Positions.RIVALRY.equals(since);
+    boolean inNoLog = since != null && Positions.isInNoLog(since);
     CompletableFuture<Polled> asked = url.poll(inNoLog ? null : since);
     CompletableFuture<Changes> result =
         asked.thenCompose(polled -> judge(polled, sentNanos, since));
@@ -82,7 +83,7 @@ final class HttpFeed implements OpenFeed {
                 follow(polled);
               }
               return drains || clock.nanos() < handoverEndsNanos
-                  ? standAt(Positions.HANDOVER, since, DRAINING)
+                  ? standAt(Positions.handoverFrom(endedEpoch), since, DRAINING)
                   : completedFuture(polled.changes());
             });
   }
@@ -114,6 +115,7 @@ final class HttpFeed implements OpenFeed {
     if (old == null || old.head().epoch() == epoch) {
       return completedFuture(false);
     }
+    endedEpoch = old.head().epoch();
     handoverEndsNanos = clock.nanos() + LAST_WRITES_NANOS;
     return url.askForHead(old.connection()).handle((polled, failure) -> drains(old, polled));
   }

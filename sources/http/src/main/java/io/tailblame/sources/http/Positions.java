@@ -21,8 +21,8 @@ final class Positions {
   static final String FIX =
       "read from the primary or, if the service's data was restored, give it a new epoch";
 
-  /** Where a feed stands while one log takes over from another. No real log is in this epoch. */
-  static final Position HANDOVER = new Position(999_999_999_999_999_997L, 0);
+  /** A feed is in this epoch while one log takes over from another. No real log is. */
+  private static final long HANDOVER = 999_999_999_999_999_997L;
 
   /** Where it stands while new requests reach either of two logs, so that neither has ended. */
   static final Position RIVALRY = new Position(999_999_999_999_999_998L, 0);
@@ -73,9 +73,15 @@ final class Positions {
 
   /** Notes where the feed is, if anywhere, and returns the floor for a fetch that begins now. */
   synchronized Floor floorAt(@Nullable Position feed) {
-    if (feed != null) {
+    if (feed == null) {
+      return floor;
+    }
+    if (isInNoLog(feed)) {
+      feedEpoch = feed.equals(RIVALRY) ? null : feed.offset();
+      floor = new Floor(floor.highest(), feedEpoch);
+    } else {
       if (feedEpoch == null || feedEpoch != feed.epoch()) {
-        floor = new Floor(floor.highest(), epochEndedBy(feed));
+        floor = new Floor(floor.highest(), feedEpoch);
         feedEpoch = feed.epoch();
       }
       note(feed);
@@ -83,11 +89,16 @@ final class Positions {
     return floor;
   }
 
-  private @Nullable Long epochEndedBy(Position next) {
-    if (next.equals(RIVALRY)) {
-      return null;
-    }
-    return Long.valueOf(HANDOVER.epoch()).equals(feedEpoch) ? floor.endedEpoch() : feedEpoch;
+  /**
+   * Returns where a feed stands while another log takes over from this one. It names the old log,
+   * since a server may already have followed the new one through another relay.
+   */
+  static Position handoverFrom(long endedEpoch) {
+    return new Position(HANDOVER, endedEpoch);
+  }
+
+  static boolean isInNoLog(Position feed) {
+    return feed.epoch() == HANDOVER || feed.equals(RIVALRY);
   }
 
   /** Says that the feed is still served from this epoch, which therefore has not ended. */

@@ -1,23 +1,34 @@
 package io.tailblame.sources.http;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.source.Position;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two relays can see one deploy of a service at different times. */
 class LateRelayTest {
-  @Test
-  @ExpectedToFail(
-      "a handover does not say which log has ended, so the current one is taken to have")
-  void aRelayThatIsStillWaitingOutADeployFailsNoAnswerOfTheNewProcess() {
+  private final Position inTheNewLog = new Position(2, 10);
+  private final Position handover = Positions.handoverFrom(1);
+
+  private Positions.Floor floorAfterTurningToTheLateRelay() {
     Positions positions = new Positions();
-    Position inTheNewLog = new Position(2, 10);
     positions.floorAt(inTheNewLog);
+    return positions.floorAt(handover);
+  }
 
-    Positions.Floor floor = positions.floorAt(Positions.HANDOVER);
+  @Test
+  void aRelayThatIsStillWaitingOutADeployFailsNoAnswerOfTheNewProcess() {
+    Positions.Floor floor = floorAfterTurningToTheLateRelay();
 
-    assertThatCode(() -> floor.check(inTheNewLog, Positions.HANDOVER)).doesNotThrowAnyException();
+    assertThatCode(() -> floor.check(inTheNewLog, handover)).doesNotThrowAnyException();
+  }
+
+  @Test
+  void anAnswerOfTheOldProcessIsRefusedMeanwhile() {
+    Positions.Floor floor = floorAfterTurningToTheLateRelay();
+
+    assertThatThrownBy(() -> floor.check(new Position(1, 99), handover))
+        .hasMessageContaining("keep one log");
   }
 }
