@@ -43,6 +43,14 @@ public interface Batch {
   }
 
   /**
+   * Returns whether a lookup that skips the cache waits for it. Not even the promised 2 s then
+   * excuse a value from a primary that has just been replaced.
+   */
+  default boolean hasFreshRead() {
+    return false;
+  }
+
+  /**
    * Returns a copy of this server's entry for a key, however old, or null. A source that can ask
    * its backend whether those bytes are still current may then answer with them.
    */

@@ -15,6 +15,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +45,10 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       "a ChangeLog sees only its own process's writes, and this process is in a fleet, where other"
           + " servers may write too. Use a feed that sees every write, such as the database's. If no"
           + " other process ever writes this backend, call asSoleWriter() on the log";
+
+  private static final String UNDONE =
+      "this server's position is not in the backend's history, which may have gone back to a"
+          + " machine's snapshot";
 
   private sealed interface Entry {
     long offset();
@@ -98,6 +103,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private boolean provisional;
 
   private boolean soleWriter;
+  private LongPredicate inHistory = offset -> true;
 
   /** Stays set, since the other servers go on writing after this one has left. */
   private boolean seenInFleet;
@@ -135,6 +141,17 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       soleWriter = true;
     }
     return this;
+  }
+
+  /**
+   * Sets a test of a reader's offset, for a history that can go back and use its offsets again. A
+   * reader that fails it is reset, unless the log starts or has a change at just that offset. The
+   * test runs under this log's lock.
+   */
+  public void screenReaders(LongPredicate isInHistory) {
+    synchronized (lock) {
+      inHistory = isInHistory;
+    }
   }
 
   /** Forgets everything and goes on from {@code position}. Readers before it start afresh. */
@@ -358,8 +375,16 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
             ? Changes.startAt(latest)
             : new Changes(since, since, List.of(), Changes.NO_EVIDENCE, false);
       }
-      return between(since, latest).withProvisional(provisional);
+      return recognizes(since.offset())
+          ? between(since, latest).withProvisional(provisional)
+          : Changes.startAt(latest, UNDONE);
     }
+  }
+
+  private boolean recognizes(long offset) {
+    return inHistory.test(offset)
+        || offset == oldestOffset
+        || firstAfter(offset) > firstAfter(offset - 1);
   }
 
   private boolean isAhead(Position since) {

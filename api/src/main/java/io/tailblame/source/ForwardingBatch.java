@@ -42,6 +42,11 @@ public abstract class ForwardingBatch implements Batch {
   }
 
   @Override
+  public boolean hasFreshRead() {
+    return batch.hasFreshRead();
+  }
+
+  @Override
   public @Nullable Value held(int index) {
     return batch.held(index);
   }

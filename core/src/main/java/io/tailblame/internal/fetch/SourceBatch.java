@@ -31,6 +31,7 @@ final class SourceBatch implements Batch {
   /** The oldest evidence that the source was told would do. */
   final long neededNanos;
 
+  private final boolean hasFreshRead;
   private final long lifetimeNanos;
 
   /** A flight's place is cleared when it ends. Guarded by this. */
@@ -69,6 +70,11 @@ final class SourceBatch implements Batch {
     this.lifetimeNanos = fetcher.limits().lifetimeNanos();
     this.beganNanos = clock.nanos();
     this.neededNanos = neededNanos(flights, beganNanos);
+    this.hasFreshRead =
+        neededNanos == beganNanos
+            && flights.stream()
+                .flatMap(each -> each.waiters.stream())
+                .anyMatch(Waiter::skipsCaches);
   }
 
   /** A fetch that nobody waits for is made to gain a whole lease, so it needs a current value. */
@@ -118,6 +124,11 @@ final class SourceBatch implements Batch {
   @Override
   public long maxAgeNanos() {
     return beganNanos - neededNanos;
+  }
+
+  @Override
+  public boolean hasFreshRead() {
+    return hasFreshRead;
   }
 
   @Override
