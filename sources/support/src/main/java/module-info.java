@@ -1,8 +1,10 @@
 /** What the sources have in common. */
 module tailblame.source.support {
   requires transitive tailblame.core;
+  requires transitive java.sql;
   requires org.slf4j;
   requires static org.jspecify;
 
   exports io.tailblame.sources.support;
+  exports io.tailblame.sources.support.sql;
 }

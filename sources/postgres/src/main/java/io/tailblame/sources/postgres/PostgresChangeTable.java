@@ -3,7 +3,10 @@ package io.tailblame.sources.postgres;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.sources.support.Follower;
 import io.tailblame.sources.support.OpenFeed;
-import io.tailblame.sources.support.Secret;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.sources.support.sql.ChangeTable;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.SortedMap;
@@ -28,9 +31,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It needs no right to replicate, and any number of processes may read it.
  */
-public final class PostgresChangeTable {
+public final class PostgresChangeTable implements ChangeTable {
   /** A source leaves an old primary within this time. */
   private static final Duration SETTLING = Duration.ofSeconds(2);
+
+  private static final String TAKE_TURN =
+      """
+      BEGIN ISOLATION LEVEL READ COMMITTED; SET LOCAL lock_timeout = '10s';
+      SELECT pg_advisory_xact_lock(hashtext('tailblame'))
+      """;
 
   private final String url;
   private final String name;
@@ -57,30 +66,24 @@ public final class PostgresChangeTable {
     return table;
   }
 
-  /** Sets the user who reads the changes. */
+  @Override
   public PostgresChangeTable user(String user) {
     this.user = user;
     return this;
   }
 
+  @Override
   public PostgresChangeTable password(String password) {
     return password(() -> password);
   }
 
-  /** Sets a password or token that is asked for at each login, such as {@link Secret#inFile}. */
+  @Override
   public PostgresChangeTable password(Supplier<String> password) {
     this.password = password;
     return this;
   }
 
-  /**
-   * Has a trigger log each write to a table. The feed stops whenever that trigger is missing.
-   *
-   * @param table its name, spelt as in SQL
-   * @param key the column that holds a row's key; or the key with {@code $} before each column,
-   *     such as {@code $sku:$locale}, or <code>{$sku}*</code> for a group; or {@link
-   *     PostgresBackend#EVERY_KEY}
-   */
+  @Override
   public PostgresChangeTable watch(String table, String key) {
     if (!table.matches("(%1$s\\.)?%1$s".formatted(KeyTemplate.NAME))) {
       throw new IllegalArgumentException("spell the table as in SQL, such as shop.\"Products\"");
@@ -89,10 +92,7 @@ public final class PostgresChangeTable {
     return this;
   }
 
-  /**
-   * Returns the SQL that makes the change table and its triggers, and lets the user read it. It is
-   * one transaction, and may be run again.
-   */
+  @Override
   public String sql() {
     if (user == null) {
       throw new IllegalStateException("set the user who will read the changes");
@@ -100,12 +100,31 @@ public final class PostgresChangeTable {
     return schema().sql(user);
   }
 
-  /** Returns the settings on which a server and the relay that it reads must agree. */
+  @Override
+  public void install() throws SQLException {
+    String script = sql();
+    try (Connection connection = new Database(url, user, password).connect()) {
+      Database.execute(connection, TAKE_TURN);
+      try {
+        var unused = schema().check(connection);
+        Database.execute(connection, "COMMIT");
+      } catch (Refusal lacking) {
+        Database.execute(connection, script);
+      }
+    }
+  }
+
+  @Override
+  public String insertSql() {
+    return "INSERT INTO " + schema().table() + " (key) VALUES (?)";
+  }
+
+  @Override
   public String dataset() {
     return List.of("postgres-change-table/1", url, name, watched).toString();
   }
 
-  /** Returns a feed that connects in the background, and again whenever it must. */
+  @Override
   public OpenFeed openFeed() {
     return Follower.start(
         schema().table() + " at " + url.replaceFirst("\\?.*", ""),

@@ -18,6 +18,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -232,6 +235,27 @@ class ChangeTableTest extends EachVersion {
         .hasMessageContaining("as in SQL");
     assertThatThrownBy(() -> changes.watch("p", "$id$$; SELECT")).hasMessageContaining("column");
     assertThat(db.sql("UPDATE p SET v = 'new' RETURNING v")).isEqualTo("new");
+  }
+
+  @Test
+  void appsThatStartTogetherInstallTheTableOnce() throws Exception {
+    db.sql("DROP SCHEMA tailblame CASCADE");
+    Callable<PostgresChangeTable> start =
+        () -> {
+          PostgresChangeTable own = Shop.changeTableAt(db.url()).user("postgres");
+          own.install();
+          return own;
+        };
+    ExecutorService apps = Executors.newCachedThreadPool();
+    for (var started : apps.invokeAll(List.of(start, start, start))) {
+      changes = started.get();
+    }
+    apps.shutdown();
+    try (SteppedReader reader = new SteppedReader(changes)) {
+      db.sql(start.call().insertSql().replace("?", "'named'"));
+
+      assertThat(reader.round().keys()).containsExactly(Key.of("named"));
+    }
   }
 
   @Test
