@@ -146,6 +146,17 @@ public final class Page implements AutoCloseable {
     }
   }
 
+  long beganNanos() {
+    return trace.startedNanos();
+  }
+
+  /** See {@link io.tailblame.engine.Page#addLookup}. */
+  void addLookup(Backend backend, Key key, int hitSizeBytes, long waitNanos) {
+    synchronized (trace) {
+      trace.addLookup(backend, key, hitSizeBytes, waitNanos);
+    }
+  }
+
   /** Sends the misses gathered so far. */
   public void send() {
     if (roundDueNanos != NO_ROUND) {
@@ -327,6 +338,10 @@ public final class Page implements AutoCloseable {
 
   private void checkAllowed(BackendCache<?> from) {
     LoaderThread.refuseLookup(from);
+    Runnable watcher = cache.lookupWatcher;
+    if (watcher != null) {
+      watcher.run();
+    }
     if (from.cache != cache) {
       throw new IllegalArgumentException("backend " + from.name() + " belongs to another cache");
     }

@@ -48,6 +48,7 @@ public final class Tailblame implements AutoCloseable {
   final PageSweeper<PageWaiters> leftForCallers;
   final BackendOpener opener;
   volatile boolean closed;
+  volatile @Nullable Runnable lookupWatcher;
 
   private final SystemScheduler scheduler;
   private final Engine engine;

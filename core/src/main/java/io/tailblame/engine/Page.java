@@ -1,6 +1,8 @@
 package io.tailblame.engine;
 
+import io.tailblame.data.Key;
 import io.tailblame.internal.stats.PageTrace;
+import io.tailblame.internal.store.Tier;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -64,6 +66,26 @@ public final class Page implements AutoCloseable {
    */
   public void fail() {
     failed = true;
+  }
+
+  public long startedNanos() {
+    return startedNanos;
+  }
+
+  /**
+   * Notes a lookup that was made {@linkplain Aside aside}, as a round by itself. The size is
+   * negative for a miss.
+   */
+  public void addLookup(Backend backend, Key key, int hitSizeBytes, long waitNanos) {
+    if (closed) {
+      return;
+    }
+    hasRound = true;
+    trace.lookup(backend.recorder, key.hash(), Tier.HOME, hitSizeBytes);
+    if (hitSizeBytes < 0) {
+      trace.waited(backend.recorder, waitNanos, /* onPeer= */ false);
+      trace.endRound();
+    }
   }
 
   /** Notes time spent on a call that is not cached, so that no backend is blamed for it. */

@@ -174,6 +174,16 @@ public final class Freshness {
     return Evidenced.fetched(value, asOfNanos, namedSince(key, asOfNanos) ? null : notBefore);
   }
 
+  /**
+   * Returns a value that the app loaded, and that misses no write from before an instant. As with
+   * any loader, it is not renewed if its key changed in the lease before that, since the app may
+   * have built it from a cache that cannot be seen.
+   */
+  public synchronized Evidenced dateLoad(Key key, Value value, long asOfNanos) {
+    boolean settled = !namedSince(key, asOfNanos - Lease.NANOS);
+    return Evidenced.fetched(value, asOfNanos, settled ? feed.position() : null);
+  }
+
   /** A write that was acknowledged after an instant is noted here later still. */
   private synchronized boolean namedSince(Key key, long nanos) {
     return changes.changedSinceNanos(key, nanos - Lease.DRIFT_NANOS);

@@ -85,6 +85,7 @@ public final class SpotChecks {
   private final SplittableRandom random;
   private final List<Suspect> suspects = new ArrayList<>();
   private volatile int suspectCount;
+  private volatile boolean off;
 
   /** What to fetch in this tick. */
   private @Nullable Key due;
@@ -155,8 +156,13 @@ public final class SpotChecks {
     return suspectCount > 0;
   }
 
+  /** Ends all checks, for a backend whose keys cannot be fetched at will. */
+  public void turnOff() {
+    off = true;
+  }
+
   boolean hasRoom() {
-    return suspectCount < MAX_SUSPECTS;
+    return !off && suspectCount < MAX_SUSPECTS;
   }
 
   /** Compares an arrival with an entry that the feed says is unchanged up to a position. */

@@ -1,0 +1,111 @@
+package io.tailblame;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.engine.Aside;
+import io.tailblame.engine.Aside.FreshEntry;
+import io.tailblame.engine.Backend;
+import io.tailblame.engine.BackendSettings;
+import io.tailblame.source.ChangeFeed;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A backend whose callers load their own misses, as with Spring's cache annotations. It shares the
+ * cache's space and takes blame as any other does, but it is not pooled and has no spot checks.
+ * This is for tailblame's own modules. Any thread may call it.
+ */
+public final class AsideCache {
+  private static final long NOT_LOADING = Long.MIN_VALUE;
+
+  private final Tailblame cache;
+  private final Backend backend;
+  private final Aside entries;
+
+  /** Adds the backend to the cache. */
+  public AsideCache(
+      Tailblame cache, String name, @Nullable ChangeFeed feed, Duration maxStaleness) {
+    BackendSettings settings =
+        BackendSettings.of(name, batch -> batch.failAll("only its annotated methods can load it"))
+            .withFeed(feed)
+            .withMaxStalenessNanos(maxStaleness.toNanos())
+            .withPooled(false)
+            .withRefresh(false);
+    this.cache = cache;
+    this.backend = cache.addBackend(cache.opener.open(settings));
+    this.entries = new Aside(backend);
+  }
+
+  /** Runs a task on the thread of each {@link BackendCache} lookup, which may be inside a load. */
+  public static void watchOtherLookups(Tailblame cache, Runnable watcher) {
+    cache.lookupWatcher = watcher;
+  }
+
+  /** Begins a lookup, in the page that is bound to the calling thread, or in a page by itself. */
+  public AsideLookup open(String key) {
+    return new AsideLookup(TextKeys.toKey(key));
+  }
+
+  /** See {@link Aside#store}. */
+  public void store(String key, byte[] value, long asOfNanos, long spanNanos) {
+    entries.store(TextKeys.toKey(key), Value.wrap(value), asOfNanos, spanNanos);
+  }
+
+  /** Forgets a key or a wildcard on this server, and bars what was loaded before now. */
+  public void drop(String change) {
+    backend.drop(TextKeys.toKey(change));
+  }
+
+  /** One thread's lookup. After a miss, its page waits for this backend until it is closed. */
+  public final class AsideLookup implements AutoCloseable {
+    private final Key key;
+    private final Page page;
+    private final boolean ownsPage;
+    private final long askedNanos = nanos();
+    private long loadBeganNanos = NOT_LOADING;
+    private int hitSizeBytes = -1;
+
+    private AsideLookup(Key key) {
+      Page bound = cache.boundPage.get();
+      this.key = key;
+      this.ownsPage = bound == null;
+      this.page = bound == null ? cache.openPage() : bound;
+    }
+
+    /** Returns when the thread's page began, or null if it has none. */
+    public @Nullable Long pageBeganNanos() {
+      return ownsPage ? null : page.beganNanos();
+    }
+
+    /** Returns the key's entry, if there is a fresh one. */
+    public @Nullable FreshEntry read() {
+      return entries.read(key, askedNanos);
+    }
+
+    /** Says that the entry answered the lookup, with no wait. */
+    public void hit(FreshEntry entry) {
+      hitSizeBytes = entry.sizeBytes();
+    }
+
+    /** Says that the caller now loads the value itself. */
+    public void beginLoad() {
+      loadBeganNanos = nanos();
+      entries.loadBegan(key);
+    }
+
+    @Override
+    public void close() {
+      if (loadBeganNanos != NOT_LOADING) {
+        entries.loadEnded(nanos() - loadBeganNanos);
+      }
+      page.addLookup(backend, key, hitSizeBytes, hitSizeBytes < 0 ? nanos() - askedNanos : 0);
+      if (ownsPage) {
+        page.close();
+      }
+    }
+  }
+
+  private long nanos() {
+    return cache.engine().scheduler().nanos();
+  }
+}

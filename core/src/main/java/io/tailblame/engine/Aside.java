@@ -1,0 +1,63 @@
+package io.tailblame.engine;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.internal.freshness.Reading;
+import io.tailblame.internal.store.Tier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of a backend that has no source, because its callers load their own misses. Nothing
+ * can fetch its keys, so it must be neither pooled nor refreshed. Thread-safe.
+ */
+public final class Aside {
+  /**
+   * An entry that was fresh enough.
+   *
+   * @param sizeBytes what it takes in the store
+   * @param evidenceNanos it misses no write that was acknowledged before this instant
+   */
+  public record FreshEntry(Value value, int sizeBytes, long evidenceNanos) {}
+
+  private final Backend backend;
+
+  public Aside(Backend backend) {
+    this.backend = backend;
+    backend.freshness.checks().turnOff();
+  }
+
+  /** Returns the key's entry, if it was fresh for a deadline after the instant of the lookup. */
+  public @Nullable FreshEntry read(Key key, long askedNanos) {
+    HeapSink sink = new HeapSink();
+    MeasuringSink measuring = new MeasuringSink(sink);
+    Reading entry = backend.freshness.read(key, measuring);
+    long oldestNanos =
+        askedNanos + backend.settings.deadlineNanos() - backend.freshness.leaseNanos();
+    return entry.satisfies(Math.max(oldestNanos, backend.scheduler.wokeNanos()))
+        ? new FreshEntry(sink.value(), measuring.sizeBytes, entry.evidenceNanos())
+        : null;
+  }
+
+  /** Counts a load as a fetch, until {@link #loadEnded}. */
+  public void loadBegan(Key key) {
+    backend.recorder.count(backend.freshness.whyMissed(key).counter());
+    backend.recorder.fetchStarted(1);
+  }
+
+  public void loadEnded(long tookNanos) {
+    backend.recorder.fetchEnded(tookNanos, /* failed= */ false);
+  }
+
+  /**
+   * Stores a value, unless its key's entry or drop is more recent.
+   *
+   * @param asOfNanos the value misses no write that was acknowledged before this instant
+   * @param spanNanos how long after that the feed may renew it
+   */
+  public void store(Key key, Value value, long asOfNanos, long spanNanos) {
+    var unused =
+        backend.freshness.admit(
+            key, backend.freshness.dateLoad(key, value, asOfNanos), spanNanos, Tier.HOME);
+  }
+}
