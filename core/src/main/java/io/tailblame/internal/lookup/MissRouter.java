@@ -22,7 +22,7 @@ public final class MissRouter {
   /** Routes a miss to its key's home, or to the backend if the backend is not pooled. */
   public void viaHome(PooledBackend backend, Search search) {
     Pool through = backend.pool();
-    if (through == null) {
+    if (through == null || io.tailblame.internal.peer.Trial.skips(backend)) {
       search.fetchHere(dispatch);
     } else {
       pool = through;

@@ -97,7 +97,7 @@ public final class PooledBackend implements KeyHomes {
   @Override
   public void fetched(Key key, int sizeBytes) {
     Pool current = pool;
-    if (current != null && hasFeed) {
+    if (current != null && hasFeed && !Trial.skips(this)) {
       current.fetched(this, key, sizeBytes);
     }
   }
