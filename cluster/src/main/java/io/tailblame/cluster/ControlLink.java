@@ -25,9 +25,7 @@ import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -159,19 +157,12 @@ final class ControlLink implements AutoCloseable {
     left |= last;
   }
 
-  /** Encodes a report once for each format that the links speak. */
   static void send(Report report, List<Link> links) {
-    Map<Integer, ByteBuf> byFormat = new HashMap<>();
+    ByteBuf bytes = Unpooled.buffer(REPORT_BYTES);
+    ControlCodec.writeReport(bytes, report);
     for (Link link : links) {
-      ByteBuf bytes = byFormat.computeIfAbsent(link.format(), format -> encode(report, format));
       link.send(bytes.readableBytes(), out -> out.writeBytes(bytes.duplicate()));
     }
-  }
-
-  private static ByteBuf encode(Report report, int format) {
-    ByteBuf bytes = Unpooled.buffer(REPORT_BYTES);
-    ControlCodec.writeReport(bytes, report, format);
-    return bytes;
   }
 
   private Report nextReport(boolean last) {
@@ -222,7 +213,6 @@ final class ControlLink implements AutoCloseable {
   private final class Handler implements LinkHandler {
     @Override
     public void opened(Link link) {
-      ControlCodec.checkFormat(link.format());
       LOG.info("Reporting to controller {}", link.remoteName());
       links.add(link);
       thread.execute(() -> report(false));

@@ -142,13 +142,8 @@ public final class ControllerNode implements AutoCloseable {
 
   private final class Handler implements LinkHandler {
     @Override
-    public void opened(Link link) {
-      ControlCodec.checkFormat(link.format());
-    }
-
-    @Override
     public void received(Link link, ByteBuf frame) {
-      Report report = ControlCodec.readReport(frame, link.format());
+      Report report = ControlCodec.readReport(frame);
       arrivals.merge(
           report.server(),
           new Arrival(report, link, Clock.SYSTEM.nanos()),

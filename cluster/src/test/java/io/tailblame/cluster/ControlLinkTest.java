@@ -46,17 +46,17 @@ class ControlLinkTest {
   }
 
   @Test
-  void eachControllerGetsTheWholeReportInItsOwnFormat() {
+  void eachControllerGetsTheWholeReport() {
     var measurements = new Recorder(1).measure(ArenaStore.sizesOnly(64 << 20), 0);
     Report report =
         new Reporter(new ServerId("s", 1, "", null)).report(Policy.INITIAL, measurements, 0);
-    List<Recording> links = List.of(new Recording(3), new Recording(2), new Recording(3));
+    List<Recording> links = List.of(new Recording(5), new Recording(4), new Recording(5));
 
     ControlLink.send(report, List.copyOf(links));
 
     for (Recording link : links) {
       ByteBuf expected = Unpooled.buffer();
-      ControlCodec.writeReport(expected, report, link.format());
+      ControlCodec.writeReport(expected, report);
       assertThat(link.sent()).isEqualTo(expected);
     }
   }

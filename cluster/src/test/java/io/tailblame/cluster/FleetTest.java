@@ -227,8 +227,7 @@ class FleetTest {
   void aReportSaysHowLongAgoItsPoliciesWereApplied() {
     ControllerNode controller = controller("c", 0.25);
     Queue<Report> reports = new ConcurrentLinkedQueue<>();
-    LinkHandler recorder =
-        (link, frame) -> reports.add(ControlCodec.readReport(frame, link.format()));
+    LinkHandler recorder = (link, frame) -> reports.add(ControlCodec.readReport(frame));
     Address listening = network.listen(ANY_PORT, ControlCodec.PROTOCOL, "tap", recorder).address();
     Server server =
         new Server(FleetSettings.of("s", List.of(controller.address(), listening)), 8 << 20);

@@ -14,19 +14,14 @@ import io.tailblame.policy.Terms;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do.
  *
- * <p>Format 4 has no grants. Format 3 also does not say whether a controller is informed, and has
- * no servers in what it learned. Format 2 also has measurements in their format 1, and no address
- * for the leader's dashboard.
+ * <p>Release 0.6.0 speaks format 4, whose directives have no map and no grants.
  */
 public final class ControlCodec {
-  public static final Protocol PROTOCOL = new Protocol("control", 5, 4 << 20);
-
-  private static final int OLDEST_FORMAT = 2;
+  public static final Protocol PROTOCOL = new Protocol("control", 5, 4 << 20).since(4);
 
   /** In the order of their numbers on the wire. */
   private static final List<Allocation.Mode> MODES =
@@ -37,40 +32,28 @@ public final class ControlCodec {
 
   private ControlCodec() {}
 
-  /** Refuses a link whose other end is too old. */
-  public static void checkFormat(int format) {
-    if (format < OLDEST_FORMAT) {
-      throw new IllegalArgumentException(
-          "the other end speaks control format "
-              + format
-              + ": upgrade it to release 0.4.0 or later");
-    }
-  }
-
-  public static void writeReport(ByteBuf out, Report report, int format) {
+  public static void writeReport(ByteBuf out, Report report) {
     writeServer(out, report.server());
     writePolicy(out.writeLong(report.sequence()), report.applied());
     out.writeLong(report.appliedForNanos());
-    Wire.writeList(out, report.echoes(), (to, echo) -> writeEcho(to, echo, format));
-    Measurements measured = report.measurements();
-    Wire.writeBytes(
-        out, format == OLDEST_FORMAT ? measured.toBytesInFormatOne() : measured.toBytes());
+    Wire.writeList(out, report.echoes(), ControlCodec::writeEcho);
+    Wire.writeBytes(out, report.measurements().toBytes());
     out.writeLong(report.learnedSteps());
-    Wire.writeOptional(out, report.learned(), (to, it) -> writeLearned(to, it, format));
+    Wire.writeOptional(out, report.learned(), ControlCodec::writeLearned);
     out.writeBoolean(report.leaving());
     Wire.writeList(out, report.earlier(), ControlCodec::writeApplied);
   }
 
-  public static Report readReport(ByteBuf in, int format) {
+  public static Report readReport(ByteBuf in) {
     return new Report(
         readServer(in),
         Wire.readNonNegative(in),
         readPolicy(in),
         Wire.readNonNegative(in),
-        Wire.readList(in, Reporter.MAX_CONTROLLERS, from -> readEcho(from, format)),
+        Wire.readList(in, Reporter.MAX_CONTROLLERS, ControlCodec::readEcho),
         Measurements.fromBytes(Wire.readBytes(in, PROTOCOL.maxFrameBytes())),
         Wire.readNonNegative(in),
-        Wire.readOptional(in, from -> readLearned(from, format)),
+        Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
         Wire.readList(in, Reporter.TIMED_POLICIES, ControlCodec::readApplied));
   }
@@ -80,36 +63,32 @@ public final class ControlCodec {
     Wire.writeCount(out, directive.leads());
     out.writeLong(directive.tickNanos()).writeLong(directive.reportEveryNanos());
     Wire.writeOptional(out, directive.policy(), ControlCodec::writePolicy);
-    Wire.writeOptional(out, directive.learned(), (to, it) -> writeLearned(to, it, format));
+    Wire.writeOptional(out, directive.learned(), ControlCodec::writeLearned);
     out.writeBoolean(directive.wantsLearned());
     Wire.writeList(out, directive.cell(), ControlCodec::writeServer);
     if (format >= 5) {
       Wire.writeOptional(out, directive.map(), FleetMap::write);
     }
-    writeHttp(out, directive.http(), format);
-    if (format >= 4) {
-      out.writeBoolean(directive.informed());
-    }
+    Wire.writeOptional(out, directive.http(), Wire::writeAddress);
+    out.writeBoolean(directive.informed());
     if (format >= 5) {
       writeByBackend(out, directive.grants());
     }
   }
 
   public static Directive readDirective(ByteBuf in, int format) {
-    ControllerId controller = readController(in);
-    int leads = Wire.readCount(in, Integer.MAX_VALUE);
     return new Directive(
-        controller,
-        leads,
+        readController(in),
+        Wire.readCount(in, Integer.MAX_VALUE),
         Wire.readNonNegative(in),
         Wire.readNonNegative(in),
         Wire.readOptional(in, ControlCodec::readPolicy),
-        Wire.readOptional(in, from -> readLearned(from, format)),
+        Wire.readOptional(in, ControlCodec::readLearned),
         in.readBoolean(),
         Wire.readList(in, Roster.MAX_CELL_LISTED, ControlCodec::readServer),
         format >= 5 ? Wire.<FleetMap>readOptional(in, FleetMap::read) : null,
-        readHttp(in, format),
-        format >= 4 ? in.readBoolean() : leads > 0,
+        Wire.<Address>readOptional(in, Wire::readAddress),
+        in.readBoolean(),
         format >= 5 ? readByBackend(in) : Map.of());
   }
 
@@ -221,48 +200,34 @@ public final class ControlCodec {
     return new ControllerId(Wire.readText(in), in.readLong());
   }
 
-  private static void writeEcho(ByteBuf out, Echo echo, int format) {
+  private static void writeEcho(ByteBuf out, Echo echo) {
     writeController(out, echo.controller());
     Wire.writeCount(out, echo.leads());
     out.writeLong(echo.tickNanos()).writeLong(echo.heldNanos());
-    writeHttp(out, echo.http(), format);
+    Wire.writeOptional(out, echo.http(), Wire::writeAddress);
   }
 
-  private static Echo readEcho(ByteBuf in, int format) {
+  private static Echo readEcho(ByteBuf in) {
     return new Echo(
         readController(in),
         Wire.readCount(in, Integer.MAX_VALUE),
         Wire.readNonNegative(in),
         Wire.readNonNegative(in),
-        readHttp(in, format));
+        Wire.<Address>readOptional(in, Wire::readAddress));
   }
 
-  private static void writeHttp(ByteBuf out, @Nullable Address http, int format) {
-    if (format > OLDEST_FORMAT) {
-      Wire.writeOptional(out, http, Wire::writeAddress);
-    }
-  }
-
-  private static @Nullable Address readHttp(ByteBuf in, int format) {
-    return format > OLDEST_FORMAT ? Wire.<Address>readOptional(in, Wire::readAddress) : null;
-  }
-
-  private static void writeLearned(ByteBuf out, Learned learned, int format) {
+  private static void writeLearned(ByteBuf out, Learned learned) {
     Wire.writeText(out, learned.allocator());
     Wire.writeBytes(out.writeLong(learned.steps()), learned.state());
-    if (format >= 4) {
-      Wire.writeList(out, learned.servers(), ControlCodec::writeSighting);
-    }
+    Wire.writeList(out, learned.servers(), ControlCodec::writeSighting);
   }
 
-  private static Learned readLearned(ByteBuf in, int format) {
+  private static Learned readLearned(ByteBuf in) {
     return new Learned(
         Wire.readText(in),
         Wire.readNonNegative(in),
         Wire.readBytes(in, PROTOCOL.maxFrameBytes()),
-        format >= 4
-            ? Wire.readList(in, Roster.MAX_SERVERS, ControlCodec::readSighting)
-            : List.of());
+        Wire.readList(in, Roster.MAX_SERVERS, ControlCodec::readSighting));
   }
 
   private static void writeSighting(ByteBuf out, Learned.Sighting sighting) {

@@ -172,7 +172,11 @@ final class Router implements PeerNetwork {
 
   private @Nullable Neighbour hubFor(Neighbour peer) {
     Neighbour hub = hubs.hub();
-    return hub != null && Trial.hubTickNanos >= 0 && peer.relayFailedNanos < clock.nanos() - DIRECT_FOR_NANOS ? hub : null;
+    return hub != null
+            && Trial.hubTickNanos >= 0
+            && peer.relayFailedNanos < clock.nanos() - DIRECT_FOR_NANOS
+        ? hub
+        : null;
   }
 
   /**

@@ -44,7 +44,7 @@ class ControlCodecTest {
                   "a", new Share(700_000, 1, true, true, TERMS), "é", new Share(300_000, 0, false)),
               Map.of("a", 0.25f)));
 
-  private static byte[] report(long second, int format) {
+  private static byte[] report(long second) {
     Store store = ArenaStore.sizesOnly(64 << 20);
     store.open("a");
     Recorder recorder = new Recorder(1);
@@ -68,29 +68,28 @@ class ControlCodecTest {
             LEARNED,
             false,
             List.of(new Report.Applied(PolicyVersion.NONE, 5)));
-    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report, format));
+    return Fuzz.bytes(out -> ControlCodec.writeReport(out, report));
   }
 
   @Test
   void aReportSurvivesTheWire() {
-    byte[] bytes = report(1, FORMAT);
-    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes), FORMAT);
+    byte[] bytes = report(1);
+    Report read = ControlCodec.readReport(Unpooled.wrappedBuffer(bytes));
 
     assertThat(read.server()).isEqualTo(SERVER);
     assertThat(read.applied()).isEqualTo(POLICY);
-    assertThat(Fuzz.bytes(out -> ControlCodec.writeReport(out, read, FORMAT))).isEqualTo(bytes);
+    assertThat(Fuzz.bytes(out -> ControlCodec.writeReport(out, read))).isEqualTo(bytes);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3, 4})
-  void noReportThatParsesCanStopAControllersRound(int format) {
-    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1, format)), format);
+  @Test
+  void noReportThatParsesCanStopAControllersRound() {
+    Report first = ControlCodec.readReport(Unpooled.wrappedBuffer(report(1)));
     var settings =
         new ControllerSettings(Allocators.TAIL_BLAME, AllocatorSettings.of(SECOND), false);
     Fuzz.parser(
-        List.of(report(2, format)),
+        List.of(report(2)),
         input -> {
-          Report second = ControlCodec.readReport(input, format);
+          Report second = ControlCodec.readReport(input);
           try {
             Controller controller = new Controller(CONTROLLER, settings, (to, directive) -> {}, 0);
             controller.receive(first, 0);
@@ -141,12 +140,6 @@ class ControlCodecTest {
         .usingRecursiveComparison()
         .isEqualTo(directive);
     Fuzz.parser(List.of(bytes), input -> ControlCodec.readDirective(input, FORMAT));
-  }
-
-  @Test
-  void refusesALinkInFormatOneAndNamesTheFix() {
-    ControlCodec.checkFormat(2);
-    assertThatThrownBy(() -> ControlCodec.checkFormat(1)).hasMessageContaining("upgrade it");
   }
 
   @Test

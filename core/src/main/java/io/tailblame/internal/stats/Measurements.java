@@ -33,12 +33,7 @@ public record Measurements(
 
   /** Returns a few hundred bytes for each backend, whatever the traffic. */
   public byte[] toBytes() {
-    return MeasurementsCodec.encode(this, MeasurementsCodec.VERSION);
-  }
-
-  /** Returns as much as format 1 can carry, for a controller that has yet to be upgraded. */
-  public byte[] toBytesInFormatOne() {
-    return MeasurementsCodec.encode(this, 1);
+    return MeasurementsCodec.encode(this);
   }
 
   /**

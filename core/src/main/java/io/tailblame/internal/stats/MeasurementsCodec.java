@@ -15,29 +15,26 @@ import java.util.Map;
  * LEB128 number. A row of counts is its first index, its length and its values.
  *
  * <p>A reader skips counters and conditions that it does not know, so adding one needs no new
- * version. Format 1 has no conditions, and its readers refuse more than 20 counters.
+ * version.
  */
 final class MeasurementsCodec {
   static final int VERSION = 2;
   static final int MAX_NUMBER_BYTES = 9;
 
-  private static final int COUNTERS_IN_FORMAT_ONE = 20;
   private static final int MAX_KINDS = 255;
   private static final List<Condition> CONDITIONS = List.of(Condition.values());
   private static final int COUNTERS = Counter.values().length;
   private static final List<Series> SERIES = List.of(Series.values());
 
   private ByteBuffer buffer;
-  private long version;
 
   private MeasurementsCodec(ByteBuffer buffer) {
     this.buffer = buffer;
   }
 
-  static byte[] encode(Measurements all, int version) {
+  static byte[] encode(Measurements all) {
     var out = new MeasurementsCodec(ByteBuffer.allocate(512 * (1 + all.backends().size())));
-    out.version = version;
-    out.put(version).put(all.nanos()).put(all.capacityBytes()).put(all.pages());
+    out.put(VERSION).put(all.nanos()).put(all.capacityBytes()).put(all.pages());
     out.put(all.failedPages()).put(all.blockedByPeers()).put(all.blockedOutside());
     out.put(all.backends().size());
     all.backends().forEach(out::put);
@@ -56,16 +53,14 @@ final class MeasurementsCodec {
 
   private void put(String name, BackendMeasurements backend) {
     put(name).put(backend.opening());
-    put(backend.counters().first(version == 1 ? COUNTERS_IN_FORMAT_ONE : MAX_KINDS));
+    put(backend.counters().first(MAX_KINDS));
     backend.series().forEach(this::put);
     Usage usage = backend.usage();
     put(usage.targetBytes()).put(usage.heldBytes()).put(usage.copyBytes());
     put(usage.liveBytes()).put(usage.entries()).put(usage.evictions());
     put(backend.feedAgeNanos() < 0 ? 0 : Math.min(backend.feedAgeNanos(), Long.MAX_VALUE - 1) + 1);
-    if (version > 1) {
-      put(backend.conditions().size());
-      backend.conditions().forEach((condition, reason) -> put(condition.index()).put(reason));
-    }
+    put(backend.conditions().size());
+    backend.conditions().forEach((condition, reason) -> put(condition.index()).put(reason));
   }
 
   private MeasurementsCodec put(String text) {
@@ -102,10 +97,10 @@ final class MeasurementsCodec {
   }
 
   private Measurements measurements() {
-    version = number();
-    if (version < 1 || version > VERSION) {
+    long version = number();
+    if (version != VERSION) {
       throw new IllegalArgumentException(
-          "the measurements are in format " + version + ", and this build reads 1 to " + VERSION);
+          "the measurements are in format " + version + ", and this build reads " + VERSION);
     }
     var all =
         new Measurements(
@@ -144,7 +139,7 @@ final class MeasurementsCodec {
   }
 
   private Map<Condition, String> conditions() {
-    int count = version == 1 ? 0 : atMost(MAX_KINDS);
+    int count = atMost(MAX_KINDS);
     Map<Condition, String> conditions = count == 0 ? Map.of() : new HashMap<>();
     for (int left = count; left > 0; left--) {
       int index = atMost(MAX_KINDS);

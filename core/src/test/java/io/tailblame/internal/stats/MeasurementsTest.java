@@ -24,15 +24,6 @@ class MeasurementsTest {
   }
 
   @Test
-  void formatOneCarriesOnlyWhatItsReadersTake() {
-    BackendMeasurements read =
-        Measurements.fromBytes(withCounters(30).toBytesInFormatOne()).backends().get("a");
-
-    assertThat(read.counters().to()).isEqualTo(20);
-    assertThat(read.conditions()).isEmpty();
-  }
-
-  @Test
   void skipsCountersThatALaterReleaseAdds() {
     int known = Counter.values().length;
 
