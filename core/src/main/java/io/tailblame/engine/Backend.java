@@ -17,6 +17,7 @@ import io.tailblame.internal.source.ImmutableSource;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Store;
+import io.tailblame.policy.Reach;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
@@ -164,6 +165,11 @@ public final class Backend {
     }
   }
 
+  /** Takes the controller's word on how far this backend's misses travel. */
+  public void limitReach(Reach reach) {
+    pooled.limitReach(reach, scheduler.nanos());
+  }
+
   /** Returns how many keys are outstanding at the backend. */
   public int fetchesInFlight() {
     return fetcher.fetchesInFlight();
@@ -186,6 +192,7 @@ public final class Backend {
   private void tickFetches() {
     freshness.forgetOldDrops();
     pooled.refreshes.tick(scheduler.nanos());
+    pooled.lapseReach(scheduler.nanos());
     refetcher.tick();
     Dispatch.after(fetcher::tick);
     pooled.shareSpotChecks();

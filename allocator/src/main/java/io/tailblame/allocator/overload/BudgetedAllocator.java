@@ -74,7 +74,8 @@ public final class BudgetedAllocator implements Allocator {
         moves,
         decision.idealMillionths(),
         decision.forecasts(),
-        Grants.of(unlimited, decision.allocation().shares(), observation, settings.goalNanos()));
+        Grants.of(unlimited, decision.allocation().shares(), observation, settings.goalNanos()),
+        decision.reaches());
   }
 
   /** Adds to the reason for the backend's move, or gives it one that goes nowhere. */

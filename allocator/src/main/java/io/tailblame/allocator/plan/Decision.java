@@ -1,6 +1,7 @@
 package io.tailblame.allocator.plan;
 
 import io.tailblame.policy.Allocation;
+import io.tailblame.policy.Reach;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -17,13 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param forecasts by backend. It is empty for a policy that learns no miss curves.
  * @param grants for each backend with room to spare, the refetches a second that one server may
  *     make
+ * @param reaches for each backend whose misses should not all travel as far as they can
  */
 public record Decision(
     Allocation allocation,
     List<Move> moves,
     Map<String, Integer> idealMillionths,
     Map<String, FetchForecast> forecasts,
-    Map<String, Float> grants) {
+    Map<String, Float> grants,
+    Map<String, Reach> reaches) {
   /** A change to one backend's share, with a sentence for the operator. */
   public record Move(String backend, int fromMillionths, int toMillionths, String reason) {}
 
@@ -41,6 +44,7 @@ public record Decision(
     idealMillionths = Collections.unmodifiableMap(new TreeMap<>(idealMillionths));
     forecasts = Map.copyOf(forecasts);
     grants = Collections.unmodifiableMap(new TreeMap<>(grants));
+    reaches = Collections.unmodifiableMap(new TreeMap<>(reaches));
   }
 
   /** Makes a decision about space alone. */
@@ -49,11 +53,15 @@ public record Decision(
       List<Move> moves,
       Map<String, Integer> idealMillionths,
       Map<String, FetchForecast> forecasts) {
-    this(allocation, moves, idealMillionths, forecasts, Map.of());
+    this(allocation, moves, idealMillionths, forecasts, Map.of(), Map.of());
   }
 
   public Decision(Allocation allocation, List<Move> moves, Map<String, Integer> idealMillionths) {
     this(allocation, moves, idealMillionths, Map.of());
+  }
+
+  Decision withReaches(Map<String, Reach> chosen) {
+    return new Decision(allocation, moves, idealMillionths, forecasts, grants, chosen);
   }
 
   public static Decision keep(Allocation allocation) {

@@ -9,16 +9,19 @@ import io.tailblame.internal.stats.Measurements;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Reach;
 import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * The bytes of reports, directives and policies. Readers throw as those of {@link Wire} do.
  *
- * <p>Release 0.6.0 speaks format 4, whose directives have no map and no grants.
+ * <p>Release 0.6.0 speaks format 4, whose directives have no map, grants or reaches.
  */
 public final class ControlCodec {
   public static final Protocol PROTOCOL = new Protocol("control", 5, 4 << 20).since(4);
@@ -72,7 +75,8 @@ public final class ControlCodec {
     Wire.writeOptional(out, directive.http(), Wire::writeAddress);
     out.writeBoolean(directive.informed());
     if (format >= 5) {
-      writeByBackend(out, directive.grants());
+      writeByBackend(out, directive.grants(), ByteBuf::writeFloat);
+      writeByBackend(out, directive.reaches(), ControlCodec::writeReach);
     }
   }
 
@@ -89,34 +93,32 @@ public final class ControlCodec {
         format >= 5 ? Wire.<FleetMap>readOptional(in, FleetMap::read) : null,
         Wire.<Address>readOptional(in, Wire::readAddress),
         in.readBoolean(),
-        format >= 5 ? readByBackend(in) : Map.of());
+        format >= 5 ? readByBackend(in, ControlCodec::readFetches) : Map.of(),
+        format >= 5 ? readByBackend(in, ControlCodec::readReach) : Map.of());
   }
 
   public static void writePolicy(ByteBuf out, Policy policy) {
     writeVersion(out, policy.version());
     Wire.writeCount(out, MODES.indexOf(policy.allocation().mode()));
-    Wire.writeList(out, policy.allocation().shares().entrySet(), ControlCodec::writeShare);
-    writeByBackend(out, policy.allocation().fetchBudgets());
+    writeByBackend(out, policy.allocation().shares(), ControlCodec::writeShare);
+    writeByBackend(out, policy.allocation().fetchBudgets(), ByteBuf::writeFloat);
   }
 
   /** Reads a policy. One whose shares do not fit in a cache is malformed. */
   public static Policy readPolicy(ByteBuf in) {
     PolicyVersion version = readVersion(in);
     Allocation.Mode mode = MODES.get(Wire.readCount(in, MODES.size() - 1));
-    Map<String, Share> shares = new TreeMap<>();
-    for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
-      shares.put(Wire.readText(in), readShare(in));
-    }
-    return new Policy(version, new Allocation(mode, shares, readByBackend(in)));
+    Map<String, Share> shares = readByBackend(in, ControlCodec::readShare);
+    return new Policy(
+        version, new Allocation(mode, shares, readByBackend(in, ControlCodec::readFetches)));
   }
 
-  private static void writeShare(ByteBuf out, Map.Entry<String, Share> share) {
-    Wire.writeText(out, share.getKey());
-    Wire.writeCount(out, share.getValue().millionths());
-    Wire.writeCount(out, share.getValue().copyMillionths());
-    out.writeBoolean(share.getValue().pooled());
-    out.writeBoolean(share.getValue().prefetched());
-    Terms terms = share.getValue().terms();
+  private static void writeShare(ByteBuf out, Share share) {
+    Wire.writeCount(out, share.millionths());
+    Wire.writeCount(out, share.copyMillionths());
+    out.writeBoolean(share.pooled());
+    out.writeBoolean(share.prefetched());
+    Terms terms = share.terms();
     Wire.writeCount(out, terms.leastMillionths());
     Wire.writeCount(out, terms.mostMillionths());
     out.writeFloat(terms.missCost());
@@ -134,25 +136,39 @@ public final class ControlCodec {
         Wire.readCount(in, Share.WHOLE), Wire.readCount(in, Share.WHOLE), in.readFloat());
   }
 
-  private static void writeByBackend(ByteBuf out, Map<String, Float> fetches) {
-    Wire.writeList(
-        out,
-        fetches.entrySet(),
-        (to, each) -> {
-          Wire.writeText(to, each.getKey());
-          to.writeFloat(each.getValue());
-        });
+  private static void writeReach(ByteBuf out, Reach reach) {
+    out.writeFloat(reach.onServer()).writeFloat(reach.inCell());
   }
 
-  private static Map<String, Float> readByBackend(ByteBuf in) {
-    Map<String, Float> fetches = new TreeMap<>();
-    for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
-      fetches.put(Wire.readText(in), in.readFloat());
-    }
-    if (!fetches.values().stream().allMatch(each -> each >= 0 && Float.isFinite(each))) {
+  private static Reach readReach(ByteBuf in) {
+    return new Reach(in.readFloat(), in.readFloat());
+  }
+
+  private static float readFetches(ByteBuf in) {
+    float fetches = in.readFloat();
+    if (!(fetches >= 0 && Float.isFinite(fetches))) {
       throw new IllegalArgumentException("a number of fetches is negative or not finite");
     }
     return fetches;
+  }
+
+  private static <T> void writeByBackend(
+      ByteBuf out, Map<String, T> values, BiConsumer<ByteBuf, T> writer) {
+    Wire.writeList(
+        out,
+        values.entrySet(),
+        (to, each) -> {
+          Wire.writeText(to, each.getKey());
+          writer.accept(to, each.getValue());
+        });
+  }
+
+  private static <T> Map<String, T> readByBackend(ByteBuf in, Function<ByteBuf, T> reader) {
+    Map<String, T> values = new TreeMap<>();
+    for (int left = Wire.readCount(in, Measurements.MAX_BACKENDS); left > 0; left--) {
+      values.put(Wire.readText(in), reader.apply(in));
+    }
+    return values;
   }
 
   private static void writeVersion(ByteBuf out, PolicyVersion version) {

@@ -285,7 +285,8 @@ public final class Controller {
             role == Role.LEADING || role == Role.OBSERVING ? cells.mapFor(server) : null,
             role == Role.LEADING ? http : null,
             informed,
-            role == Role.LEADING ? status.decision().grants() : Map.of()));
+            role == Role.LEADING ? status.decision().grants() : Map.of(),
+            role == Role.LEADING ? status.decision().reaches() : Map.of()));
   }
 
   private Decision noMove(long nowNanos) {

@@ -1,8 +1,10 @@
 package io.tailblame.cluster.control;
 
 import io.tailblame.cluster.link.Address;
+import io.tailblame.engine.Backend;
 import io.tailblame.engine.Engine;
 import io.tailblame.policy.Policy;
+import io.tailblame.policy.Reach;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     none is not behind
  * @param grants for each backend with room to spare, the refetches a second that the server may
  *     make. They change every second and soon lapse, so they are no part of the policy.
+ * @param reaches for each backend whose misses should not all travel as far as they can. They lapse
+ *     likewise.
  */
 public record Directive(
     ControllerId controller,
@@ -37,12 +41,16 @@ public record Directive(
     @Nullable FleetMap map,
     @Nullable Address http,
     boolean informed,
-    Map<String, Float> grants) {
+    Map<String, Float> grants,
+    Map<String, Reach> reaches) {
 
-  /** Replaces the grants of a server's backends with these, if the controller leads. */
+  /** Replaces the grants and reaches of a server's backends with these, if the controller leads. */
   public void grantTo(Engine engine) {
     if (leads > 0) {
-      engine.backends().forEach(backend -> backend.grant(grants.get(backend.name())));
+      for (Backend backend : engine.backends()) {
+        backend.grant(grants.get(backend.name()));
+        backend.limitReach(reaches.getOrDefault(backend.name(), Reach.FLEET));
+      }
     }
   }
 }

@@ -10,7 +10,6 @@ import io.tailblame.cluster.link.Ticker;
 import io.tailblame.internal.peer.Frame;
 import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.peer.PeerNetwork;
-import io.tailblame.internal.peer.Trial;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
@@ -172,11 +171,7 @@ final class Router implements PeerNetwork {
 
   private @Nullable Neighbour hubFor(Neighbour peer) {
     Neighbour hub = hubs.hub();
-    return hub != null
-            && Trial.hubTickNanos >= 0
-            && peer.relayFailedNanos < clock.nanos() - DIRECT_FOR_NANOS
-        ? hub
-        : null;
+    return hub != null && peer.relayFailedNanos < clock.nanos() - DIRECT_FOR_NANOS ? hub : null;
   }
 
   /**
@@ -307,11 +302,10 @@ final class Router implements PeerNetwork {
     long promptReplies = ticker.takePromptReplies();
     boolean mayTick =
         requests >= Math.max(HubChoice.MIN_REQUESTS, REQUESTS_A_PROMPT_REPLY * promptReplies);
-    Trial.read();
-    long tickNanos = !mayTick ? 0 : Trial.tickNanos < 0 ? load.tickNanos() : Trial.tickNanos;
+    long tickNanos = mayTick ? load.tickNanos() : 0;
     hubs.review(requests, candidate -> probe(candidate, nowNanos), nowNanos);
-    if (forwards >= BUSY_HUB_FORWARDS && Trial.hubTickNanos > 0) {
-      ticker.tickEvery(Trial.hubTickNanos);
+    if (forwards >= BUSY_HUB_FORWARDS) {
+      ticker.tickEvery(HubChoice.HUB_TICK_NANOS);
     } else if (tickNanos > 0) {
       ticker.tickEvery(tickNanos);
     }

@@ -18,6 +18,7 @@ import io.tailblame.internal.store.Tier;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Reach;
 import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
 import java.util.List;
@@ -133,7 +134,8 @@ class ControlCodecTest {
                     new FleetMap.Listing("other", 4, List.of(SERVER)))),
             Address.loopback(7401),
             true,
-            Map.of("stock", 2.5f, "tax", 0f));
+            Map.of("stock", 2.5f, "tax", 0f),
+            Map.of("ads", new Reach(0.25f, 0.5f)));
     byte[] bytes = Fuzz.bytes(out -> ControlCodec.writeDirective(out, directive, FORMAT));
 
     assertThat(ControlCodec.readDirective(Unpooled.wrappedBuffer(bytes), FORMAT))

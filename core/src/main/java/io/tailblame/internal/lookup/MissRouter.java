@@ -19,10 +19,10 @@ public final class MissRouter {
   private final List<Search> forHomes = new ArrayList<>(16);
   private @Nullable Pool pool;
 
-  /** Routes a miss to its key's home, or to the backend if the backend is not pooled. */
+  /** Routes a miss to its key's home, or to the backend if the key is not pooled. */
   public void viaHome(PooledBackend backend, Search search) {
-    Pool through = backend.pool();
-    if (through == null || io.tailblame.internal.peer.Trial.skips(backend)) {
+    Pool through = backend.poolFor(search.key);
+    if (through == null) {
       search.fetchHere(dispatch);
     } else {
       pool = through;

@@ -94,7 +94,7 @@ final class OtherCells {
 
   /** Returns the cell that owns a key, or null if this one does or that one lacks the backend. */
   @Nullable Peer ownerOf(PooledBackend backend, Key key) {
-    Peer owner = open ? cells.homeOf(key) : null;
+    Peer owner = open && backend.leavesCell(key) ? cells.homeOf(key) : null;
     return owner != null && Arrays.binarySearch(owner.backendIds, backend.id) >= 0 ? owner : null;
   }
 

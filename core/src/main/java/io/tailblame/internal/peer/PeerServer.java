@@ -166,6 +166,8 @@ final class PeerServer {
     } else {
       backend.recorder.peerLookup(key.hash(), hit ? out.sizeBytes() : -1);
     }
+    backend.recorder.hopServed(
+        gateway || need.fromOtherCell(), hit || backend.fetcher().isFetching(key));
     if (hit) {
       found(request, entry.evidenceNanos(), entry.goodAt());
       if (!cellCopy) {

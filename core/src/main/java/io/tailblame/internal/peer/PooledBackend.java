@@ -1,5 +1,7 @@
 package io.tailblame.internal.peer;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.fetch.KeyHomes;
@@ -7,6 +9,7 @@ import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.store.Tier;
+import io.tailblame.policy.Reach;
 import io.tailblame.time.Scheduler;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +19,9 @@ public final class PooledBackend implements KeyHomes {
 
   /** More saves fetches, and less saves bytes between zones. See journal/fleet-homes.md. */
   private static final int CELL_COPY_DISCOUNT = 8;
+
+  /** Only a controller can tell that a backend needs its peers again. It says so each second. */
+  private static final long REACH_LASTS_NANOS = SECONDS.toNanos(3);
 
   public final Freshness freshness;
   public final BackendRecorder recorder;
@@ -47,6 +53,8 @@ public final class PooledBackend implements KeyHomes {
 
   private final Fetcher fetcher;
   private volatile @Nullable Pool pool;
+  private volatile Reach reach = Reach.FLEET;
+  private volatile long reachSetNanos;
 
   private volatile byte[] keptDrops = {};
 
@@ -82,22 +90,44 @@ public final class PooledBackend implements KeyHomes {
     pool = next;
   }
 
+  /** Returns the pool through which a key's misses go, if any. */
+  public @Nullable Pool poolFor(Key key) {
+    return reach.leavesServer(key) ? pool : null;
+  }
+
+  boolean leavesCell(Key key) {
+    return reach.leavesCell(key);
+  }
+
+  /** Sets how far its misses travel, for the next few seconds. */
+  public void limitReach(Reach next, long nowNanos) {
+    reachSetNanos = nowNanos;
+    reach = next;
+  }
+
+  /** Lets misses travel all the way again, if no controller has renewed the limit. */
+  public void lapseReach(long nowNanos) {
+    if (nowNanos - reachSetNanos > REACH_LASTS_NANOS) {
+      reach = Reach.FLEET;
+    }
+  }
+
   @Override
   public Tier tierOf(Key key) {
-    Pool current = pool;
+    Pool current = poolFor(key);
     return current == null || current.isHome(key) ? Tier.HOME : Tier.COPY;
   }
 
   @Override
   public boolean isFleetHome(Key key) {
-    Pool current = pool;
+    Pool current = poolFor(key);
     return current == null || (current.isHome(key) && !current.isOwnedElsewhere(this, key));
   }
 
   @Override
   public void fetched(Key key, int sizeBytes) {
-    Pool current = pool;
-    if (current != null && hasFeed && !Trial.skips(this)) {
+    Pool current = poolFor(key);
+    if (current != null && hasFeed) {
       current.fetched(this, key, sizeBytes);
     }
   }

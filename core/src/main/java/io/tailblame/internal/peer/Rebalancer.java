@@ -193,7 +193,7 @@ final class Rebalancer {
   private void offer(Scan.Entry entry, Pass current, Layout before) {
     PooledBackend backend = backends.get(entry.backend());
     if (backend == null
-        || backend.pool() == null
+        || backend.poolFor(entry.key()) == null
         || current.donors().first(entry.key()) != members.self) {
       return;
     }

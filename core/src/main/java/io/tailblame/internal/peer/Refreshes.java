@@ -107,10 +107,16 @@ public final class Refreshes {
   private void start(List<Refresh> due, Dispatch dispatch) {
     due.removeIf(it -> !it.isNeeded());
     Pool pool = backend.pool();
-    if (pool == null) {
-      due.forEach(refresh -> refresh.fetchHere(dispatch));
-    } else if (!due.isEmpty()) {
-      pool.ask(List.copyOf(due), dispatch);
+    List<Search> forHomes = new ArrayList<>();
+    for (Refresh refresh : due) {
+      if (pool == null || backend.poolFor(refresh.key) == null) {
+        refresh.fetchHere(dispatch);
+      } else {
+        forHomes.add(refresh);
+      }
+    }
+    if (pool != null && !forHomes.isEmpty()) {
+      pool.ask(forHomes, dispatch);
     }
   }
 

@@ -84,6 +84,16 @@ public final class BackendRecorder {
     }
   }
 
+  /** Notes where such an ask came from, and whether it needed no fetch of its own. */
+  public void hopServed(boolean fromOtherCell, boolean savedFetch) {
+    if (savedFetch) {
+      count(fromOtherCell ? Counter.SAVED_BY_FLEET : Counter.SAVED_BY_CELL);
+    }
+    if (fromOtherCell) {
+      count(Counter.FLEET_HOME_LOOKUPS);
+    }
+  }
+
   /** Shows a page's lookup to the samples. The size is negative for a miss. */
   void use(long keyHash, Tier tier, int hitSizeBytes) {
     (tier == Tier.HOME ? homeKeys : copyKeys).use(keyHash, hitSizeBytes);

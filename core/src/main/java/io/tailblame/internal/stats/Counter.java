@@ -102,7 +102,16 @@ public enum Counter {
   SHADOW_MISSES,
 
   /** The same estimate, from the same keys, of the real misses at home. */
-  SAMPLED_MISSES;
+  SAMPLED_MISSES,
+
+  /** Those of {@link #HOME_LOOKUPS} that came from another cell. */
+  FLEET_HOME_LOOKUPS,
+
+  /** Those of {@link #FLEET_HOME_LOOKUPS} that hit, or joined a fetch in flight. */
+  SAVED_BY_FLEET,
+
+  /** The other {@link #HOME_LOOKUPS} that did. */
+  SAVED_BY_CELL;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -157,7 +166,10 @@ public enum Counter {
           FETCH_ERRORS,
           LOOKUP_ERRORS,
           SHADOW_MISSES,
-          SAMPLED_MISSES ->
+          SAMPLED_MISSES,
+          FLEET_HOME_LOOKUPS,
+          SAVED_BY_FLEET,
+          SAVED_BY_CELL ->
           false;
       default -> true;
     };
