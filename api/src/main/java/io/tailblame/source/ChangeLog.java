@@ -16,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ import org.jspecify.annotations.Nullable;
 public final class ChangeLog implements ChangeFeed, NonBlocking {
   private static final long NEVER = Long.MIN_VALUE;
   private static final int ENTRY_OVERHEAD_BYTES = 64;
+  private static final int SET_OVERHEAD_BYTES = 160;
   private static final int RECENT_SLOTS = 1 << 14;
   private static final String TOO_MANY_TO_REPEAT =
       "more keys were announced in the last ten minutes than its log can repeat. Say so of those that have"
@@ -65,7 +67,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private record One(long offset, Key key, long earlierOffset, long stamp) implements Entry {}
 
   /** All the changes at one offset, which came packed. An answer ends with them. */
-  private record Bulk(long offset, PackedKeys keys, long stamp) implements Entry {}
+  private record Bulk(long offset, PackedKeys keys, long bytes, long stamp) implements Entry {}
 
   /** A request from beyond a mirror's head, which waits to learn whether that position exists. */
   private record EarlyPoll(Position since, long askedNanos, CompletableFuture<Changes> answer) {}
@@ -227,12 +229,31 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       return announce(offset, List.copyOf(keys));
     }
     synchronized (lock) {
-      long last = started().offset();
-      if (offset < last || (offset == last && !keys.isEmpty())) {
-        throw new IllegalArgumentException("offset " + offset + " is not after " + last);
-      }
-      return add(offset, keys);
+      return addInOrder(offset, keys, 0);
     }
+  }
+
+  /**
+   * Adds the changes after the head, up to {@code offset}, with their values. Reads must already
+   * see them. They are kept packed, and each set takes an answer of its own, so gather many into
+   * one.
+   */
+  public Position append(long offset, ChangeSet changes) {
+    PackedKeys keys = PackedKeys.of(changes.keys());
+    List<CarriedValue> carried = changes.values();
+    synchronized (lock) {
+      Position end = addInOrder(offset, keys, keys.isEmpty() ? 0 : SET_OVERHEAD_BYTES);
+      values.put(offset, carried);
+      return end;
+    }
+  }
+
+  private Position addInOrder(long offset, Collection<Key> keys, int overheadBytes) {
+    long last = started().offset();
+    if (offset < last || (offset == last && !keys.isEmpty())) {
+      throw new IllegalArgumentException("offset " + offset + " is not after " + last);
+    }
+    return add(offset, keys, overheadBytes);
   }
 
   /** Adds a change that reads already see, once. That saves fetches of its key. */
@@ -273,15 +294,15 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
 
   private Position addAtLeastAt(long leastOffset, List<Key> keys) {
     synchronized (lock) {
-      return add(Math.max(leastOffset, started().offset() + 1), keys);
+      return add(Math.max(leastOffset, started().offset() + 1), keys, 0);
     }
   }
 
-  private Position add(long offset, Collection<Key> keys) {
+  private Position add(long offset, Collection<Key> keys, int overheadBytes) {
     Position end = new Position(started().epoch(), offset);
     long addedBytes =
         keys instanceof PackedKeys packed
-            ? packed.bytes()
+            ? packed.bytes() + overheadBytes
             : keys.stream().mapToLong(ChangeLog::weight).sum();
     if (addedBytes > Math.min(capacityBytes, window.bytes())) {
       // What this log cannot keep must not take memory, nor push out the others' changes.
@@ -292,7 +313,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     heldBytes += addedBytes;
     trim();
     if (keys instanceof PackedKeys packed && !packed.isEmpty()) {
-      entries.add(new Bulk(offset, packed, stamp));
+      entries.add(new Bulk(offset, packed, addedBytes, stamp));
     } else {
       keys.forEach(key -> addOne(offset, key, stamp));
     }
@@ -394,24 +415,32 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
   private Changes between(Position since, Position latest) {
     List<Key> keys = new ArrayList<>();
     values.trim();
-    AnswerValues carried = new AnswerValues();
+    ChangeSet singles = new ChangeSet();
+    List<CarriedValue> ofBulk = List.of();
     for (int i = firstAfter(since.offset()); i < entries.size(); i++) {
       Entry entry = entries.get(i);
       if (entry instanceof One one && !values.isEmpty()) {
-        carried.add(one.key(), values.get(one.offset()));
+        singles.add(one.key(), values.get(one.offset()).stream().findFirst());
       }
       if (entry instanceof Bulk bulk) {
         keys = PackedKeys.join(List.of(PackedKeys.of(keys), bulk.keys()));
+        ofBulk = values.get(bulk.offset());
       } else if (entry instanceof One one && one.earlierOffset() <= since.offset()) {
         keys.add(one.key());
       }
       boolean canStop = i + 1 < entries.size() && entries.get(i + 1).offset() > entry.offset();
       if ((keys.size() >= Changes.MAX_KEYS || entry instanceof Bulk) && canStop) {
         Position to = new Position(latest.epoch(), entry.offset());
-        return new Changes(since, to, keys, Changes.NO_EVIDENCE, true).withValues(carried.list());
+        return new Changes(since, to, keys, Changes.NO_EVIDENCE, true)
+            .withValues(join(singles.values(), ofBulk));
       }
     }
-    return new Changes(since, latest, keys, ageNanos(), false).withValues(carried.list());
+    return new Changes(since, latest, keys, ageNanos(), false)
+        .withValues(join(singles.values(), ofBulk));
+  }
+
+  private static List<CarriedValue> join(List<CarriedValue> first, List<CarriedValue> second) {
+    return first.isEmpty() ? second : Stream.concat(first.stream(), second.stream()).toList();
   }
 
   private boolean othersMayWrite() {
@@ -461,7 +490,7 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
       Entry entry = entries.get(count++);
       oldestOffset = entry.offset();
       if (entry instanceof Bulk bulk) {
-        heldBytes -= bulk.keys().bytes();
+        heldBytes -= bulk.bytes();
       } else if (entry instanceof One one) {
         heldBytes -= weight(one.key());
         if (one.equals(recent[slot(one.key())])) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.internal.memory.LogWindow;
 import io.tailblame.internal.memory.PackedKeys;
 import java.io.IOException;
@@ -60,6 +61,37 @@ class ChangeLogTest {
     log.append(4, PackedKeys.of(bulk));
     assertThat(log.read(new Position(7, 1)).from()).isNull();
     assertThat(log.read(new Position(7, 3)).keys()).isEqualTo(bulk);
+  }
+
+  @Test
+  void aSetNamesEachKeyOnceAndCarriesAValueOnlyIfEveryChangeDid() {
+    ChangeLog log = ChangeLog.mirror(() -> 0, 1 << 20);
+    log.restartAt(new Position(7, 0));
+    Value second = Value.wrap(new byte[] {2}).withVersion(2);
+    ChangeSet set = new ChangeSet();
+    set.add(A, second);
+    set.add(A, Value.wrap(new byte[] {1}).withVersion(1));
+    set.add(B);
+    set.add(B, second);
+    log.append(4, set);
+
+    assertThat(log.read(new Position(7, 0)).keys()).containsExactly(A, B);
+    assertThat(log.read(new Position(7, 0)).values()).containsExactly(new CarriedValue(A, second));
+    assertThat(log.read(new Position(7, 4)).values()).isEmpty();
+  }
+
+  @Test
+  void smallSetsCountTheirOverheadAgainstTheCapacity() {
+    ChangeLog log = ChangeLog.mirror(() -> 0, 1000);
+    log.restartAt(new Position(7, 0));
+    ChangeSet set = new ChangeSet();
+    set.add(A);
+    for (int offset = 1; offset <= 10; offset++) {
+      log.append(offset, set);
+    }
+
+    assertThat(log.read(new Position(7, 0)).from()).isNull();
+    assertThat(log.read(new Position(7, 9)).keys()).containsExactly(A);
   }
 
   @Test
