@@ -28,6 +28,7 @@
     <module>sources/templates</module>
     <module>sources/http</module>
     <module>sources/grpc</module>
+    <module>sources/kafka</module>
     <module>sources/postgres</module>
     <module>sources/redis</module>
     <module>server</module>

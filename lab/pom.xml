@@ -23,7 +23,13 @@
       <artifactId>tailblame-server</artifactId>
       <version>${project.version}</version>
     </dependency>
-    <!-- The command has it, but an app that embeds a server need not. -->
+    <!-- The command has these, but an app that embeds a server need not. -->
+    <dependency>
+      <groupId>io.tailblame</groupId>
+      <artifactId>tailblame-source-kafka</artifactId>
+      <version>${project.version}</version>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.tailblame</groupId>
       <artifactId>tailblame-source-grpc</artifactId>

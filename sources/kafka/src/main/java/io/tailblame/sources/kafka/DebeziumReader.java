@@ -1,0 +1,214 @@
+package io.tailblame.sources.kafka;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeLog;
+import io.tailblame.source.ChangeSet;
+import io.tailblame.source.Changes;
+import io.tailblame.source.Position;
+import io.tailblame.sources.kafka.DebeziumFormat.Beat;
+import io.tailblame.sources.kafka.DebeziumFormat.RowEvent;
+import io.tailblame.sources.kafka.DebeziumFormat.TransactionEnd;
+import io.tailblame.sources.kafka.PendingTransactions.Ended;
+import io.tailblame.time.Clock;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a {@link DebeziumPipeline} as one log, whose offsets are those of the transaction topic.
+ *
+ * <p>It takes transactions in the order of their commits. Each must be whole, since partitions
+ * overtake each other. Each must also be visible, since PostgreSQL gives Debezium a commit that is
+ * still waiting for a standby, and a key that was named then would be fetched with its old value.
+ * So a probe that is taken is evidence for every write before it.
+ *
+ * <p>Probes are numbered by the database. A gap in the numbers shows that the connector has skipped
+ * some of the log, as it does when its slot is lost.
+ */
+final class DebeziumReader implements TopicReader {
+  private static final long LOG_BYTES = 64 << 20;
+
+  /** This may be a new primary, and a source leaves the old primary within this time. */
+  private static final long SETTLING_NANOS = SECONDS.toNanos(2);
+
+  /** Probes that arrive this soon show that the connector is up to date. */
+  private static final long PROMPT_NANOS = SECONDS.toNanos(2);
+
+  /** Once so many prompt probes wait behind a transaction, its missing events are not coming. */
+  private static final int MAX_PROBES_HELD_UP = 300;
+
+  /** The first and the latest looks at the database, which have the same history. */
+  private record Views(DatabaseView first, long firstNanos, DatabaseView latest) {}
+
+  private final DebeziumPipeline pipeline;
+  private final String identity;
+  private final String reason;
+  private final Clock clock;
+  private final Probes probes;
+  private final DebeziumFormat format;
+  private final ChangeLog log;
+  private final PendingTransactions pending = new PendingTransactions();
+  private volatile @Nullable Views views;
+  private ChangeSet unpublished = new ChangeSet();
+
+  /** Whether it has reached the transactions whose events all come after this reading began. */
+  private boolean counting;
+
+  private long lastBeat = -1;
+  private int probesHeldUp;
+  private long provenNanos = Probes.NEVER;
+
+  DebeziumReader(DebeziumPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
+    this.pipeline = pipeline;
+    this.reason = reason;
+    this.clock = clock;
+    identity =
+        topics.stream().map(topic -> topic.id() + "/" + topic.partitionCount()).toList()
+            + " "
+            + pipeline.watched();
+    probes = new Probes(clock);
+    format = new DebeziumFormat(pipeline.watched());
+    log = ChangeLog.mirror(clock, LOG_BYTES);
+  }
+
+  String name() {
+    return probes.reader();
+  }
+
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    return log.changesSince(since);
+  }
+
+  @Override
+  public Prober newProber(KafkaClients clients) {
+    return new TableProber(pipeline.probeTable(), this);
+  }
+
+  @Override
+  public boolean canReplay() {
+    return false;
+  }
+
+  /** Takes a prober's look at the database. No probe is evidence until a look has followed it. */
+  synchronized void see(DatabaseView view) throws LostChanges {
+    Views before = Objects.requireNonNullElseGet(views, () -> new Views(view, clock.nanos(), view));
+    if (!before.first().history().equals(view.history())) {
+      throw new LostChanges(
+          "PostgreSQL has restarted or failed over, or a watched table or a publication was altered or truncated");
+    }
+    views = new Views(before.first(), before.firstNanos(), view);
+  }
+
+  @Override
+  public void take(ConsumerRecord<byte[], byte[]> record) throws LostChanges {
+    if (record.value() == null) {
+      return; // A tombstone only repeats the deletion before it, and is not counted.
+    }
+    try {
+      if (record.topic().equals(pipeline.transactionTopic())) {
+        TransactionEnd end = format.readTransaction(record.value());
+        if (end != null) {
+          pending.add(end, Bookmark.after(record));
+        }
+      } else {
+        takeRow(format.readRow(pipeline.tableOf(record.topic()), record.value()));
+      }
+    } catch (LostChanges e) {
+      throw e.at(record);
+    }
+  }
+
+  private void takeRow(RowEvent event) throws LostChanges {
+    pending.add(event, clock.nanos(), unpublished);
+    if (clock.nanos() - sentNanos(event.beat()) < PROMPT_NANOS) {
+      probesHeldUp++;
+    }
+  }
+
+  private long sentNanos(@Nullable Beat beat) {
+    return beat == null ? Probes.NEVER : probes.sentNanos(beat.reader(), beat.nanos());
+  }
+
+  @Override
+  public long settle() throws LostChanges {
+    Views seen = views;
+    for (Ended next;
+        seen != null && (next = pending.next()) != null && isReady(next.end(), seen); ) {
+      Beat beat = pending.take(unpublished);
+      if (beat != null && counting) {
+        takeBeat(beat, next.place(), seen);
+      } else if (unpublished.size() >= Changes.MAX_KEYS) {
+        publish(next.place());
+      }
+    }
+    if (probesHeldUp > MAX_PROBES_HELD_UP || unpublished.weight() > LOG_BYTES) {
+      throw new LostChanges(whyStalled());
+    }
+    return provenNanos;
+  }
+
+  private boolean isReady(TransactionEnd end, Views seen) {
+    counting |= end.xid() - seen.first().probeXid() >= 0;
+    return seen.latest().hasEnded(end.xid()) && (!counting || pending.isWhole(end));
+  }
+
+  private void takeBeat(Beat beat, Bookmark place, Views seen) throws LostChanges {
+    if (lastBeat >= 0 && beat.number() > lastBeat + 1) {
+      throw new LostChanges(
+          "the connector has skipped some changes, as when its replication slot is made again");
+    }
+    lastBeat = Math.max(lastBeat, beat.number());
+    long sentNanos = sentNanos(beat);
+    if (sentNanos <= provenNanos) {
+      return;
+    }
+    probesHeldUp = 0;
+    pending.takeStraysBefore(sentNanos, unpublished);
+    publish(place);
+    if (log.head() == null && canStart(seen)) {
+      long epoch = Key.of(identity + seen.first().history()).hash();
+      log.restartAt(new Position(epoch, place.inFeed()), reason);
+    }
+    if (log.head() != null) {
+      provenNanos = sentNanos;
+      log.confirm(sentNanos);
+    }
+  }
+
+  /** A transaction that ended in the topic before this reading began may not be visible yet. */
+  private boolean canStart(Views seen) {
+    return seen.latest().hasEndedAllBefore(seen.first().probeXid())
+        && clock.nanos() - seen.firstNanos() >= SETTLING_NANOS;
+  }
+
+  private void publish(Bookmark place) {
+    if (log.head() != null) {
+      log.append(place.inFeed(), unpublished);
+    }
+    unpublished = new ChangeSet();
+  }
+
+  @Override
+  public String whyStalled() {
+    Views seen = views;
+    Ended next = pending.next();
+    if (seen == null) {
+      return "PostgreSQL has not taken a probe yet";
+    }
+    if (!seen.latest().hasEndedAllBefore(seen.first().probeXid())) {
+      return "it waits for the end of the write transactions that were open as it started";
+    }
+    if (next == null) {
+      return "no probe is coming back. Check that the connector is running, has provide.transaction.metadata=true, and captures "
+          + ProbeTable.NAME;
+    }
+    return seen.latest().hasEnded(next.end().xid())
+        ? "some events of a transaction have not come. Check that the topics' partitions have leaders, and that the connector drops no event and sends none to another topic"
+        : "reads do not see a transaction that Debezium has sent. Check PostgreSQL and its synchronous standbys";
+  }
+}

@@ -1,0 +1,35 @@
+package io.tailblame.sources.kafka;
+
+import io.tailblame.source.Position;
+import io.tailblame.sources.support.Refusal;
+import io.tailblame.time.Clock;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Topics whose every partition gets our probes, behind the events of all earlier writes.
+ *
+ * @param formats by topic
+ * @param probeTopic where outboxes' publishers take the probes from, or null to send them straight
+ *     to each partition
+ * @param outboxes the names of those that must each echo a probe. A sole one's may be empty.
+ */
+record EventPipeline(
+    SortedMap<String, EventFormat> formats, @Nullable String probeTopic, List<String> outboxes)
+    implements Pipeline {
+  @Override
+  public Set<String> topics() {
+    return formats.keySet();
+  }
+
+  @Override
+  public TopicReader newReader(List<TopicFacts> topics, String reason, Clock clock) throws Refusal {
+    if (TopicFacts.partitions(topics).size() > Position.MAX_LOGS) {
+      throw new Refusal(
+          "a feed's topics may have at most " + Position.MAX_LOGS + " partitions in all");
+    }
+    return new ProbedTopics(this, topics, reason, clock);
+  }
+}

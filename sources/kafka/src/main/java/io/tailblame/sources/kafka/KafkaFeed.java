@@ -1,0 +1,113 @@
+package io.tailblame.sources.kafka;
+
+import io.tailblame.sources.support.OpenFeed;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A feed for any source or loader whose writes are each told of by a Kafka record. For one thread
+ * at a time.
+ *
+ * <pre>{@code
+ * OpenFeed feed = KafkaFeed.ofService(kafka).topic("price-events", "$key").openFeed();
+ * }</pre>
+ *
+ * <p>The feed's probes pass through every partition of its topics. Other consumers must skip each
+ * record that has the header {@code tailblame-probe}.
+ */
+public final class KafkaFeed {
+  private static final List<String> SOLE_OUTBOX = List.of("");
+
+  private final KafkaCluster cluster;
+  private final @Nullable String probeTopic;
+  private final List<String> outboxes;
+  private final SortedMap<String, EventFormat> formats = new TreeMap<>();
+
+  private KafkaFeed(KafkaCluster cluster, @Nullable String probeTopic, List<String> outboxes) {
+    this.cluster = cluster;
+    this.probeTopic = probeTopic;
+    this.outboxes = outboxes;
+  }
+
+  /**
+   * Is for a service that commits each write, then sends its record with {@code acks=all}, and
+   * acknowledges the write only once Kafka has acknowledged the record.
+   */
+  public static KafkaFeed ofService(KafkaCluster cluster) {
+    return new KafkaFeed(cluster, null, SOLE_OUTBOX);
+  }
+
+  /**
+   * Is for records that wait in an outbox, whose publisher runs an {@link OutboxEcho}.
+   *
+   * @param probeTopic where the feed sends its probes, for the publisher to take
+   * @param outboxes the name of each outbox, if there are several, as with a sharded database
+   */
+  public static KafkaFeed ofOutbox(KafkaCluster cluster, String probeTopic, String... outboxes) {
+    return new KafkaFeed(
+        cluster,
+        checkTopic(probeTopic),
+        outboxes.length == 0 ? SOLE_OUTBOX : Stream.of(outboxes).distinct().sorted().toList());
+  }
+
+  /**
+   * Adds a topic.
+   *
+   * @param key how a record spells the changed key, from the fields {@code $key}, {@code
+   *     $header.NAME}, and the JSON fields {@code $key.PATH} and {@code $value.PATH}. Examples are
+   *     {@code $value.sku:$value.currency}, <code>{$key}*</code> for a group, and {@code *}.
+   */
+  public KafkaFeed topic(String topic, String key) {
+    return add(topic, EventFormat.parse(key));
+  }
+
+  /**
+   * Adds a topic in which a record's value is the very bytes that the source now gives for its key.
+   *
+   * @param version the field that holds that value's version, such as {@code $header.version}
+   */
+  public KafkaFeed topicWithValues(String topic, String key, String version) {
+    return add(topic, EventFormat.parse(key).carrying(version));
+  }
+
+  KafkaFeed add(String topic, EventFormat format) {
+    if (checkTopic(topic).equals(probeTopic)) {
+      throw new IllegalArgumentException(
+          "give the probes a topic of their own, or they would not pass through the outbox");
+    }
+    if (formats.putIfAbsent(topic, format) != null) {
+      throw new IllegalArgumentException(
+          "add a topic once. To reach several keys, name their group");
+    }
+    return this;
+  }
+
+  static String checkTopic(String topic) {
+    if (!topic.matches("[\\w.-]{1,249}")) {
+      throw new IllegalArgumentException(
+          "a topic's name has up to 249 letters, digits, dots, _ or -");
+    }
+    return topic;
+  }
+
+  /** Returns the settings on which a server and the relay that it reads must agree. */
+  public String dataset() {
+    return Arrays.asList("kafka/1", cluster, formats, probeTopic, outboxes).toString();
+  }
+
+  /** Returns a feed that connects in the background, and again whenever it must. */
+  public OpenFeed openFeed() {
+    return TopicFollower.start(cluster, pipeline());
+  }
+
+  EventPipeline pipeline() {
+    if (formats.isEmpty()) {
+      throw new IllegalStateException("add a topic");
+    }
+    return new EventPipeline(new TreeMap<>(formats), probeTopic, outboxes);
+  }
+}

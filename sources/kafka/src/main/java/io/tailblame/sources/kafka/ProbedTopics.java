@@ -1,0 +1,148 @@
+package io.tailblame.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.NamedLogs;
+import io.tailblame.source.Position;
+import io.tailblame.time.Clock;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Reads an {@link EventPipeline} as a feed that has a log for each partition. */
+final class ProbedTopics implements TopicReader {
+  private static final Logger LOG = LoggerFactory.getLogger(ProbedTopics.class);
+  private static final long WARN_EVERY_NANOS = SECONDS.toNanos(10);
+
+  private final EventPipeline pipeline;
+  private final String reason;
+  private final Clock clock;
+  private final Probes probes;
+  private final Map<TopicPartition, PartitionLog> logs = new LinkedHashMap<>();
+  private final NamedLogs feed;
+  private long warnedNanos = Probes.NEVER;
+
+  ProbedTopics(EventPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
+    this.pipeline = pipeline;
+    this.reason = reason;
+    this.clock = clock;
+    probes = new Probes(clock);
+    int count = TopicFacts.partitions(topics).size();
+    Map<String, ChangeFeed> byName = new HashMap<>();
+    for (TopicFacts topic : topics) {
+      EventFormat format = requireNonNull(pipeline.formats().get(topic.name()));
+      for (TopicPartition partition : topic.partitions()) {
+        PartitionLog log = new PartitionLog(topic, format, count, reason, clock);
+        logs.put(partition, log);
+        byName.put(partition.toString(), log.feed());
+      }
+    }
+    feed = new NamedLogs(() -> byName);
+  }
+
+  String name() {
+    return probes.reader();
+  }
+
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    return ChangeFeed.askThen(
+        feed,
+        since,
+        changes ->
+            since != null && since.epoch() != changes.to().epoch() && !reason.isEmpty()
+                ? Changes.startAt(changes.to(), reason)
+                : changes);
+  }
+
+  @Override
+  public Prober newProber(KafkaClients clients) throws Exception {
+    String probeTopic = pipeline.probeTopic();
+    if (probeTopic == null) {
+      return prober(clients.newProducer(), logs.keySet());
+    }
+    var unused = TopicFacts.of(clients.admin(), Set.of(probeTopic)); // A producer might create it.
+    return prober(clients.newProducer(), Set.of(new TopicPartition(probeTopic, 0)));
+  }
+
+  private Prober prober(Producer<byte[], byte[]> producer, Set<TopicPartition> targets) {
+    ProbeSender sender = new ProbeSender(producer);
+    return nanos -> sender.send(targets, name(), Long.toString(nanos).getBytes(UTF_8), "");
+  }
+
+  @Override
+  public boolean canReplay() {
+    return true;
+  }
+
+  @Override
+  public void take(ConsumerRecord<byte[], byte[]> record) {
+    PartitionLog log =
+        requireNonNull(logs.get(new TopicPartition(record.topic(), record.partition())));
+    log.moveTo(record);
+    try {
+      if (Probes.isProbe(record)) {
+        log.takeProbe(outboxOf(record), pipeline.outboxes().size(), probes.sentNanos(record));
+      } else {
+        log.takeEvent(record);
+      }
+    } catch (LostChanges e) {
+      String why = e.at(record).reason();
+      log.reset(why);
+      if (clock.nanos() - warnedNanos > WARN_EVERY_NANOS) {
+        warnedNanos = clock.nanos();
+        LOG.warn("Reset a feed: {}", why);
+      }
+    }
+  }
+
+  private String outboxOf(ConsumerRecord<byte[], byte[]> probe) throws LostChanges {
+    byte[] header = EventFormat.header(probe, Probes.OUTBOX_HEADER);
+    String outbox = header == null ? "" : new String(header, UTF_8);
+    if (probes.sentNanos(probe) != Probes.NEVER && !pipeline.outboxes().contains(outbox)) {
+      throw new LostChanges(
+          "it is a probe from an outbox that the feed does not list. Give each outbox a name, and list them all in outboxes");
+    }
+    return outbox;
+  }
+
+  @Override
+  public long settle() {
+    long provenNanos = Long.MAX_VALUE;
+    for (PartitionLog log : logs.values()) {
+      provenNanos = Math.min(provenNanos, log.provenNanos());
+    }
+    return provenNanos;
+  }
+
+  @Override
+  public String whyStalled() {
+    TopicPartition last =
+        Collections.min(
+                logs.entrySet(), Comparator.comparingLong(log -> log.getValue().provenNanos()))
+            .getKey();
+    return "no probe is coming back on %s. Check %sthat the partition has a leader and its replicas, and that no transaction is open on it"
+        .formatted(
+            last,
+            pipeline.probeTopic() == null
+                ? ""
+                : "that each outbox's publisher is running and echoes the probes of "
+                    + pipeline.probeTopic()
+                    + ", ");
+  }
+}

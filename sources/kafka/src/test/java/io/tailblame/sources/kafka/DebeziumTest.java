@@ -1,0 +1,168 @@
+package io.tailblame.sources.kafka;
+
+import static io.tailblame.sources.kafka.FeedChecks.assertStopsVouching;
+import static io.tailblame.sources.kafka.FeedChecks.awaitReset;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.testkit.Child;
+import io.tailblame.sources.testkit.FeedContract;
+import io.tailblame.sources.testkit.FeedReader;
+import io.tailblame.sources.testkit.ScratchPostgres;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** One database, connector and feed serve all the tests, since each takes seconds to start. */
+class DebeziumTest implements FeedContract {
+  private static final ScratchKafka KAFKA = ScratchKafka.shared();
+  @AutoClose private static final ScratchPostgres DATABASE = new ScratchPostgres();
+  @AutoClose private static Child connect;
+  @AutoClose private static OpenFeed feed;
+
+  private static DebeziumFeed settings() {
+    return DebeziumFeed.of(KAFKA.cluster(), "shop", DATABASE.url(), "cache")
+        .watch("products", "id")
+        .watch("public.prices", "$sku:$currency");
+  }
+
+  @BeforeAll
+  static void startThePipeline() throws IOException {
+    DATABASE.sql(
+        """
+        CREATE USER cache;
+        CREATE TABLE products (id int PRIMARY KEY, name text);
+        CREATE TABLE prices (id serial PRIMARY KEY, sku text, currency text);
+        ALTER TABLE prices REPLICA IDENTITY FULL;
+        CREATE TABLE unwatched (id serial PRIMARY KEY)
+        """);
+    DATABASE.sql(settings().sql());
+    KAFKA.create(new NewTopic("shop.public.products", 4, (short) 1));
+    KAFKA.create(new NewTopic("shop.public.prices", 2, (short) 1));
+    connect = ScratchDebezium.start(KAFKA, DATABASE);
+    feed = settings().openFeed();
+  }
+
+  @Override
+  public ChangeFeed feed() {
+    return feed;
+  }
+
+  @Override
+  public void write(String key, String value) {
+    DATABASE.sql(
+        "INSERT INTO products VALUES (%s, '%s') ON CONFLICT (id) DO UPDATE SET name = excluded.name"
+            .formatted(key, value));
+  }
+
+  @Override
+  public void delete(String key) {
+    DATABASE.sql("DELETE FROM products WHERE id = " + key);
+  }
+
+  @Override
+  public void stop() {
+    connect.pause();
+  }
+
+  @AfterEach
+  void wakeTheConnector() {
+    connect.resume();
+  }
+
+  @Test
+  void anUpdateNamesTheRowsOldKeyAndItsNewKey() {
+    DATABASE.sql(
+        "INSERT INTO prices (sku, currency) VALUES ('a', 'EUR'), (NULL, 'EUR'); INSERT INTO products VALUES (500)");
+    FeedReader reader = FeedReader.caughtUp(feed);
+
+    DATABASE.sql(
+        "UPDATE prices SET currency = 'GBP'; UPDATE products SET id = 501 WHERE id = 500; INSERT INTO unwatched DEFAULT VALUES");
+
+    assertThat(reader.catchUp()).containsExactly("500", "501", "a:EUR", "a:GBP");
+  }
+
+  @Test
+  void aLargeTransactionIsNamedWholeOnEitherOfTwoRelays() {
+    try (OpenFeed other = settings().openFeed()) {
+      FeedReader.caughtUp(feed);
+      FeedReader reader = FeedReader.caughtUp(other);
+      FeedReader moved = new FeedReader(feed, reader.position());
+
+      DATABASE.sql("INSERT INTO products SELECT generate_series(1000, 5999)");
+
+      assertThat(moved.catchUp()).hasSize(5000);
+      assertThat(reader.catchUp()).hasSize(5000);
+    }
+  }
+
+  @Test
+  void aConnectorThatIsKilledAndSendsEventsTwiceCostsNoReset() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    DATABASE.sql("INSERT INTO products SELECT generate_series(10000, 11999)");
+    connect.kill();
+    write("600", "while it is down");
+    connect.restart();
+
+    assertThat(reader.catchUp())
+        .contains("600", "10000", "11999")
+        .doesNotContain(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void aConnectorThatLosesItsSlotResetsTheFeed() throws IOException {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    connect.kill();
+    write("700", "never sent");
+    eventually()
+        .ignoreExceptions()
+        .until(() -> DATABASE.sql("SELECT pg_drop_replication_slot('debezium')").isEmpty());
+    Files.deleteIfExists(connect.directory().resolve("offsets"));
+    connect.restart();
+
+    assertThat(awaitReset(feed, reader.position())).contains("skipped some changes");
+  }
+
+  @Test
+  void aTruncateResetsTheFeedThoughDebeziumSkipsIt() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    DATABASE.sql("TRUNCATE products");
+
+    assertThat(reader.catchUp()).contains(FeedReader.EVERYTHING);
+  }
+
+  @Test
+  void aCommitThatWaitsForAStandbyIsNamedOnlyOnceReadsSeeIt() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    requireStandby("absent");
+    CompletableFuture<Void> commit = CompletableFuture.runAsync(() -> write("800", "unseen"));
+    try {
+      eventually()
+          .until(
+              () ->
+                  DATABASE
+                      .sql("SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'SyncRep'")
+                      .equals("1"));
+      assertStopsVouching(feed, reader.position());
+      FeedReader.awaitRefusal(feed, "synchronous standbys");
+    } finally {
+      requireStandby("");
+    }
+    commit.join();
+
+    assertThat(reader.catchUp()).containsExactly("800");
+  }
+
+  private static void requireStandby(String name) {
+    DATABASE.sql("ALTER SYSTEM SET synchronous_standby_names = '" + name + "'");
+    DATABASE.sql("SELECT pg_reload_conf()");
+    DATABASE.sql("CHECKPOINT"); // It is the checkpointer that applies the setting.
+  }
+}

@@ -1,0 +1,178 @@
+package io.tailblame.sources.kafka;
+
+import static io.tailblame.sources.kafka.FeedChecks.assertStopsVouching;
+import static io.tailblame.sources.kafka.FeedChecks.awaitReset;
+import static io.tailblame.sources.kafka.ScratchKafka.record;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.BackendCache;
+import io.tailblame.Codec;
+import io.tailblame.Tailblame;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.sources.support.OpenFeed;
+import io.tailblame.sources.testkit.FeedContract;
+import io.tailblame.sources.testkit.FeedReader;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class ServiceEventsTest implements FeedContract {
+  private final ScratchKafka kafka = ScratchKafka.shared();
+  private final String topic = kafka.newTopic(3);
+  @AutoClose private final OpenFeed feed = open(topic);
+
+  private OpenFeed open(String name) {
+    return KafkaFeed.ofService(kafka.cluster()).topic(name, "$key").openFeed();
+  }
+
+  @Override
+  public ChangeFeed feed() {
+    return feed;
+  }
+
+  @Override
+  public void write(String key, String value) {
+    kafka.send(topic, key, value);
+  }
+
+  @Override
+  public void delete(String key) {
+    kafka.send(topic, key, null);
+  }
+
+  @Override
+  public void stop() {
+    kafka.process.pause();
+  }
+
+  @AfterEach
+  void wakeTheBroker() {
+    kafka.process.resume();
+  }
+
+  @Test
+  void aServerMovesToARelayThatStartedLaterAndBackWithNoReset() {
+    FeedReader first = FeedReader.caughtUp(feed);
+    write("before", "");
+    try (OpenFeed later = open(topic)) {
+      FeedReader moved = new FeedReader(later, first.position());
+      assertThat(moved.catchUp()).containsExactly("before");
+
+      write("after", "");
+      assertThat(new FeedReader(feed, moved.position()).catchUp()).containsExactly("after");
+    }
+  }
+
+  @Test
+  void anOpenTransactionEndsRenewalAndItsKeysAreNamedOnlyOnceItCommits() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    try (var producer = kafka.producer(Map.of("transactional.id", topic))) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      ScratchKafka.call(() -> producer.send(record(topic, 1, "pending", "")).get());
+
+      assertStopsVouching(feed, reader.position());
+      FeedReader.awaitRefusal(feed, "no probe is coming back on " + topic + "-1");
+      producer.commitTransaction();
+    }
+    assertThat(reader.catchUp()).containsExactly("pending");
+  }
+
+  @Test
+  void aNewPartitionResetsTheFeedAndIsThenRead() throws Exception {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    kafka.admin().createPartitions(Map.of(topic, NewPartitions.increaseTo(4))).all().get();
+
+    assertThat(awaitReset(feed, reader.position())).contains("has new partitions");
+    reader.catchUp();
+    kafka.send(record(topic, 3, "fourth", ""));
+    assertThat(reader.catchUp()).containsExactly("fourth");
+  }
+
+  @Test
+  void aRecordWithNoKeyResetsOnlyItsOwnFeedAndSaysWhichRecord() {
+    String otherTopic = kafka.newTopic(1);
+    try (OpenFeed other = open(otherTopic)) {
+      FeedReader reader = FeedReader.caughtUp(feed);
+      FeedReader bystander = FeedReader.caughtUp(other);
+      kafka.send(record(topic, 2, null, "secret"));
+
+      assertThat(awaitReset(feed, reader.position()))
+          .contains("offset", topic + "-2", "$key is missing")
+          .doesNotContain("secret");
+      assertThat(bystander.catchUp()).isEmpty();
+      reader.catchUp();
+      write("next", "");
+      assertThat(reader.catchUp()).containsExactly("next");
+    }
+  }
+
+  @Test
+  void recordsInEveryCompressionAreRead() {
+    FeedReader reader = FeedReader.caughtUp(feed);
+    List<String> codecs = List.of("gzip", "lz4", "snappy", "zstd");
+    for (String codec : codecs) {
+      try (var producer = kafka.producer(Map.of("compression.type", codec))) {
+        ScratchKafka.call(() -> producer.send(record(topic, 0, codec, "x".repeat(500_000))).get());
+      }
+    }
+    assertThat(reader.catchUp()).containsExactlyElementsOf(codecs);
+  }
+
+  @Test
+  void aMissingTopicIsRefusedAndNotCreated() throws Exception {
+    try (OpenFeed missing = open("mistyped")) {
+      FeedReader.awaitRefusal(missing, "the topic mistyped does not exist");
+    }
+    assertThat(kafka.admin().listTopics().names().get()).doesNotContain("mistyped");
+  }
+
+  @Test
+  void aTopicThatAllowsUncleanElectionsIsRefused() {
+    kafka.create(
+        new NewTopic("lossy", 1, (short) 1)
+            .configs(Map.of("unclean.leader.election.enable", "true")));
+    try (OpenFeed lossy = open("lossy")) {
+      FeedReader.awaitRefusal(lossy, "Set its unclean.leader.election.enable to false");
+    }
+  }
+
+  @Test
+  void aCacheTakesACarriedValueFromACompactedTopicWithNoFetch() {
+    kafka.create(new NewTopic("prices", 2, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    try (OpenFeed prices =
+            KafkaFeed.ofService(kafka.cluster())
+                .topicWithValues("prices", "$key", "$header.version")
+                .openFeed();
+        Tailblame cache = Tailblame.builder().capacityBytes(16 << 20).build()) {
+      FeedReader.caughtUp(prices);
+      // The loader never gives a later version, so only the feed can.
+      BackendCache<String> cached =
+          cache
+              .backend("prices", Codec.utf8())
+              .feed(prices)
+              .valueVersion(Long::parseLong)
+              .build(key -> "1");
+      AtomicLong version = new AtomicLong(1);
+
+      eventually()
+          .pollInterval(Duration.ofSeconds(1))
+          .until(
+              () -> {
+                boolean taken = cached.get("key" + version).equals(Optional.of(version.toString()));
+                String next = "key" + version.incrementAndGet();
+                cached.get(next);
+                kafka.send("prices", next, version.toString(), "version", version.toString());
+                return taken && version.get() > 2;
+              });
+    }
+  }
+}
