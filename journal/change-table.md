@@ -17,7 +17,8 @@ MySQL and MariaDB show no snapshot to SQL, so they will need the seal. They can 
 ## What fires no trigger
 
 A restart, a restore, `TRUNCATE` and DDL change values and log nothing. So the epoch is a hash of the server's run and of the catalog rows of the tables, their partitions and their triggers.
-A partition that came and went leaves no row. PostgreSQL's count of removed partitions shows it, up to 10 s late, which is an open bug.
+A partition that came and went leaves no row. PostgreSQL's count of removed partitions showed it up to 10 s late, and reset the feed for other tables' partitions too.
+No lock, counter or catalog row that an ordinary user can read shows it at once. So an event trigger now records each partition, and a partitioned table without that trigger is refused. The cost is that its SQL needs a superuser.
 
 A separate feed can reach a new primary a second before its source does, and would then renew the old primary's values. So a feed waits 2 s before it starts on a history that is new to it.
 A first version kept that time in the head row, to spare a restarted relay the wait. That would have missed a switch to another cluster with its own head row.

@@ -35,3 +35,23 @@ its host becomes a standby on an earlier one, or when a primary's log is shorter
 
 Each login at first waited for a login to every other host. A standby 80 to 200 ms away then failed 1 to 4 lookups in 1,500. Now it waits 50 ms, and otherwise takes that host's last answer.
 So a distant second primary is noticed one look later. No lookup then failed at those distances, but 1 of 1,100 did as the standby fell silent, which is not explained.
+
+## A knock in place of the count
+
+The count left two stale cases: an old primary that refuses others without pause, and a fresh read in the second after a move. Both need a test that names *our* connection, and that is cheaper than a login.
+
+| option | result |
+| --- | --- |
+| A login before each fresh read | [Tried before](bugs/known-R6-old-primary.md): the median went from 4 to 78 ms with TLS and a password. Redis's logins are cheap, so it does this. |
+| Ask the old primary whether a standby has left it | Not built. A standby that is cut off seems to stay for a minute, and one that never returns would cost a login for every fresh read. |
+| Demand quiet intervals between counted logins | Not built. By arithmetic, 20 intervals are needed for one chance in a million, and a fleet's own trials would leave none. |
+| **PostgreSQL: an open session sleeps, and its address is sent a cancel request** | Chosen. Only the session's own server can wake it. It needs no password and no slot, so a database with no slot left no longer fails lookups. |
+| **Redis: a burst of 16 refusals, and then as long a silence** | Chosen. It keeps no state, and under a changed password it is one round trip on one connection. |
+
+The trials of growing length are gone, and so is the count of PostgreSQL's index scans. The first knock failed 1 fetch in a few hundred with "canceling statement":
+PostgreSQL signals the process and then its group, and the second signal met the next query. The knock now waits for the request's connection to close, inside a transaction, so that a pooler cannot lend the session meanwhile.
+
+## A distant primary
+
+At 150 ms a round takes about 600 ms, and a login 900 ms. A round started one look, and vouched only for a look that had ended by its own end. So its evidence was two rounds older than it needed to be.
+Now a reader's poll also starts a look, if none has begun for 150 ms, and takes any that has ended since the round.

@@ -10,12 +10,16 @@ again.
 **Fix.** A relay that finds the log behind its own head vouches for nothing until the log has passed it, or PostgreSQL is restarted. It then
 starts afresh, after every position that it gave out.
 
-**Open.** A relay that starts after the snapshot's return, with a server that is paused until the log passes its position. That server sends
-just what one would that had read this far in the new history, and the relay and database hold nothing of the old one. A position with room
-for a commit's time could tell them apart, but every link and kept cache holds positions, so it was not built. Nor was a new
-epoch at each relay's start, which would close it: relays would then never agree, and each move between them would drop all entries.
+That left a relay that starts after the snapshot's return, with a server that is paused until the log passes its position. So a position now shows which history it is from:
 
-**Cost.** One query as a feed connects.
+- A round ends at an offset that depends on its marker's commit time. Every relay sees every relay's markers, and resets a reader that is at none of them. One position in 128 passes by chance, if a marker has the very same place in the log.
+- A change table's readers put a random stamp in the head row each second, and an offset's low 16 bits are the stamp.
 
-**Test.** `HistoryTest.aRelayThatSeesTheLogGoBackVouchesForNoReaderOfWhatWasUndone`. `norDoesARelayThatStartsAfterwards` is expected to
-fail.
+**Not built.** A new epoch at each relay's start: relays would never agree, and each move between them would drop all entries.
+
+**What no feed can know.** Suppose that a server hears nothing from the feed from before the snapshot until after its return, and fetches a value that is then undone. Its position is in both histories,
+and the database is bit for bit one that sat idle. Only dropping all entries whenever a feed has been silent would cover that. So the manual still says to restart PostgreSQL.
+
+**Cost.** A relay keeps 8 bytes for each round, up to 2 MB a backend. A change table takes one more write a second.
+
+**Test.** `HistoryTest`, `ChangeTableTest.aPositionFromBeforeTheMachineWentBackToASnapshotIsResetByEveryReader` and `MirrorTest.aReaderThatTheUpstreamDisownsIsResetThoughTheRelayHasPassedIt`.

@@ -33,6 +33,15 @@ public interface ChangeFeed {
   }
 
   /**
+   * Returns whether it knows that a position is from a history that was undone, as by a restore. A
+   * relay asks this at each poll, so it must be quick. A feed that wraps another for a relay must
+   * pass the call on.
+   */
+  default boolean disowns(Position position) {
+    return false;
+  }
+
+  /**
    * Returns the feed for a backend whose values never change and are never deleted, as when a key
    * holds its content's hash. A value then stays cached until it is evicted. "Not found" is not
    * renewed, since the key may yet be written, and spot checks still catch a value that changes.

@@ -402,6 +402,14 @@ public final class ChangeLog implements ChangeFeed, NonBlocking {
     }
   }
 
+  @Override
+  public boolean disowns(Position position) {
+    synchronized (lock) {
+      boolean inReach = head != null && head.covers(position) && position.offset() >= oldestOffset;
+      return inReach && !recognizes(position.offset());
+    }
+  }
+
   private boolean recognizes(long offset) {
     return inHistory.test(offset)
         || offset == oldestOffset

@@ -25,6 +25,11 @@ record PooledValuesOnly(ChangeFeed inner, BooleanSupplier pooled) implements Cha
   }
 
   @Override
+  public boolean disowns(Position position) {
+    return inner.disowns(position);
+  }
+
+  @Override
   public boolean needsItsSource() {
     return inner.needsItsSource();
   }

@@ -76,7 +76,7 @@ public final class Mirror implements ChangeFeed, AutoCloseable {
     }
     Position head = log.head();
     Changes changes = log.read(since, scheduler);
-    if (changes == null) {
+    if (changes == null || (since != null && upstream.disowns(since))) {
       return ChangeFeed.ask(upstream, since);
     }
     return since != null && (head == null || since.isAfter(head))

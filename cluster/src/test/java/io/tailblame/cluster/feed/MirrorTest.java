@@ -100,6 +100,18 @@ class MirrorTest {
   }
 
   @Test
+  void aReaderThatTheUpstreamDisownsIsResetThoughTheRelayHasPassedIt() {
+    backend.screenReaders(offset -> false);
+    Mirror relay = Mirror.follow("b", backend, time);
+    time.runMillis(500);
+    backend.append(10, List.of(Key.of("a")));
+    time.runMillis(500);
+
+    assertThat(relay.changesSince(new Position(START.epoch(), 5)).join().from()).isNull();
+    assertThat(relay.changesSince(START).join().from()).isEqualTo(START);
+  }
+
+  @Test
   void aRestartedRelayDoesNotMakeItsReadersStartAfresh() {
     backend.appendCommitted(Key.of("while it was down"));
     Mirror relay = relay();

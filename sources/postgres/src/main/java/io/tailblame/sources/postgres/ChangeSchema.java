@@ -4,6 +4,7 @@ import io.tailblame.data.Key;
 import io.tailblame.sources.support.Refusal;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Stream;
@@ -35,7 +36,9 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         mark pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
         marked_at timestamptz NOT NULL DEFAULT now(),
         kept_since pg_snapshot NOT NULL DEFAULT pg_current_snapshot(),
-        deleted_below xid8 NOT NULL DEFAULT '0'
+        deleted_below xid8 NOT NULL DEFAULT '0',
+        stamps int[] NOT NULL DEFAULT '{0}',
+        stamped_at timestamptz NOT NULL DEFAULT 'epoch'
       );
       INSERT INTO tailblame.%1$s_head DEFAULT VALUES ON CONFLICT DO NOTHING;
 
@@ -49,7 +52,11 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         SELECT * INTO head FROM tailblame.%1$s_head FOR UPDATE SKIP LOCKED;
         IF NOT FOUND THEN RETURN; END IF;
         PERFORM set_config('tailblame.pruning', 'on', true);
-        floor := pg_snapshot_xmin(head.kept_since);
+        IF abs(extract(epoch FROM now() - head.stamped_at)) > 1 THEN
+          UPDATE tailblame.%1$s_head
+          SET stamps = (trunc(random() * %4$d)::int || stamps)[1:%5$d], stamped_at = now();
+        END IF;
+        floor := pg_snapshot_xmax(head.kept_since);
         IF head.run <> pg_postmaster_start_time() THEN
           UPDATE tailblame.%1$s_head SET run = DEFAULT,
             mark = DEFAULT, marked_at = DEFAULT, kept_since = DEFAULT, deleted_below = DEFAULT;
@@ -57,12 +64,16 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
           WITH gone AS (
             DELETE FROM tailblame.%1$s WHERE ctid = ANY(ARRAY(
               SELECT ctid FROM tailblame.%1$s WHERE xid >= head.deleted_below AND xid < floor
+                AND pg_visible_in_snapshot(xid, head.kept_since)
               ORDER BY xid LIMIT 20000))
             RETURNING xid)
           UPDATE tailblame.%1$s_head
           SET deleted_below = coalesce((SELECT xid FROM gone ORDER BY xid OFFSET 19999), floor);
         ELSIF abs(extract(epoch FROM now() - head.marked_at)) > %2$d THEN
-          UPDATE tailblame.%1$s_head SET kept_since = mark, mark = DEFAULT, marked_at = DEFAULT;
+          -- Deleting goes back for the transactions that it passed while they were running.
+          UPDATE tailblame.%1$s_head SET kept_since = mark, mark = DEFAULT, marked_at = DEFAULT,
+            deleted_below = least(deleted_below, (
+              SELECT pg_snapshot_xip(kept_since) EXCEPT SELECT pg_snapshot_xip(mark) ORDER BY 1 LIMIT 1));
         END IF;
       END $$;
       REVOKE ALL ON FUNCTION tailblame.%1$s_prune FROM PUBLIC;
@@ -117,9 +128,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
 
   /**
    * A row for each table and partition: its name as it was given, the versions of its catalog rows,
-   * whether it is sound, and its trigger's body if that runs after every write of a row. A
-   * partition that came and went shows only in the count of all that have gone, which can lag by 10
-   * s.
+   * whether it is sound, and its trigger's body if that runs after every write of a row.
    */
   private static final String CATALOG =
       """
@@ -127,11 +136,10 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         SELECT given, to_regclass(given)::oid FROM unnest(?::text[]) given
         UNION ALL SELECT given, inhrelid FROM pg_inherits JOIN family ON inhparent = id)
       SELECT given, (c.oid, c.xmin, t.oid, t.xmin, p.xmin,
-          CASE relkind WHEN 'p' THEN pg_stat_get_tuples_deleted('pg_inherits'::regclass) END,
           ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = id ORDER BY attnum))::text,
         relpersistence = 'p' AND relkind <> 'f' AND (given <> ? OR NOT relrowsecurity
           AND id NOT IN (SELECT srrelid FROM pg_subscription_rel)),
-        prosrc, id::regclass
+        prosrc, id::regclass, CASE WHEN relkind = 'p' OR relhassubclass THEN id END
       FROM family LEFT JOIN pg_class c ON c.oid = id
       LEFT JOIN pg_trigger t ON tgrelid = id AND tgname = ? AND tgenabled = 'A' AND tgtype = 29
         AND tgqual IS NULL AND tgattr = ''
@@ -152,12 +160,21 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
       sql.append(
           "LOCK %s IN SHARE ROW EXCLUSIVE MODE;\n".formatted(String.join(", ", watched.keySet())));
     }
-    sql.append(TABLES.formatted(name, MARK_SECONDS, "\"" + reader.replace("\"", "\"\"") + "\""));
+    sql.append(
+        TABLES.formatted(
+            name,
+            MARK_SECONDS,
+            "\"" + reader.replace("\"", "\"\"") + "\"",
+            1 << Stamps.BITS,
+            Stamps.KEPT));
     watched.forEach(
         (table, key) -> {
           String function = "%s_%016x".formatted(name, Key.of(key.sql("row")).hash());
           sql.append(TRIGGER.formatted(table, function, body(key), key.sql("watched"), trigger()));
         });
+    if (!watched.isEmpty()) {
+      sql.append(PartitionLog.sql(trigger()));
+    }
     return sql.append("COMMIT;\n").toString();
   }
 
@@ -177,6 +194,7 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
     String[] tables =
         Stream.concat(Stream.of(table()), watched.keySet().stream()).toArray(String[]::new);
     StringBuilder versions = new StringBuilder();
+    List<String> parents = new ArrayList<>();
     for (List<String> row : Database.rows(connection, CATALOG, tables, table(), trigger())) {
       KeyTemplate key = watched.get(row.get(0));
       String found = row.get(4);
@@ -198,8 +216,11 @@ record ChangeSchema(String name, SortedMap<String, KeyTemplate> watched) {
         throw new Refusal("the trigger on " + found + " is missing, disabled or outdated; " + FIX);
       }
       versions.append(row.get(1));
+      if (!row.get(5).isEmpty()) {
+        parents.add(row.get(5));
+      }
     }
-    return versions.toString();
+    return versions + (parents.isEmpty() ? "" : PartitionLog.version(connection, parents));
   }
 
   /** A migration's file may be indented, or saved with other line ends. */

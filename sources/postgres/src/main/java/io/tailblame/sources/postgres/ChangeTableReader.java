@@ -35,6 +35,9 @@ final class ChangeTableReader implements Follower.Session {
   private static final char KIND = 't';
   private static final int MAX_KEYS = 1_000_000;
 
+  private static final String REWOUND =
+      "PostgreSQL has gone back in time, as to a machine's snapshot";
+
   private static final long USUAL_ROOM_BYTES = 4 << 20;
 
   /** A key is held as the driver's bytes, as text and as a {@link Key}. */
@@ -64,7 +67,9 @@ final class ChangeTableReader implements Follower.Session {
       size(keys, bytes) AS (SELECT count(*), coalesce(%2$s, 0) FROM changed)
       SELECT pg_current_snapshot(), kept_since, keys, bytes,
         CASE WHEN bytes <= ? THEN ARRAY(TABLE changed) END,
-        deleted_below < pg_snapshot_xmin(kept_since) OR abs(extract(epoch FROM now() - marked_at)) > %3$d
+        deleted_below < pg_snapshot_xmax(kept_since) OR abs(extract(epoch FROM now() - marked_at)) > %3$d
+          OR abs(extract(epoch FROM now() - stamped_at)) > 1,
+        stamps
       FROM size, %1$s_head
       """;
 
@@ -81,7 +86,8 @@ final class ChangeTableReader implements Follower.Session {
       long count,
       long bytes,
       @Nullable List<Key> keys,
-      boolean needsPruning) {}
+      boolean needsPruning,
+      List<Integer> stamps) {}
 
   private final Database database;
   private final Primary primary;
@@ -93,11 +99,11 @@ final class ChangeTableReader implements Follower.Session {
   private Primary.@Nullable Sighting reached;
   private String catalog = "";
   private String history = "";
-  private long checkedNanos;
 
   /** What a feed remembers from one connection to the next. */
   static final class Memory {
     private final Duration settling;
+    private final Stamps stamps = new Stamps();
     private String settledIn = "";
     private @Nullable Snapshot lastRead;
 
@@ -126,6 +132,7 @@ final class ChangeTableReader implements Follower.Session {
     this.allowance = allowance;
     this.log = log;
     this.memory = memory;
+    log.screenReaders(memory.stamps::admit);
   }
 
   /** In a new epoch it starts from the oldest change that is kept, where servers may still be. */
@@ -140,9 +147,10 @@ final class ChangeTableReader implements Follower.Session {
       memory.settleInto(history);
       Snapshot keptSince = keptSince(connection);
       Position head = log.head();
-      if (head == null || head.epoch() != position(keptSince).epoch()) {
+      if (head == null || head.epoch() != position(keptSince, 0).epoch()) {
         restartAt(
             keptSince,
+            0,
             "the feed is new, PostgreSQL restarted or failed over, or a table's definition changed");
       }
     } catch (SQLException e) {
@@ -193,7 +201,7 @@ final class ChangeTableReader implements Follower.Session {
       if (found.needsPruning()) {
         Database.execute(open, TRANSACTION.formatted("SELECT " + schema.table() + "_prune()"));
       }
-      checkedNanos = primary.checkRound(open, reached, beganNanos);
+      primary.checkRound(open, reached, beganNanos);
     } catch (SQLException e) {
       throw Database.refusal(e);
     } finally {
@@ -203,7 +211,7 @@ final class ChangeTableReader implements Follower.Session {
 
   @Override
   public long checkedNanos() {
-    return checkedNanos;
+    return primary.watch.checkedNanos(requireNonNull(reached));
   }
 
   private Found read(Connection open, long roomBytes) throws SQLException, Refusal {
@@ -220,7 +228,8 @@ final class ChangeTableReader implements Follower.Session {
           row.getLong(3),
           row.getLong(4),
           keys == null ? null : Stream.of((String[]) keys.getArray()).map(Key::of).toList(),
-          row.getBoolean(6));
+          row.getBoolean(6),
+          List.of((Integer[]) row.getArray(7).getArray()));
     }
   }
 
@@ -228,29 +237,39 @@ final class ChangeTableReader implements Follower.Session {
     Snapshot last = requireNonNull(memory.lastRead);
     Snapshot now = found.snapshot();
     List<Key> keys = found.keys();
+    int stamp = found.stamps().get(0);
     if (now.ended() < last.ended()) {
       memory.rewind = UUID.randomUUID().toString();
-      throw new Refusal("PostgreSQL has gone back in time, as to a machine's snapshot");
-    } else if (last.xmin() < found.keptSince().xmin()) {
-      restartAt(now, "the feed was stopped for over 30 s, and changes were deleted meanwhile");
+      throw new Refusal(REWOUND);
+    } else if (last.ended() < found.keptSince().ended()) {
+      restartAt(
+          now, stamp, "the feed was stopped for over 30 s, and changes were deleted meanwhile");
+    } else if (!memory.stamps.leadTo(found.stamps())) {
+      restartAt(now, stamp, REWOUND);
+    } else if (!position(now, stamp).covers(position(last, 0))) {
+      restartAt(now, stamp, "the count of transactions has outgrown the feed's positions");
     } else if (keys == null || found.count() > MAX_KEYS) {
-      restartAt(now, "more keys changed at once than the feed has room for");
+      restartAt(now, stamp, "more keys changed at once than the feed has room for");
     } else if (keys.stream().anyMatch(key -> key.length() > Key.MAX_BYTES)) {
-      restartAt(now, "a key in " + schema.table() + " is over " + Key.MAX_BYTES + " bytes");
+      restartAt(now, stamp, "a key in " + schema.table() + " is over " + Key.MAX_BYTES + " bytes");
     } else {
-      log.append(position(now).offset(), keys);
+      memory.stamps.note(now, found.stamps());
+      log.append(position(now, stamp).offset(), keys);
       memory.lastRead = now;
     }
   }
 
-  private void restartAt(Snapshot snapshot, String reason) {
-    log.restartAt(position(snapshot), reason);
+  private void restartAt(Snapshot snapshot, int stamp, String reason) {
+    log.restartAt(position(snapshot, stamp), reason);
+    memory.stamps.clear();
     memory.lastRead = snapshot;
   }
 
-  private Position position(Snapshot snapshot) {
-    long epoch = Key.of(history + catalog + memory.rewind).hash();
-    return new ServerRun(KIND, requireNonNull(reached).run()).position(epoch, snapshot.ended());
+  private Position position(Snapshot snapshot, int stamp) {
+    long lap = snapshot.ended() >> Stamps.ENDED_BITS;
+    long epoch = Key.of(history + catalog + memory.rewind + lap).hash();
+    return new ServerRun(KIND, requireNonNull(reached).run())
+        .position(epoch, Stamps.offset(snapshot, stamp));
   }
 
   @Override

@@ -1,8 +1,11 @@
 package io.tailblame.sources.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tailblame.data.Key;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Position;
+import io.tailblame.sources.support.Landmarks;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What one transaction changed.
  *
  * @param reset why any key may have changed, or null if only {@code keys} have
- * @param marker the text of our marker in it, or an empty string
+ * @param marker the text of its marker, if that is from a relay of this feed, or an empty string
  */
 record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
   /** A commit record is at least 32 bytes long, so this many offsets are its own. */
@@ -37,9 +40,10 @@ record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
 
   /**
    * A feed's answer can end only between offsets, so a transaction is spread over several. A key's
-   * offset depends on the key alone, since two relays may differ in what else they name.
+   * offset depends on the key alone, since two relays may differ in what else they name. A marker's
+   * depends on its time, so that no other history of the database has a round there.
    */
-  void publish(ChangeLog log, Slot slot) {
+  void publish(ChangeLog log, Slot slot, Landmarks rounds) {
     Position end = slot.position(id.endLsn());
     if (reset != null) {
       log.restartAt(end, reset);
@@ -52,7 +56,17 @@ record Commit(Id id, List<Key> keys, @Nullable String reset, String marker) {
                     key -> end.offset() - Math.floorMod(key.hash(), PIECES),
                     TreeMap::new,
                     Collectors.toList()));
-    pieces.putIfAbsent(end.offset(), List.of());
     pieces.forEach(log::append);
+    if (!marker.isEmpty()) {
+      long offset = end.offset() - (Math.floorMod(id.timeMicros() << 1, PIECES) | 1);
+      rounds.add(offset);
+      log.append(offset, List.of());
+    }
+  }
+
+  /** Returns whether the log has reached any of this commit's offsets. */
+  boolean isIn(ChangeLog log, Slot slot) {
+    Position end = slot.position(id.endLsn());
+    return requireNonNull(log.head()).isAfter(new Position(end.epoch(), end.offset() - PIECES));
   }
 }

@@ -113,6 +113,10 @@ final class Database {
     return hosts.all().stream().map(host -> new Database(this, host)).toList();
   }
 
+  boolean hasOneHost() {
+    return hosts.all().size() == 1;
+  }
+
   private String urlOf(HostSpec host) {
     int start = url.indexOf("//") + 2;
     return url.substring(0, start) + host + url.substring(url.indexOf('/', start));

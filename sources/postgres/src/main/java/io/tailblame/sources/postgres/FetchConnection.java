@@ -262,9 +262,8 @@ final class FetchConnection {
     return sawReload;
   }
 
-  long refusedLogins() throws SQLException {
-    connection.setNetworkTimeout(Runnable::run, LEAST_TCP_TIMEOUT_MILLIS);
-    return Primary.refusedLogins(connection);
+  boolean hearsKnock() throws SQLException {
+    return new CancelKnock(connection).isHeard();
   }
 
   boolean alive() {

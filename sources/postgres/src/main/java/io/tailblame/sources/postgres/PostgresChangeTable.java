@@ -121,7 +121,7 @@ public final class PostgresChangeTable implements ChangeTable {
 
   @Override
   public String dataset() {
-    return List.of("postgres-change-table/1", url, name, watched).toString();
+    return List.of("postgres-change-table/2", url, name, watched).toString();
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.tailblame.sources.support.PrimaryWatch;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.sources.support.Shared;
@@ -12,18 +10,6 @@ import java.sql.SQLException;
 /** The primary that a URL leads to now, as its {@link PrimaryWatch} finds. Thread-safe. */
 final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
   private static final Shared<PrimaryWatch.Sightings<Sighting>> SIGHTINGS = new Shared<>();
-
-  /**
-   * PostgreSQL has no count of refused logins as such. But each login looks up its user by name,
-   * and only a login that is let in goes on to look up its database. A login that the database
-   * itself refuses counts as a fatal session.
-   */
-  private static final String REFUSED_LOGINS =
-      """
-      SELECT pg_stat_get_numscans('pg_catalog.pg_authid_rolname_index'::regclass)
-        - pg_stat_get_numscans('pg_catalog.pg_database_datname_index'::regclass)
-        + pg_stat_get_db_sessions_fatal((pg_stat_get_activity(pg_backend_pid())).datid)
-      """;
 
   /**
    * The run, and what tells two histories apart within a run. Recovery from a backend's crash can
@@ -59,10 +45,6 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
     return Database.ask(connection, HISTORY);
   }
 
-  static long refusedLogins(Connection connection) throws SQLException {
-    return Long.parseLong(Database.ask(connection, REFUSED_LOGINS));
-  }
-
   /** Identifies the server behind a connection that began to open then, if it is the primary. */
   Sighting identify(Connection connection, long beganNanos) throws SQLException, Refusal {
     Standing standing = Standing.of(connection);
@@ -79,12 +61,11 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
     }
   }
 
-  /** Ends a feed's round, and returns the instant that the round may vouch up to. */
-  long checkRound(Connection connection, Sighting own, long beganNanos)
+  /** Ends a feed's round. */
+  void checkRound(Connection connection, Sighting own, long beganNanos)
       throws Refusal, InterruptedException {
-    long checkedNanos = watch.checkRound(own, beganNanos, () -> refusedLogins(connection));
+    watch.checkRound(own, beganNanos, new CancelKnock(connection));
     requireFeedAt(own);
-    return checkedNanos;
   }
 
   @Override
@@ -100,10 +81,10 @@ final class Primary implements PrimaryWatch.Login<Primary.Sighting> {
     return failure instanceof SQLException error && Database.isFromServer(error);
   }
 
-  /** PostgreSQL counts a refusal just after it has sent it. */
+  /** A knock goes to one host, so it would not find that another has taken over. */
   @Override
-  public long countedWithinNanos() {
-    return MILLISECONDS.toNanos(25);
+  public boolean knocksCheaply() {
+    return database.hasOneHost();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tailblame.sources.postgres;
 
+import io.tailblame.sources.support.Landmarks;
 import io.tailblame.sources.support.Refusal;
 import org.jspecify.annotations.Nullable;
 
@@ -7,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 final class Progress {
   static final String GAP =
       "the slot could not be shown to hold every change since it was last read";
+
+  /** Where the markers of this feed's relays are. */
+  final Landmarks rounds = new Landmarks();
 
   /** The slot that was read last. */
   @Nullable Slot slot;

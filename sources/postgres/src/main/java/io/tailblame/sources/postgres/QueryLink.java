@@ -131,6 +131,7 @@ final class QueryLink implements FetchThreads.Link {
 
   private void fetchInParts(Job job) throws SQLException, Refusal {
     long beganNanos = Clock.SYSTEM.nanos();
+    transactions.requirePrimaryAsOf(job.freshNanos());
     for (Item item : job.items()) {
       Position feed = item.batch().notBefore();
       if (feed != null && Slot.issued(feed)) {

@@ -65,7 +65,6 @@ final class Replication implements Follower.Session {
 
   private Primary.@Nullable Sighting reached;
 
-  private long checkedNanos;
   private String view = "";
   private boolean temporary;
   private int movesPutOff;
@@ -76,6 +75,7 @@ final class Replication implements Follower.Session {
     this.watch = watch;
     this.log = log;
     this.progress = progress;
+    log.screenReaders(offset -> Slot.isWholeLsn(offset) || progress.rounds.contains(offset));
   }
 
   @Override
@@ -218,6 +218,7 @@ final class Replication implements Follower.Session {
     try {
       SlotReader resumed = read(slot, 0);
       if (last == null) {
+        progress.rounds.clear();
         long confirmedLsn = slots.find(slot).orElseThrow().confirmedLsn();
         log.restartAt(slot.position(confirmedLsn), "the relay restarted after it had moved on");
       } else {
@@ -239,6 +240,7 @@ final class Replication implements Follower.Session {
     progress.slot = slot;
     progress.lastCommit = null;
     progress.loss = reason;
+    progress.rounds.clear();
     long startLsn = slots.create(slot, temporary, requireNonNull(replication));
     read(slot, 0).awaitEarlierCommits();
     log.restartAt(slot.position(startLsn), reason);
@@ -281,7 +283,7 @@ final class Replication implements Follower.Session {
       } else if (move.isPresent()) {
         moveBetweenStreams(current, move.get().lsn());
       }
-      checkedNanos = primary.checkRound(control, reached, beganNanos);
+      primary.checkRound(control, reached, beganNanos);
     } catch (SQLException e) {
       throw Database.refusal(e);
     }
@@ -300,7 +302,7 @@ final class Replication implements Follower.Session {
 
   @Override
   public long checkedNanos() {
-    return checkedNanos;
+    return primary.watch.checkedNanos(requireNonNull(reached));
   }
 
   private void requireSameCatalog(Connection connection) throws SQLException, Refusal {

@@ -45,7 +45,12 @@ record Slot(int backend, int session, long epoch, int id) {
   }
 
   String name() {
-    return "tailblame_%08x_%08x_%016x_%08x".formatted(backend, session, epoch, id);
+    return feedName() + "%08x".formatted(id);
+  }
+
+  /** Returns how the names of all this feed's slots begin. */
+  String feedName() {
+    return "tailblame_%08x_%08x_%016x_".formatted(backend, session, epoch);
   }
 
   /** Returns whether a reader of either could go on with the other. */
@@ -69,6 +74,11 @@ record Slot(int backend, int session, long epoch, int id) {
   /** Returns the position of a commit that ends here, which is the same for every reader. */
   Position position(long lsn) {
     return new Position(epoch, ((long) KIND << 56) + lsn * OFFSETS_PER_LSN);
+  }
+
+  /** Returns whether a record could end just here, as one does where a relay's log begins. */
+  static boolean isWholeLsn(long offset) {
+    return offset % (Long.BYTES * OFFSETS_PER_LSN) == 0;
   }
 
   /** Returns whether the position is one of a PostgreSQL feed, and not one that an app brings. */

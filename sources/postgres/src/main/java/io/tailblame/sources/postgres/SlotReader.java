@@ -1,6 +1,5 @@
 package io.tailblame.sources.postgres;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.internal.memory.Allowance;
@@ -61,7 +60,7 @@ final class SlotReader implements AutoCloseable {
     this.log = log;
     this.progress = progress;
     marker = slot.name() + " " + UUID.randomUUID();
-    decoder = new PgOutput(keyColumns, marker, tally);
+    decoder = new PgOutput(keyColumns, slot.feedName(), tally);
   }
 
   /** Returns where the last round ended. */
@@ -133,9 +132,8 @@ final class SlotReader implements AutoCloseable {
       awaitSnapshot(snapshot -> changes.stream().allMatch(each -> snapshot.sees(each.id().xid())));
     }
     for (Commit commit : commits) {
-      boolean replayed = requireNonNull(log.head()).covers(slot.position(commit.id().endLsn()));
-      if (!replayed) {
-        commit.publish(log, slot);
+      if (!commit.isIn(log, slot)) {
+        commit.publish(log, slot, progress.rounds);
         progress.lastCommit = commit.id();
       }
       tally.remove(commit.keyBytes());

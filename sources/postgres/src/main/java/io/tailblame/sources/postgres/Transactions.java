@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.source.Position;
 import io.tailblame.sources.postgres.FetchConnection.Outdated;
+import io.tailblame.sources.support.Job;
 import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.sql.Connection;
@@ -59,6 +60,8 @@ final class Transactions implements AutoCloseable {
   /** The last epoch for whose sake it looked for a new primary. */
   private long soughtEpoch;
 
+  private long freshNanos = Job.NO_FRESH_READ;
+
   Transactions(Database database, Session session, AppSettings appSettings)
       throws SQLException, Refusal {
     this.appSettings = appSettings;
@@ -110,11 +113,17 @@ final class Transactions implements AutoCloseable {
       if (byANewLook) {
         primary.watch.lookNow();
       }
-      return primary.watch.checkMovedFrom(requireNonNull(reached), connection::refusedLogins);
+      return primary.watch.checkMovedFrom(
+          requireNonNull(reached), freshNanos, connection::hearsKnock);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new Refusal("the fetch was interrupted");
     }
+  }
+
+  /** Has the next transactions run where the address led at this instant, or later. */
+  void requirePrimaryAsOf(long nanos) {
+    freshNanos = nanos;
   }
 
   /** Looks at once, for each epoch, if the feed has moved to another server than this. */

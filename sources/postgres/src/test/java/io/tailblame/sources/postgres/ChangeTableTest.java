@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeTableTest extends EachVersion {
   private static final String ATTACH_AND_DETACH =
@@ -139,17 +138,50 @@ class ChangeTableTest extends EachVersion {
   }
 
   @Test
-  void aPartitionThatComesAndGoesBetweenTwoRoundsResetsInTheEnd() throws Exception {
+  void partitionsOfOtherTablesResetNothing() throws Exception {
     try (SteppedReader reader = readerOfPartitions()) {
-      db.sql(ATTACH_AND_DETACH);
+      db.sql("CREATE TABLE other (id int) PARTITION BY LIST (id)");
+      db.sql(ATTACH_AND_DETACH.replace("TABLE o ", "TABLE other "));
 
-      eventually()
-          .untilAsserted(() -> assertThatThrownBy(reader::round).hasMessageContaining("altered"));
+      assertThat(reader.round().from()).isNotNull();
     }
   }
 
   @Test
-  @ExpectedToFail("that DDL fires no trigger, and shows only once its session reports statistics")
+  void aPartitionedTableIsRefusedWithoutTheEventTriggerWhichTakesASuperuser() throws Exception {
+    readerOfPartitions().close();
+    db.sql("DROP SCHEMA tailblame_partitions CASCADE");
+    assertThatThrownBy(() -> new SteppedReader(changes)).hasMessageContaining("as a superuser");
+
+    db.sql(
+        """
+        DROP SCHEMA tailblame CASCADE; GRANT CREATE ON DATABASE postgres TO PUBLIC;
+        ALTER TABLE p OWNER TO follower; ALTER TABLE o OWNER TO follower;
+        ALTER TABLE usual OWNER TO follower
+        """);
+    assertThatThrownBy(changes::install).hasMessageContaining("run this SQL as a superuser");
+    Shop.changeTableAt(db.url()).install();
+  }
+
+  /** The head row that goes back plays the machine, whose count of transactions has caught up. */
+  @Test
+  void aPositionFromBeforeTheMachineWentBackToASnapshotIsResetByEveryReader() throws Exception {
+    String nextStamp = "UPDATE tailblame.changes_head SET stamped_at = 'epoch'";
+    try (SteppedReader running = new SteppedReader(changes)) {
+      String snapshot = db.sql("SELECT stamps FROM tailblame.changes_head");
+      db.sql(nextStamp);
+      running.round();
+      Position undone = running.round().to();
+      db.sql(nextStamp + ", stamps = '" + snapshot + "'");
+
+      try (SteppedReader started = new SteppedReader(changes)) {
+        assertThat(started.log.read(undone).reason()).contains("snapshot");
+      }
+      assertThat(running.round().reason()).contains("snapshot");
+    }
+  }
+
+  @Test
   void aPartitionThatComesAndGoesBetweenTwoRoundsResetsAtOnce() throws Exception {
     try (SteppedReader reader = readerOfPartitions();
         Connection migration = db.connect()) {
@@ -277,6 +309,27 @@ class ChangeTableTest extends EachVersion {
 
       assertThat(awake.round().keys()).containsExactly(Key.of("slow"));
       assertThat(paused.round().reason()).contains("deleted meanwhile");
+    }
+  }
+
+  @Test
+  void aTransactionThatStaysOpenKeepsOnlyItsOwnRowsFromBeingDeleted() throws Exception {
+    try (SteppedReader reader = new SteppedReader(changes);
+        Connection slow = db.connect()) {
+      List<Key> named = new ArrayList<>();
+      Callable<Boolean> isEmpty =
+          () -> {
+            db.sql("UPDATE tailblame.changes_head SET marked_at = 'epoch'");
+            named.addAll(reader.round().keys());
+            return db.sql("SELECT count(*) FROM tailblame.changes").equals("0");
+          };
+      Database.execute(slow, "BEGIN; INSERT INTO tailblame.changes VALUES ('slow')");
+      db.sql("INSERT INTO tailblame.changes VALUES ('quick')");
+      eventually().until(isEmpty);
+      Database.execute(slow, "COMMIT");
+      eventually().until(isEmpty);
+
+      assertThat(named).map(Key::toString).containsExactly("quick", "slow");
     }
   }
 

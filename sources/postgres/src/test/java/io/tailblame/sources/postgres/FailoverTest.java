@@ -19,9 +19,13 @@ import io.tailblame.sources.testkit.TestCache;
 import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -327,15 +331,86 @@ class FailoverTest {
   }
 
   @Test
-  @ExpectedToFail("a fresh read goes to the old primary until the next look, for up to 1 s")
-  void theVeryNextFetchWithNoFeedReadsTheNewPrimary() {
+  void theVeryNextFreshReadGoesToTheNewPrimary() {
     for (int failover = 0; failover < 10; failover++) { // A look may happen to come between.
       name.moveTo(old);
       try (OpenSource justOpened = named().connections(1).openSource()) {
         Outcomes.of("1").from(justOpened);
         name.moveTo(promoted);
-        assertThat(Outcomes.of("1").from(justOpened)).containsExactly("new");
+        assertThat(Outcomes.of("1").fresh().from(justOpened)).containsExactly("new");
       }
+    }
+  }
+
+  @Test
+  void freshReadsDoNotEachLogInOrLeaveALineInTheLog() {
+    String sessions = "SELECT sum(sessions) FROM pg_stat_database";
+    int before = Integer.parseInt(old.sql(sessions));
+    for (int read = 0; read < 200; read++) {
+      assertThat(Outcomes.of("1").fresh().from(source)).containsExactly("old");
+    }
+
+    assertThat(Integer.parseInt(old.sql(sessions)) - before).isLessThan(50);
+    assertThat(old.output().lines().filter(line -> line.contains("ERROR"))).hasSizeLessThan(50);
+  }
+
+  @Test
+  void anOldPrimaryThatRefusesOthersWithoutPauseIsNotRead() {
+    AtomicBoolean storming = new AtomicBoolean(true);
+    try (OpenSource limited = asAnOrdinaryUser().openSource()) {
+      assertThat(Outcomes.of("1").from(limited)).containsExactly("old");
+      Database stranger = new Database(old.url() + "?sslmode=disable", "stranger", null);
+      new Thread(
+              () -> {
+                while (storming.get()) {
+                  var unused = catchThrowable(stranger::connect);
+                }
+              })
+          .start();
+      promoted.sql("ALTER ROLE cache CONNECTION LIMIT 0");
+      name.moveTo(promoted);
+      letTheBoundPass();
+
+      assertThat(Outcomes.of("1").from(limited).get(0)).contains("cannot check for a failover");
+    } finally {
+      storming.set(false);
+    }
+  }
+
+  @Test
+  void aPrimaryWithNoSlotLeftAtAllIsStillRead() {
+    List<Connection> crowd = new ArrayList<>();
+    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+    eventually()
+        .pollInterval(Duration.ofMillis(1))
+        .during(Duration.ofSeconds(2))
+        .until(() -> catchThrowable(() -> crowd.add(old.connect())) != null);
+
+    assertThat(Outcomes.of("1").from(source)).containsExactly("old");
+    crowd.forEach(Database::closeQuietly);
+  }
+
+  @Test
+  void aPrimaryThatIs150MillisAwayKeepsItsHits() throws Exception {
+    old.sql("CREATE ROLE cache LOGIN REPLICATION PASSWORD 'pw' IN ROLE pg_read_all_data");
+    Files.writeString(
+        old.directory().resolve("data/pg_hba.conf"),
+        "host all postgres 127.0.0.1/32 trust\nhost all all 127.0.0.1/32 scram-sha-256");
+    old.sql("SELECT pg_reload_conf(), pg_sleep(0.3)");
+    PostgresBackend distant = named().user("cache").password("pw");
+    try (OpenSource far = distant.openSource();
+        OpenFeed farFeed = distant.openFeed();
+        TestCache cache = new TestCache(far, farFeed)) {
+      cache.awaitRenewal("1");
+      name.setRoundTrip(Duration.ofMillis(150));
+      letTheBoundPass();
+      int hits = 0;
+      for (int read = 0; read < 100; read++) {
+        hits += cache.hits("1") ? 1 : 0;
+        Thread.sleep(50);
+      }
+
+      assertThat(hits).isGreaterThanOrEqualTo(99);
     }
   }
 

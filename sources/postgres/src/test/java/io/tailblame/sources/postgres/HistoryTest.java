@@ -12,7 +12,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One epoch is one history, even for a relay that slept through what was undone. */
 @Execution(ExecutionMode.CONCURRENT)
@@ -57,8 +56,7 @@ class HistoryTest {
   }
 
   @Test
-  @ExpectedToFail("a server that goes back with its memory keeps its epoch, and reuses positions")
-  void norDoesARelayThatStartsAfterwards() throws Exception {
+  void aRelayThatStartsAfterTheLogWentBackVouchesForNoReaderOfWhatWasUndone() throws Exception {
     Position undone = readWhatASnapshotThenUndoes();
     try (SteppedRelay fresh = new SteppedRelay(db.url()).connect()) {
       writeLog(2);

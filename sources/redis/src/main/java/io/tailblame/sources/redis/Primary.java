@@ -1,6 +1,5 @@
 package io.tailblame.sources.redis;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.sources.support.Lookout;
@@ -12,7 +11,6 @@ import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.Arrays;
 import java.util.List;
-import java.util.regex.Pattern;
 import redis.clients.jedis.Connection;
 import redis.clients.jedis.Protocol.Command;
 import redis.clients.jedis.exceptions.JedisException;
@@ -29,8 +27,6 @@ final class Primary implements PrimaryWatch.Login<RunId> {
   private static final long BLIND_LINK_NANOS = MILLISECONDS.toNanos(600);
 
   private static final Shared<PrimaryWatch.Sightings<RunId>> SIGHTINGS = new Shared<>();
-  private static final Pattern REFUSALS =
-      Pattern.compile("(?:rejected_connections:|errorstat_(?:WRONGPASS|NOAUTH):count=)(\\d{1,18})");
 
   final RedisLogin login;
   final PrimaryWatch<RunId> watch;
@@ -58,15 +54,6 @@ final class Primary implements PrimaryWatch.Login<RunId> {
     blind = !id.isKnown();
     watch.saw(id, beganNanos);
     return id;
-  }
-
-  /** Counts the logins that Redis has refused, by its reply to {@code INFO stats errorstats}. */
-  static long refusalsIn(Object reply) {
-    return REFUSALS
-        .matcher(new String((byte[]) reply, UTF_8))
-        .results()
-        .mapToLong(count -> Long.parseLong(count.group(1)))
-        .sum();
   }
 
   /** Returns whether a blind link may fetch now. It is only as good as its own opening. */

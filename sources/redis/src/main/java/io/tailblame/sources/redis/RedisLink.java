@@ -96,16 +96,17 @@ final class RedisLink extends Connection implements FetchThreads.Link {
     return this;
   }
 
-  private long refusedLogins() {
+  private Object statistics() {
     setSoTimeout(RedisBackend.TIMEOUT_MILLIS);
     sendCommand(Command.INFO, "stats", "errorstats");
-    return Primary.refusalsIn(getOne());
+    return getOne();
   }
 
   @Override
   public void fetch(Job job) throws Refusal, IOException, InterruptedException, Job.Unfinished {
     try {
-      if (primary.watch.checkMovedFrom(id, this::refusedLogins)
+      if (primary.watch.checkMovedFrom(
+              id, job.freshNanos(), new RefusalKnock(primary.login, this::statistics))
           || (isBlind() && !primary.admitBlindLink(openedNanos))) {
         throw new Job.Unfinished(job, job.items());
       }

@@ -61,6 +61,11 @@ final class RedisLogin {
         failure -> String.valueOf(failure.getMessage()).contains("WRONGPASS"));
   }
 
+  /** Returns a connection that dials at its first command, and does not log in. */
+  Connection withoutLogin() {
+    return new Connection(this::dial);
+  }
+
   /** Sends no {@code CLIENT} command, which the least ACL denies. */
   private JedisClientConfig config(@Nullable String text) {
     return DefaultJedisClientConfig.builder()

@@ -41,7 +41,6 @@ final class Tracking implements Follower.Session {
   private @Nullable RunId runId;
   private @Nullable Statistics last;
   private long history;
-  private long checkedNanos;
 
   /** The invalidations that have come since the count was last read. */
   private Heard heard;
@@ -89,11 +88,10 @@ final class Tracking implements Follower.Session {
     } finally {
       earlier.release();
     }
-    checkedNanos =
-        primary.watch.checkRound(
-            requireNonNull(runId),
-            beganNanos,
-            () -> Primary.refusalsIn(redis.send(Command.INFO, "stats", "errorstats")));
+    primary.watch.checkRound(
+        requireNonNull(runId),
+        beganNanos,
+        new RefusalKnock(primary.login, () -> redis.send(Command.INFO, "stats", "errorstats")));
     requireSamePrimary();
   }
 
@@ -105,7 +103,7 @@ final class Tracking implements Follower.Session {
 
   @Override
   public long checkedNanos() {
-    return checkedNanos;
+    return primary.watch.checkedNanos(requireNonNull(runId));
   }
 
   private void publish(Statistics now, Heard earlier) {

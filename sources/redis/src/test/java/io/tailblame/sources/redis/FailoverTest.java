@@ -24,10 +24,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.Jedis;
 import redis.clients.jedis.params.SetParams;
@@ -231,6 +233,34 @@ class FailoverTest {
 
       assertThat(cache.tryGet("a")).startsWith("failed: ");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100_000, 1_000_000})
+  void anOldPrimaryThatRefusesOthersWithoutPauseIsNotRead(long gapNanos) throws Exception {
+    try (Jedis first = new Jedis("127.0.0.1", old.port());
+        Jedis second = new Jedis("127.0.0.1", promoted.port())) {
+      assertThat(Outcomes.of("a").from(source)).containsExactly("old");
+      first.configSet("maxclients", "1");
+      second.configSet("maxclients", "1");
+      name.moveTo(promoted);
+      Outcomes read = Outcomes.of("a").fresh();
+      source.fetch(read);
+      while (!read.ended()) {
+        new Socket(InetAddress.getLoopbackAddress(), old.port()).close();
+        LockSupport.parkNanos(gapNanos);
+      }
+
+      assertThat(read.await().get(0)).contains("cannot check for a failover");
+    }
+  }
+
+  @Test
+  void theVeryNextFreshReadGoesToTheNewPrimary() {
+    assertThat(Outcomes.of("a").from(source)).containsExactly("old");
+    name.moveTo(promoted);
+
+    assertThat(Outcomes.of("a").fresh().from(source)).containsExactly("new");
   }
 
   @Test

@@ -9,6 +9,8 @@ import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,8 +38,9 @@ public final class Follower implements OpenFeed {
     void catchUp() throws Exception;
 
     /**
-     * Returns an instant before which no other server had taken this one's place, as of the last
-     * round. The feed vouches for nothing later, since a successor's writes are not in the stream.
+     * Returns an instant before which no other server had taken this one's place. The feed vouches
+     * for nothing later, since a successor's writes are not in the stream. After the first round,
+     * readers' threads call this too, so it must not block.
      */
     default long checkedNanos() {
       return Long.MAX_VALUE;
@@ -53,12 +56,24 @@ public final class Follower implements OpenFeed {
     Session create(ChangeLog log);
   }
 
+  /** A session, and when the last round that it finished began. */
+  private record CaughtUp(Session session, long beganNanos) {
+    long evidenceNanos() {
+      return Math.min(beganNanos, session.checkedNanos());
+    }
+  }
+
   private final ChangeLog log = ChangeLog.mirror(Clock.SYSTEM, LOG_BYTES);
   private final String backend;
   private final Sessions sessions;
   private final Thread thread;
   private volatile @Nullable String problem = "the feed is starting";
   private volatile boolean closed;
+
+  /** Keeps a reader from vouching for one session's round in the next session's log. */
+  private final Lock vouching = new ReentrantLock();
+
+  private volatile @Nullable CaughtUp caughtUp;
 
   /** Only the follower's thread touches it. */
   private long retryMillis;
@@ -79,9 +94,39 @@ public final class Follower implements OpenFeed {
   @Override
   public CompletableFuture<Changes> changesSince(@Nullable Position since) {
     String reason = problem;
-    return reason == null
-        ? log.changesSince(since)
-        : CompletableFuture.failedFuture(new Refusal(reason));
+    if (reason != null) {
+      return CompletableFuture.failedFuture(new Refusal(reason));
+    }
+    vouchAgain();
+    return log.changesSince(since);
+  }
+
+  @Override
+  public boolean disowns(Position position) {
+    return log.disowns(position);
+  }
+
+  /** A distant backend's check for a failover ends after its round has. */
+  private void vouchAgain() {
+    if (vouching.tryLock()) {
+      try {
+        CaughtUp last = caughtUp;
+        if (last != null) {
+          log.confirm(last.evidenceNanos());
+        }
+      } finally {
+        vouching.unlock();
+      }
+    }
+  }
+
+  private void stopVouching() {
+    vouching.lock();
+    try {
+      caughtUp = null;
+    } finally {
+      vouching.unlock();
+    }
   }
 
   private void follow() {
@@ -99,6 +144,8 @@ public final class Follower implements OpenFeed {
         while (!closed) {
           runRound(session);
         }
+      } finally {
+        stopVouching();
       }
     } catch (Throwable e) {
       String earlier = problem;
@@ -114,7 +161,9 @@ public final class Follower implements OpenFeed {
   private void runRound(Session session) throws Exception {
     long beganNanos = Clock.SYSTEM.nanos();
     session.catchUp();
-    log.confirm(Math.min(beganNanos, session.checkedNanos()));
+    CaughtUp round = new CaughtUp(session, beganNanos);
+    caughtUp = round;
+    log.confirm(round.evidenceNanos());
     if (problem != null) {
       problem = null;
       retryMillis = 0;

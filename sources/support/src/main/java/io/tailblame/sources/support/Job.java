@@ -14,6 +14,9 @@ public final class Job {
   /** The reason given for a value that is too large. */
   public static final String TOO_LARGE = "the value is over " + (Value.MAX_BYTES >> 20) + " MB";
 
+  /** The {@link #freshNanos} of a job that has no fresh read. */
+  public static final long NO_FRESH_READ = Long.MIN_VALUE;
+
   /** One key, and where its answer goes. */
   public record Item(Batch batch, int index) {
     public Key key() {
@@ -62,6 +65,7 @@ public final class Job {
   private final List<Item> items = new ArrayList<>();
   private long halfSpentNanos = Long.MAX_VALUE;
   private long endsNanos = Long.MAX_VALUE;
+  private long freshNanos = NO_FRESH_READ;
 
   Job() {}
 
@@ -75,6 +79,7 @@ public final class Job {
     long nowNanos = Clock.SYSTEM.nanos();
     job.halfSpentNanos = nowNanos + batch.lifetimeNanos() / 2;
     job.endsNanos = nowNanos + batch.lifetimeNanos();
+    job.freshNanos = batch.hasFreshRead() ? nowNanos : NO_FRESH_READ;
     return job;
   }
 
@@ -83,10 +88,16 @@ public final class Job {
     items.addAll(other.items);
     halfSpentNanos = Math.min(halfSpentNanos, other.halfSpentNanos);
     endsNanos = Math.min(endsNanos, other.endsNanos);
+    freshNanos = Math.max(freshNanos, other.freshNanos);
   }
 
   boolean isHalfSpent(long nowNanos) {
     return nowNanos > halfSpentNanos;
+  }
+
+  /** Returns when the last of its {@linkplain Batch#hasFreshRead fresh reads} came. */
+  public long freshNanos() {
+    return freshNanos;
   }
 
   public List<Item> items() {

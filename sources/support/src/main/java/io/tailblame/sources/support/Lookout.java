@@ -43,7 +43,7 @@ public final class Lookout<T> {
   /** A look can hang just as the address moves, so the next does not wait for it. */
   private static final int MAX_LOOKS_AT_ONCE = 64;
 
-  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+  static final long LONG_AGO = Long.MIN_VALUE / 2;
   private static final long NOT_WAITING = Long.MAX_VALUE / 2;
 
   private static final Executor THREADS =
@@ -116,9 +116,14 @@ public final class Lookout<T> {
   }
 
   /** Returns the last thing found, at once, and starts a look if one is due. */
-  public synchronized @Nullable T latest() {
+  public @Nullable T latest() {
+    return latest(periodNanos);
+  }
+
+  /** Does the same, with looks due this often. */
+  synchronized @Nullable T latest(long everyNanos) {
     long nowNanos = clock.nanos();
-    lookUnlessTriedSince(nowNanos - (isUnanswered(nowNanos) ? RETRY_NANOS : periodNanos));
+    lookUnlessTriedSince(nowNanos - (isUnanswered(nowNanos) ? RETRY_NANOS : everyNanos));
     return latest;
   }
 

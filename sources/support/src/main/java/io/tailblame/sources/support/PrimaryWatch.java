@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import io.tailblame.source.Fault;
 import io.tailblame.time.Clock;
-import java.util.concurrent.Callable;
-import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,11 +15,8 @@ import org.slf4j.LoggerFactory;
  * primary, which cannot tell. So while any connection is open, new logins keep asking which server
  * they reach. Fetches fail, and feeds vouch for nothing, unless a recent login has shown that.
  *
- * <p>A login that is refused names no server. But a server counts the logins that it refuses, and
- * an open connection can read that count. If the count rises with each of several logins in a row,
- * they reached that connection's server. So a changed password fails no fetch, and nor do most
- * limits on connections. A server that refuses other clients without pause can pass that trial
- * wrongly.
+ * <p>A login that is refused names no server. An open connection's {@link Knock} then takes its
+ * place, so a changed password or a full database fails no fetch.
  *
  * @param <T> names one run of a server
  */
@@ -31,11 +26,14 @@ public final class PrimaryWatch<T> {
   /** Each round has a look of its own, or its evidence would be too old for a long deadline. */
   private static final long FEEDS_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(60);
 
+  private static final long SLOW_ROUND_NANOS = MILLISECONDS.toNanos(150);
   private static final long FETCHES_LOOK_EVERY_NANOS = MILLISECONDS.toNanos(900);
-  private static final long TRIAL_EVERY_NANOS = MILLISECONDS.toNanos(300);
+  private static final long KNOCK_EVERY_NANOS = MILLISECONDS.toNanos(300);
+  private static final long KNOCK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
 
-  private static final int SHORTEST_TRIAL = 3;
-  private static final int LONGEST_TRIAL = 24;
+  /** A proxy may pass no knock on, so after one that is not heard, fresh reads log in this long. */
+  private static final long DEAF_NANOS = MINUTES.toNanos(1);
+
   private static final long WARN_EVERY_NANOS = MINUTES.toNanos(1);
 
   /**
@@ -50,10 +48,17 @@ public final class PrimaryWatch<T> {
     /** Returns whether a look failed because some server refused the login. */
     boolean wasRefused(Exception failure);
 
-    /** Returns how long after a refusal the server may take to count it. */
-    default long countedWithinNanos() {
-      return 0;
+    /** Returns whether a knock costs the server much less than a login. */
+    default boolean knocksCheaply() {
+      return false;
     }
+  }
+
+  /** A test that one open connection makes, which needs no login. */
+  @FunctionalInterface
+  public interface Knock {
+    /** Dials the address, and returns whether this connection's own server saw that. */
+    boolean isHeard() throws Exception;
   }
 
   /**
@@ -64,7 +69,7 @@ public final class PrimaryWatch<T> {
   public static final class Sightings<T> {
     private final Lookout<T> forFeeds = new Lookout<>(FEEDS_LOOK_EVERY_NANOS, this::look);
     private final Lookout<T> forFetches = new Lookout<>(FETCHES_LOOK_EVERY_NANOS, this::look);
-    private final Object trials = new Object();
+    private final Object checking = new Object();
 
     /** That of the last backend to ask, since each has its own password and may be closed. */
     private volatile Login<T> login;
@@ -72,9 +77,8 @@ public final class PrimaryWatch<T> {
     private long nextWarningNanos = Long.MIN_VALUE;
     private boolean warned;
 
-    // These are guarded by trials.
-    private long nextTrialNanos = Long.MIN_VALUE;
-    private int trialLength = SHORTEST_TRIAL;
+    /** When a knock last went unheard. Guarded by {@link #checking}. */
+    private long unheardNanos = Lookout.LONG_AGO;
 
     private Sightings(Login<T> login) {
       this.login = login;
@@ -132,17 +136,20 @@ public final class PrimaryWatch<T> {
     return !own.equals(asking(sightings.forFetches).latest());
   }
 
-  /**
-   * Waits for the look that goes with a feed's round, and returns the instant that the round may
-   * vouch up to.
-   *
-   * @param refusals asks the caller's own connection how many logins its server has refused
-   */
-  public long checkRound(T own, long beganNanos, Callable<Long> refusals)
-      throws InterruptedException {
+  /** Waits briefly for the look that goes with a feed's round. */
+  public void checkRound(T own, long beganNanos, Knock knock) throws InterruptedException {
     asking(sightings.forFeeds).checkRound(beganNanos);
-    traceRefusals(sightings.forFeeds, own, refusals);
-    return sightings.forFeeds.checkedNanos();
+    knockIfRefused(sightings.forFeeds, Lookout.LONG_AGO, own, knock);
+  }
+
+  /**
+   * Returns, at once, the instant that a feed of this server may vouch up to. If its rounds are
+   * slow, this keeps looks going between them.
+   */
+  public long checkedNanos(T own) {
+    Lookout<T> lookout = asking(sightings.forFeeds);
+    long checkedNanos = lookout.checkedNanos(); // Before what it is a check of.
+    return own.equals(lookout.latest(SLOW_ROUND_NANOS)) ? checkedNanos : Lookout.LONG_AGO;
   }
 
   /** Waits, for half a second at most, for a look that starts now. */
@@ -153,15 +160,18 @@ public final class PrimaryWatch<T> {
   /**
    * Returns whether a connection that is about to fetch has been left behind.
    *
-   * @param refusals asks that connection how many logins its server has refused
-   * @throws Refusal if no login is recent enough to tell. The connection is still of use.
+   * @param freshNanos the check must begin no earlier than this: see {@link Job#freshNanos}
+   * @throws Refusal if no check is recent enough to tell. The connection is still of use.
    */
-  public boolean checkMovedFrom(T own, Callable<Long> refusals)
+  public boolean checkMovedFrom(T own, long freshNanos, Knock knock)
       throws InterruptedException, Refusal {
-    long sinceNanos = Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS;
+    long sinceNanos = Math.max(freshNanos, Clock.SYSTEM.nanos() - Lookout.LASTS_NANOS);
     Lookout<T> lookout = asking(sightings.forFetches);
+    if (sinceNanos == freshNanos) {
+      checkForFreshRead(own, sinceNanos, knock);
+    }
     lookout.checkSince(sinceNanos);
-    traceRefusals(lookout, own, refusals);
+    knockIfRefused(lookout, sinceNanos, own, knock);
     boolean checked = lookout.checkedNanos() >= sinceNanos; // Before what it is a check of.
     boolean moved = hasMovedFrom(own);
     if (!moved && !checked) {
@@ -184,62 +194,48 @@ public final class PrimaryWatch<T> {
     return lookout;
   }
 
-  /**
-   * If logins are being refused, tries to show that the caller's server is refusing them. Other
-   * clients' refusals could pass for ours by chance, so each trial that fails lengthens the next.
-   */
-  private void traceRefusals(Lookout<T> lookout, T own, Callable<Long> refusals) {
-    Exception failure = lookout.failure();
-    if (failure == null || !login.wasRefused(failure)) {
-      return;
+  /** Checks take turns, so that the fresh reads which come during one share the next. */
+  private void checkForFreshRead(T own, long sinceNanos, Knock knock) throws InterruptedException {
+    Lookout<T> lookout = sightings.forFetches;
+    synchronized (sightings.checking) {
+      if (login.knocksCheaply() && lookout.failure() == null) {
+        knockUnlessChecked(lookout, sinceNanos, DEAF_NANOS, own, knock);
+      }
+      lookout.checkSince(sinceNanos);
     }
-    synchronized (sightings.trials) {
+  }
+
+  private void knockIfRefused(Lookout<T> lookout, long sinceNanos, T own, Knock knock) {
+    Exception failure = lookout.failure();
+    if (failure != null && login.wasRefused(failure)) {
+      long dueNanos = Math.max(sinceNanos, Clock.SYSTEM.nanos() - KNOCK_EVERY_NANOS);
+      knockUnlessChecked(lookout, dueNanos, KNOCK_AGAIN_NANOS, own, knock);
+    }
+  }
+
+  private void knockUnlessChecked(
+      Lookout<T> lookout, long sinceNanos, long restNanos, T own, Knock knock) {
+    synchronized (sightings.checking) {
       long beganNanos = Clock.SYSTEM.nanos();
-      if (beganNanos < sightings.nextTrialNanos) {
+      if (lookout.checkedNanos() >= sinceNanos
+          || beganNanos - sightings.unheardNanos < restNanos
+          || !own.equals(lookout.latest())) {
         return;
       }
-      int left = sightings.trialLength;
-      while (left > 0 && isNextLoginRefusedBy(refusals)) {
-        left--;
-      }
-      if (left == 0) {
+      if (isHeard(knock)) {
         sightings.forFeeds.confirm(own, beganNanos);
         sightings.forFetches.confirm(own, beganNanos);
+      } else {
+        sightings.unheardNanos = Clock.SYSTEM.nanos();
       }
-      sightings.trialLength =
-          left == 0
-              ? Math.max(sightings.trialLength - 1, SHORTEST_TRIAL)
-              : Math.min(2 * sightings.trialLength, LONGEST_TRIAL);
-      sightings.nextTrialNanos = Clock.SYSTEM.nanos() + TRIAL_EVERY_NANOS;
     }
   }
 
-  private boolean isNextLoginRefusedBy(Callable<Long> refusals) {
+  private static boolean isHeard(Knock knock) {
     try {
-      long before = refusals.call();
-      if (!isNextLoginRefused()) {
-        return false;
-      }
-      long giveUpNanos = Clock.SYSTEM.nanos() + login.countedWithinNanos();
-      while (refusals.call() <= before) {
-        if (Clock.SYSTEM.nanos() >= giveUpNanos) {
-          return false;
-        }
-        LockSupport.parkNanos(MILLISECONDS.toNanos(2));
-      }
-      return true;
+      return knock.isHeard();
     } catch (Exception e) {
       return false; // If the caller's connection has broken, its next request reports that.
-    }
-  }
-
-  private boolean isNextLoginRefused() {
-    long beganNanos = Clock.SYSTEM.nanos();
-    try {
-      saw(login.look(), beganNanos);
-      return false;
-    } catch (Exception e) {
-      return login.wasRefused(e);
     }
   }
 }

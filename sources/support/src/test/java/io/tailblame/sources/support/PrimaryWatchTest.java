@@ -5,12 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tailblame.time.Clock;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PrimaryWatchTest implements PrimaryWatch.Login<String> {
-  private final AtomicLong refusalsOfOurs = new AtomicLong();
   private final PrimaryWatch<String> watch = new PrimaryWatch<>(new Shared<>(), "address", this);
 
   PrimaryWatchTest() {
@@ -18,25 +15,26 @@ class PrimaryWatchTest implements PrimaryWatch.Login<String> {
   }
 
   @Test
-  void aServerThatCountsOurRefusalsIsStillThePrimary() throws Exception {
-    assertThat(watch.checkMovedFrom("old", refusalsOfOurs::get)).isFalse();
+  void aServerThatRefusesLoginsButHearsOurKnockIsStillThePrimary() throws Exception {
+    assertThat(watch.checkMovedFrom("old", Job.NO_FRESH_READ, () -> true)).isFalse();
   }
 
   @Test
-  void aServerThatDoesNotCountOurRefusalsIsNotRead() {
-    assertThatThrownBy(() -> watch.checkMovedFrom("old", () -> 7L)).hasMessageContaining("full");
+  void aServerThatDoesNotHearOurKnockIsNotRead() {
+    assertThatThrownBy(() -> watch.checkMovedFrom("old", Job.NO_FRESH_READ, () -> false))
+        .hasMessageContaining("full");
   }
 
   @Test
-  @ExpectedToFail("a count that never stands still cannot show whose logins it counts")
-  void anOldPrimaryThatRefusesOthersWithoutPauseIsNotRead() {
-    assertThatThrownBy(() -> watch.checkMovedFrom("old", new AtomicLong()::incrementAndGet))
+  void aFreshReadIsNotContentWithAnEarlierKnock() throws Exception {
+    assertThat(watch.checkMovedFrom("old", Job.NO_FRESH_READ, () -> true)).isFalse();
+
+    assertThatThrownBy(() -> watch.checkMovedFrom("old", Clock.SYSTEM.nanos(), () -> false))
         .hasMessageContaining("full");
   }
 
   @Override
   public String look() throws IOException {
-    refusalsOfOurs.incrementAndGet();
     throw new IOException("full");
   }
 

@@ -5,8 +5,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A loopback port that stands for a server's name. When it moves, open connections stay where they
@@ -17,6 +19,7 @@ public final class Forwarder implements AutoCloseable {
   private final AtomicInteger generation = new AtomicInteger();
   private final CountDownLatch closed = new CountDownLatch(1);
   private volatile int targetPort;
+  private volatile long oneWayNanos;
 
   public Forwarder(Child target) throws IOException {
     this(target.port());
@@ -39,6 +42,11 @@ public final class Forwarder implements AutoCloseable {
     targetPort = newPort;
   }
 
+  /** Puts the target this far away. A new connection then takes one round trip more. */
+  public void setRoundTrip(Duration roundTrip) {
+    oneWayNanos = roundTrip.toNanos() / 2;
+  }
+
   /** Stops reading from the connections that are open, as when their packets are dropped. */
   public void silenceOpenConnections() {
     generation.incrementAndGet();
@@ -56,6 +64,7 @@ public final class Forwarder implements AutoCloseable {
   }
 
   private void join(Socket caller) {
+    LockSupport.parkNanos(2 * oneWayNanos);
     try (caller;
         Socket callee = new Socket(listener.getInetAddress(), targetPort)) {
       inBackground(() -> copy(callee, caller));
@@ -74,7 +83,13 @@ public final class Forwarder implements AutoCloseable {
         if (born != generation.get()) {
           closed.await();
         }
+        // What was sent in one go travels together.
+        LockSupport.parkNanos(oneWayNanos);
         to.getOutputStream().write(buffer, 0, count);
+        if (oneWayNanos > 0) {
+          to.getOutputStream()
+              .write(from.getInputStream().readNBytes(from.getInputStream().available()));
+        }
       }
     } catch (IOException | InterruptedException e) {
       // One side has gone, and now so has the other.

@@ -37,6 +37,7 @@ public final class Outcomes implements Batch {
   private final SortedMap<Integer, Fault> faults = new ConcurrentSkipListMap<>();
   private Duration lifetime = Duration.ofSeconds(20);
   private @Nullable Position notBefore;
+  private boolean fresh;
 
   public Outcomes(List<Key> keys) {
     this.keys = keys;
@@ -54,6 +55,12 @@ public final class Outcomes implements Batch {
 
   public Outcomes after(Position position) {
     notBefore = position;
+    return this;
+  }
+
+  /** Makes it the batch of a lookup that skips the cache. */
+  public Outcomes fresh() {
+    fresh = true;
     return this;
   }
 
@@ -116,6 +123,11 @@ public final class Outcomes implements Batch {
   @Override
   public @Nullable Position notBefore() {
     return notBefore;
+  }
+
+  @Override
+  public boolean hasFreshRead() {
+    return fresh;
   }
 
   @Override

@@ -69,6 +69,11 @@ public final class TestCache implements AutoCloseable {
     return lookUp(key).text();
   }
 
+  /** Looks once, and returns whether that was a hit. */
+  public boolean hits(String key) {
+    return lookUp(key).hit();
+  }
+
   /** Waits until the key, which nothing may change, is still a hit after its fetch's lease. */
   public void awaitRenewal(String key) {
     eventually()
