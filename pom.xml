@@ -237,6 +237,7 @@
           <!-- A server that a test starts must leave nothing behind, unless the test gives it a place. -->
           <environmentVariables>
             <TAILBLAME_SHARED_MEMORY>off</TAILBLAME_SHARED_MEMORY>
+            <TAILBLAME_WARM_UP>0s</TAILBLAME_WARM_UP>
           </environmentVariables>
           <properties>
             <configurationParameters>

@@ -1,6 +1,7 @@
 package io.tailblame.server;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.tailblame.BackendOpener;
 import io.tailblame.cluster.feed.FeedClient;
@@ -15,20 +16,23 @@ import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
 import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.server.config.ConfigException;
 import io.tailblame.server.config.Fleet;
+import io.tailblame.server.config.Units;
 import io.tailblame.server.sources.RedisStandIn;
 import io.tailblame.source.Batch;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.ChangeLog;
 import io.tailblame.source.Source;
 import io.tailblame.time.Scheduler;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,30 +44,48 @@ import org.slf4j.LoggerFactory;
  * page are run here until they have been compiled: hit, miss, peer, eviction, change and timeout.
  * The links between the engines use the fleet's secret and TLS, whose first use is slowest of all.
  * Nothing here touches a real backend, peer or cache, and its ports are on loopback.
+ *
+ * <p>The first act loads the code and has it compiled roughly. The others have it optimised, which
+ * takes longer, and halves the cost of a page. {@link #VARIABLE} limits their time. See
+ * journal/warm-up.md.
  */
 final class Rehearsal {
   static final String BACKEND = "rehearsal";
   static final String USUAL_BACKEND = "usual";
   static final Address ANY_PORT = Address.loopback(0);
   static final int SMALL_BYTES = 256 << 10;
-  static final int KEYS_A_PAGE = 50;
+  static final int PAGES_A_TURN = 4;
+  static final int LARGE_PAGE = 50;
+  static final String VARIABLE = "TAILBLAME_WARM_UP";
 
   private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
   private static final AtomicBoolean DONE = new AtomicBoolean();
-  private static final int TURNS = 400;
+
+  /** The JVM optimises a method after 5,000 calls, or more while its compiler is behind. */
+  private static final int ACTS = 8;
+
+  private static final int TURNS_AN_ACT = 800;
+  private static final int OTHER_PAGES_ONE_IN = 20;
 
   /** On a starved machine it is cut short, since a start must end. */
-  private static final long MAX_NANOS = MILLISECONDS.toNanos(10_000);
+  private static final long USUAL_LIMIT_NANOS = SECONDS.toNanos(20);
+
+  private static final long FIRST_ACT_LIMIT_NANOS = SECONDS.toNanos(10);
 
   private static final int KEYS = 4000;
   private static final int UNANSWERED_ONE_IN = 2000;
+
+  private static volatile boolean stopping;
 
   /** An engine, and the interface through which real pages will reach one. */
   interface Front extends AutoCloseable {
     Engine engine();
 
-    /** Sends a few pages, in each way that there is, and waits for them. */
-    void sendPages(int turn);
+    /** Sends {@link #PAGES_A_TURN} pages in the commonest ways, and waits for them. */
+    void sendUsualPages() throws IOException;
+
+    /** After those, uses each other way that there is. */
+    void sendOtherPages() throws IOException;
 
     @Override
     void close();
@@ -96,14 +118,30 @@ final class Rehearsal {
     if (DONE.getAndSet(true)) {
       return;
     }
+    long endNanos = scheduler.nanos() + limitNanos(System.getenv(VARIABLE));
     try (Resources resources = new Resources()) {
-      new Rehearsal(fleet, scheduler, resources).run(front);
-    } catch (UncheckedIOException e) {
+      new Rehearsal(fleet, scheduler, resources).run(front, endNanos);
+    } catch (IOException | UncheckedIOException e) {
       LOG.warn("Could not warm up, so the first pages will be slow: {}", e.toString());
     }
   }
 
-  private void run(Function<Rehearsal, Front> opening) {
+  /** Has it begin no further act, since the process has been told to stop. */
+  static void cutShort() {
+    stopping = true;
+  }
+
+  private static long limitNanos(@Nullable String given) {
+    try {
+      return given == null || given.isBlank()
+          ? USUAL_LIMIT_NANOS
+          : Units.durationNanos(given.strip());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException(VARIABLE + ": " + e.getMessage());
+    }
+  }
+
+  private void run(Function<Rehearsal, Front> opening, long endNanos) throws IOException {
     try (FeedServer relay = new FeedServer(links, ANY_PORT);
         FeedClient relayed = new FeedClient(links, List.of(relay.address()));
         Engine home = newEngine(scheduler);
@@ -114,14 +152,24 @@ final class Rehearsal {
       cell.discover("home", join(home, "home").advertised());
       // Misses go to the peer only once the cell has formed.
       CompletableFuture<Void> formed = cell.serving().toCompletableFuture();
-      long endNanos = scheduler.nanos() + MAX_NANOS;
-      for (int turn = 0, left = TURNS; left > 0 && scheduler.nanos() < endNanos; turn++) {
-        left -= formed.isDone() ? 1 : 0;
-        changes.appendCommitted(Key.of(key()));
-        front.sendPages(turn);
+      act(front, formed, scheduler.nanos() + FIRST_ACT_LIMIT_NANOS);
+      for (int acts = 1; acts < ACTS && !stopping && scheduler.nanos() < endNanos; acts++) {
+        act(front, formed, endNanos);
+        CompilerWait.untilIdle(scheduler, endNanos);
       }
-      front.engine().measure().toBytes();
     }
+  }
+
+  private void act(Front front, CompletableFuture<Void> formed, long endNanos) throws IOException {
+    for (int turn = 0, left = TURNS_AN_ACT; left > 0 && scheduler.nanos() < endNanos; turn++) {
+      left -= formed.isDone() ? 1 : 0;
+      changes.appendCommitted(Key.of(key()));
+      front.sendUsualPages();
+      if (turn % OTHER_PAGES_ONE_IN == 0) {
+        front.sendOtherPages();
+      }
+    }
+    front.engine().measure().toBytes();
   }
 
   private Cell join(Engine engine, String name) {
@@ -161,8 +209,9 @@ final class Rehearsal {
     }
   }
 
-  List<String> keys(int count) {
-    return Stream.generate(this::key).limit(count).toList();
+  /** Pages are small, so that what runs once for a page is called often enough, at little cost. */
+  int pageSize() {
+    return random.nextInt(1, 10);
   }
 
   /** Returns a rank that is more often low than high, so that some keys are hot. */

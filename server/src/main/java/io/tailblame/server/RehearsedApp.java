@@ -1,7 +1,5 @@
 package io.tailblame.server;
 
-import static io.tailblame.server.Rehearsal.KEYS_A_PAGE;
-
 import io.tailblame.BackendCache;
 import io.tailblame.Codec;
 import io.tailblame.Page;
@@ -10,6 +8,7 @@ import io.tailblame.engine.Engine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Rehearses the Java API. */
 final class RehearsedApp implements Rehearsal.Front {
@@ -31,16 +30,33 @@ final class RehearsedApp implements Rehearsal.Front {
   }
 
   @Override
-  public void sendPages(int turn) {
-    try (Page page = cache.openPage()) {
+  public void sendUsualPages() {
+    CompletableFuture<?>[] pages = new CompletableFuture<?>[Rehearsal.PAGES_A_TURN];
+    for (int i = 0; i < pages.length; i++) {
+      Page page = cache.openPage();
       List<CompletableFuture<?>> lookups = new ArrayList<>();
-      rehearsal.keys(2 * KEYS_A_PAGE).forEach(key -> lookups.add(page.get(usual, key)));
-      lookups.add(page.getAll(backend, rehearsal.keys(KEYS_A_PAGE)));
-      lookups.add(page.getFresh(backend, rehearsal.key()));
-      if (turn % 2 == 0) {
-        page.ready().join();
+      for (int left = rehearsal.pageSize(); left > 0; left--) {
+        lookups.add(page.get(left % 4 == 0 ? backend : usual, rehearsal.key()));
       }
-      CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
+      // Some apps take a callback, and some block.
+      CompletableFuture<Page> due =
+          i < pages.length / 2 ? page.ready() : CompletableFuture.completedFuture(page);
+      pages[i] = due.thenRun(() -> finish(page, lookups));
+    }
+    CompletableFuture.allOf(pages).exceptionally(plannedTimeout -> null).join();
+  }
+
+  private static void finish(Page page, List<CompletableFuture<?>> lookups) {
+    try (page) {
+      lookups.forEach(CompletableFuture::join);
+    }
+  }
+
+  @Override
+  public void sendOtherPages() {
+    try (Page page = cache.openPage()) {
+      List<String> keys = Stream.generate(rehearsal::key).limit(Rehearsal.LARGE_PAGE).toList();
+      CompletableFuture.allOf(page.getAll(backend, keys), page.getFresh(backend, rehearsal.key()))
           .exceptionally(plannedTimeout -> null)
           .join();
     }

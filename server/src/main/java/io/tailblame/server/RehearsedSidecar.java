@@ -1,9 +1,8 @@
 package io.tailblame.server;
 
 import static io.tailblame.server.Rehearsal.BACKEND;
-import static io.tailblame.server.Rehearsal.KEYS_A_PAGE;
-import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.stream.Collectors.joining;
+import static io.tailblame.server.Rehearsal.PAGES_A_TURN;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Network;
@@ -11,34 +10,47 @@ import io.tailblame.cluster.link.Security;
 import io.tailblame.engine.Engine;
 import io.tailblame.server.resp.RespServer;
 import io.tailblame.server.status.ServerStatus;
+import java.io.BufferedReader;
+import java.io.EOFException;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.net.Proxy;
 import java.net.Socket;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Queue;
 
-/** Rehearses each command that names keys, on a new connection every turn. */
+/**
+ * Rehearses each command that names keys, as a pool of clients would send them. Every turn replaces
+ * a connection, since a surge opens thousands.
+ */
 final class RehearsedSidecar implements Rehearsal.Front {
   private static final int MAX_CONNECTIONS = 400;
-  private static final int INFO_ONE_IN = 10;
   private static final int TIMEOUT_MILLIS = 10_000;
 
+  private record Client(Socket socket, BufferedReader in) {}
+
   private final Rehearsal rehearsal;
-  private final Network clients = new Network(Security.NONE, 1);
+  private final Network network = new Network(Security.NONE, 1);
+  private final Queue<Client> clients = new ArrayDeque<>();
+  private final StringBuilder commands = new StringBuilder();
   private final Engine engine;
-  private final Address port;
+  private final InetSocketAddress port;
 
   RehearsedSidecar(Rehearsal rehearsal) {
     this.rehearsal = rehearsal;
-    engine = rehearsal.newEngine(new LoopScheduler(clients.loops(), rehearsal.scheduler()));
+    engine = rehearsal.newEngine(new LoopScheduler(network.loops(), rehearsal.scheduler()));
     rehearsal.addBackends(engine);
-    port =
+    Address address =
         new RespServer(
-                clients,
+                network,
                 Rehearsal.ANY_PORT,
                 engine,
                 MAX_CONNECTIONS,
                 each -> ServerStatus.of(BACKEND, engine, each, 0, 0).info())
             .address();
+    port = new InetSocketAddress(address.host(), address.port());
   }
 
   @Override
@@ -47,44 +59,85 @@ final class RehearsedSidecar implements Rehearsal.Front {
   }
 
   @Override
-  public void sendPages(int turn) {
-    String commands =
-        frame("HELLO " + (2 + turn % 2))
-            + frame("MGET" + keys(KEYS_A_PAGE))
-            + frame("TB.BEGIN")
-            + frame("MGET" + keys(KEYS_A_PAGE))
-            + frame("GET" + keys(1))
-            + frame("TB.END")
-            + frame("TB.DROP" + keys(1))
-            + frame("TB.FRESH" + keys(1))
-            + frame("MGET" + keys(KEYS_A_PAGE))
-            + frame(turn % INFO_ONE_IN == 0 ? "INFO" : "PING");
-    try (Socket socket = new Socket(port.host(), port.port())) {
-      socket.setSoTimeout(TIMEOUT_MILLIS);
-      socket.getOutputStream().write(commands.getBytes(US_ASCII));
-      socket.shutdownOutput();
-      socket.getInputStream().readAllBytes();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  public void sendUsualPages() throws IOException {
+    if (clients.size() == PAGES_A_TURN) {
+      clients.remove().socket().close();
+    }
+    connect();
+    for (Client client : clients) {
+      add("MGET", rehearsal.pageSize());
+      send(client);
+    }
+    for (Client client : clients) {
+      skipReplies(client, 1);
     }
   }
 
-  private static String frame(String command) {
-    List<String> words = List.of(command.split(" "));
-    return words.stream()
-        .map(word -> "$" + word.length() + "\r\n" + word + "\r\n")
-        .collect(joining("", "*" + words.size() + "\r\n", ""));
+  @Override
+  public void sendOtherPages() throws IOException {
+    commands.append("HELLO 3\r\nTB.BEGIN\r\n");
+    add("MGET", Rehearsal.LARGE_PAGE);
+    add("GET", 1);
+    add("TB.END", 0);
+    add("TB.DROP", 1);
+    add("TB.FRESH", 1);
+    add("INFO", 0);
+    send(clients.element());
+    skipReplies(clients.element(), 8);
   }
 
-  private String keys(int count) {
-    return rehearsal.keys(count).stream()
-        .map(key -> " " + (key.hashCode() % 4 == 0 ? BACKEND : Rehearsal.USUAL_BACKEND) + ":" + key)
-        .collect(joining());
+  private void connect() throws IOException {
+    Socket socket = new Socket(Proxy.NO_PROXY);
+    socket.connect(port, TIMEOUT_MILLIS);
+    var in = new BufferedReader(new InputStreamReader(socket.getInputStream(), ISO_8859_1));
+    clients.add(new Client(socket, in));
+    socket.setSoTimeout(TIMEOUT_MILLIS);
+    socket.setSoLinger(true, 0); // They are too many to each hold a port after they close.
+  }
+
+  private void add(String command, int keys) {
+    commands.append('*').append(1 + keys).append("\r\n");
+    addWord(command);
+    for (int i = 0; i < keys; i++) {
+      String key = rehearsal.key();
+      addWord((key.hashCode() % 4 == 0 ? BACKEND : Rehearsal.USUAL_BACKEND) + ":" + key);
+    }
+  }
+
+  private void addWord(String word) {
+    commands.append('$').append(word.length()).append("\r\n").append(word).append("\r\n");
+  }
+
+  private void send(Client client) throws IOException {
+    client.socket().getOutputStream().write(commands.toString().getBytes(ISO_8859_1));
+    commands.setLength(0);
+  }
+
+  private static void skipReplies(Client client, int count) throws IOException {
+    for (int left = count; left > 0; left--) {
+      int type = client.in().read();
+      String rest = client.in().readLine();
+      if (rest == null) {
+        throw new EOFException("a rehearsed client was cut off");
+      }
+      switch (type) {
+        case '*' -> left += Integer.parseInt(rest);
+        case '%' -> left += 2 * Integer.parseInt(rest);
+        case '$' -> client.in().skip(rest.equals("-1") ? 0 : Long.parseLong(rest) + 2);
+        default -> {}
+      }
+    }
   }
 
   @Override
   public void close() {
-    engine.close();
-    clients.close();
+    try (network;
+        engine) {
+      for (Client client : clients) {
+        client.socket().close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A server as a process of its own, under a supervisor that is not on its best behaviour. */
 @EnabledOnOs(OS.LINUX)
@@ -98,15 +97,52 @@ class StartAndStopTest {
   }
 
   @Test
-  @ExpectedToFail("it is ready before its code is compiled, so its first pages cost far more")
-  void aServerThatIsReadyHasLittleLeftToCompile() throws Exception {
+  void aStopCutsTheWarmUpShort() throws Exception {
+    Process server =
+        launch("JAVA_TOOL_OPTIONS=-Xint TAILBLAME_WARM_UP=1h exec \"$@\" 2>&1", "--id=s");
+    await()
+        .atMost(LONG)
+        .untilAsserted(() -> assertThat(place).isDirectoryRecursivelyContaining("glob:**.cache"));
+
+    server.toHandle().destroy();
+
+    assertThat(server.waitFor(30, SECONDS)).isTrue();
+  }
+
+  @Test
+  void aWarmUpThatIsNoDurationIsRefusedByName() throws Exception {
+    launch("TAILBLAME_WARM_UP=soon exec \"$@\" 2>&1", "--id=s").waitFor(LONG.toSeconds(), SECONDS);
+
+    assertThat(output()).contains("TAILBLAME_WARM_UP: write a duration with its unit");
+  }
+
+  @Test
+  void warmingUpTheRedisClientLogsNoWarning() throws Exception {
+    useRedis();
+
+    launch("exec \"$@\" 2>&1", "--id=s");
+
+    assertThat(connect().call("GET", "a:1")).isNull();
+    assertThat(output()).doesNotContain("WARN", "ERROR");
+  }
+
+  private void useRedis() throws Exception {
     Child redis = running.own(new Child());
     redis.start(List.of("redis-server", "--bind", "127.0.0.1", "--port", "" + redis.port()));
     Files.writeString(
         place.resolve("fleet.yaml"),
         "{cache: 8MB, backends: [{name: a, type: redis, source: {url: 'redis://127.0.0.1:%d'}}]}"
             .formatted(redis.port()));
-    launch("JAVA_TOOL_OPTIONS=-Xlog:nmethod+install:file=compiled exec \"$@\"", "--id=s");
+  }
+
+  @Test
+  void aServerThatIsReadyHasLittleLeftToCompile() throws Exception {
+    useRedis();
+    Files.copy(Path.of("../jvm/server.options"), place.resolve("options"));
+    launch(
+        "JDK_JAVA_OPTIONS='@options -Xlog:nmethod+install:file=compiled'"
+            + " TAILBLAME_WARM_UP=45s exec \"$@\"",
+        "--id=s");
     RawClient client = connect();
     int whenReady = Files.readAllLines(place.resolve("compiled")).size();
 

@@ -32,6 +32,7 @@ import io.tailblame.server.config.Units;
 import io.tailblame.server.dashboard.Dashboard;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,14 +50,19 @@ final class Bench {
   /** More late pages than this could move a window's p99. */
   private static final double MAX_LATE_SHARE = 0.001;
 
+  private static final String WARM_UP_VARIABLE = "TAILBLAME_WARM_UP";
+
   private final Setup setup;
   private final Layout layout;
   private final Scenario scenario;
   private final Disturbance disturbance;
   private final long slackNanos;
+  private final int rehearsalSeconds;
   private final Map<String, Object> extras = new LinkedHashMap<>();
 
-  Bench(Setup setup, Disturbance disturbance, long slackNanos) {
+  /** Takes, in {@code rehearsalSeconds}, the longest that each server may warm up at its start. */
+  Bench(Setup setup, Disturbance disturbance, long slackNanos, int rehearsalSeconds) {
+    this.rehearsalSeconds = rehearsalSeconds;
     this.slackNanos = slackNanos;
     this.setup = setup;
     this.layout = setup.layout();
@@ -81,7 +87,7 @@ final class Bench {
     }
     try (disturbance;
         ReportTap tap = new ReportTap(scenario, disturbance.router());
-        ProcessFleet fleet = new ProcessFleet(setup, tap, disturbance::environment, null)) {
+        ProcessFleet fleet = new ProcessFleet(setup, tap, this::environment, null)) {
       int exitCode = -1;
       try {
         Summary summary = measure(fleet, tap, flags.report());
@@ -101,6 +107,14 @@ final class Bench {
         }
       }
     }
+  }
+
+  private Map<String, String> environment(Node node) {
+    Map<String, String> variables = new HashMap<>(disturbance.environment(node));
+    if (System.getenv(WARM_UP_VARIABLE) == null) {
+      variables.put(WARM_UP_VARIABLE, rehearsalSeconds + "s");
+    }
+    return variables;
   }
 
   private @Nullable String rival() {

@@ -23,6 +23,9 @@ import picocli.CommandLine.Parameters;
 /** The {@code bench} command. */
 @Command(name = "bench", description = "Runs a scenario on real processes, checking every reply.")
 public final class BenchCommand implements Callable<Integer> {
+  /** More than a server's usual limit, since here they all start at once and share the cores. */
+  private static final int REHEARSAL_SECONDS = 60;
+
   @Parameters(paramLabel = "SCENARIO", description = "The scenario file.")
   private Path file = Path.of("");
 
@@ -82,7 +85,9 @@ public final class BenchCommand implements Callable<Integer> {
       fleet.suitChaos(scenario);
     }
     Setup setup = fleet.setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
-    return new Bench(setup, disturbance(setup.layout()), slackNanos).run(flags);
+    // Under chaos, a server that was slow to return would miss the next faults.
+    int rehearsalSeconds = chaos ? 0 : REHEARSAL_SECONDS;
+    return new Bench(setup, disturbance(setup.layout()), slackNanos, rehearsalSeconds).run(flags);
   }
 
   private Disturbance disturbance(Layout layout) throws IOException {

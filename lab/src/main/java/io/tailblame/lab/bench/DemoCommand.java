@@ -32,7 +32,9 @@ public final class DemoCommand implements Callable<Integer> {
     }
     String policy = flags.policy(Allocators.NAMES);
     Setup setup = new FleetFlags().setup(scenario, Layout.LOOPBACK, policy, flags.pooled());
-    int exitCode = new Bench(setup, Disturbance.NONE, Bench.USUAL_SLACK_NANOS).run(flags);
+    int exitCode =
+        new Bench(setup, Disturbance.NONE, Bench.USUAL_SLACK_NANOS, /* rehearsalSeconds= */ 0)
+            .run(flags);
     if (policy.equals(Allocators.TAIL_BLAME)) {
       System.out.println("\nTo see the same run with fixed shares, add --policy static.");
     }

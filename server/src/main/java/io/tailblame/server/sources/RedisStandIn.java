@@ -12,7 +12,6 @@ import io.tailblame.cluster.link.Network;
 import io.tailblame.server.net.Port;
 import io.tailblame.sources.redis.RedisBackend;
 import io.tailblame.sources.support.OpenSource;
-import java.util.SplittableRandom;
 
 /**
  * Answers one connection of the Redis source with made-up values, so that a rehearsal can run the
@@ -29,8 +28,8 @@ public final class RedisStandIn extends SimpleChannelInboundHandler<ByteBuf> {
           + bulk("role")
           + bulk("master");
 
-  private final SplittableRandom random = new SplittableRandom(1);
   private final StringBuilder replies = new StringBuilder();
+  private String command = "";
   private int arguments;
   private int linesRead;
 
@@ -57,23 +56,22 @@ public final class RedisStandIn extends SimpleChannelInboundHandler<ByteBuf> {
       arguments = Integer.parseInt(line.skipBytes(1).toString(US_ASCII)) - 1;
       linesRead = 0;
     } else if (++linesRead == 2) {
-      answer(line.toString(US_ASCII));
+      command = line.toString(US_ASCII);
+      answer();
+    } else if (linesRead % 2 == 0 && command.equals("MGET")) {
+      // A key keeps its value, or a spot check would report that its feed had missed a change.
+      int bytes = Math.floorMod(line.hashCode(), LONGEST_BYTES);
+      replies.append(bytes % 10 == 0 ? "_\r\n" : bulk("v".repeat(bytes)));
     }
   }
 
-  private void answer(String command) {
+  private void answer() {
     switch (command) {
       case "HELLO" -> replies.append(HELLO);
       case "INFO" -> replies.append(bulk("run_id:rehearsal"));
       case "PING" -> replies.append("+PONG\r\n");
       case "PTTL" -> replies.append(":-1\r\n");
-      case "MGET" -> {
-        replies.append('*').append(arguments).append("\r\n");
-        for (int i = 0; i < arguments; i++) {
-          int bytes = random.nextInt(-LONGEST_BYTES / 10, LONGEST_BYTES);
-          replies.append(bytes < 0 ? "_\r\n" : bulk("v".repeat(bytes)));
-        }
-      }
+      case "MGET" -> replies.append('*').append(arguments).append("\r\n");
       default -> replies.append("+OK\r\n");
     }
   }
@@ -83,6 +81,13 @@ public final class RedisStandIn extends SimpleChannelInboundHandler<ByteBuf> {
   public void channelReadComplete(ChannelHandlerContext context) {
     context.writeAndFlush(ByteBufUtil.writeAscii(context.alloc(), replies));
     replies.setLength(0);
+  }
+
+  /** The client resets a connection to close it. */
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void exceptionCaught(ChannelHandlerContext context, Throwable failure) {
+    context.close();
   }
 
   private static String bulk(String text) {
