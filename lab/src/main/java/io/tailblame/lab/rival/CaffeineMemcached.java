@@ -3,7 +3,7 @@ package io.tailblame.lab.rival;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import com.github.benmanes.caffeine.cache.AsyncCache;
+import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.spotify.folsom.MemcacheClient;
 import com.spotify.folsom.MemcacheClientBuilder;
@@ -17,12 +17,14 @@ import io.tailblame.lab.traffic.PageRequest;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A Caffeine in the app, before a memcached beside each app. Caffeine holds a future for each item,
- * so misses of one item are one miss. The rest go in one multi-get, and then to the backends.
+ * A Caffeine in the app, before a memcached beside each app. Misses of one item are one miss. The
+ * rest go in one multi-get, and then to the backends.
  */
 @SuppressWarnings(
     "FutureReturnValueIgnored") // A failed set is a later miss; a delete, stale reads.
@@ -40,8 +42,14 @@ final class CaffeineMemcached implements AppCache {
   private final Process memcached;
   private final Backends backends;
   private final EventLoop loop;
-  private final AsyncCache<Item, byte[]> near;
+  private final Cache<Item, byte[]> near;
   private final MemcacheClient<byte[]> shared;
+
+  /**
+   * The misses under way. An {@code AsyncCache} would walk past all of them each time that one
+   * ended, so an app that once fell behind would never catch up.
+   */
+  private final Map<Item, Miss> pending = new ConcurrentHashMap<>();
 
   /** The misses of the next multi-get. Only the loop uses it. */
   private List<Miss> waiting = new ArrayList<>();
@@ -55,7 +63,7 @@ final class CaffeineMemcached implements AppCache {
             .executor(Runnable::run)
             .maximumWeight(nearBytes)
             .weigher((Item item, byte[] value) -> ENTRY_BYTES + value.length)
-            .buildAsync();
+            .build();
     shared = connect(plan);
     CompletableFuture.anyOf(shared.fullyConnectedFuture().toCompletableFuture(), memcached.onExit())
         .join();
@@ -107,8 +115,8 @@ final class CaffeineMemcached implements AppCache {
     List<Miss> misses = new ArrayList<>();
     for (int i = 0; i < page.lookups(); i++) {
       Item item = Item.of(page, i);
-      CompletableFuture<byte[]> value = near.getIfPresent(item);
-      lookups.add(value != null ? value : near.get(item, (key, executor) -> miss(key, misses)));
+      byte[] value = near.getIfPresent(item);
+      lookups.add(value != null ? CompletableFuture.completedFuture(value) : miss(item, misses));
     }
     Replies.whenDone(lookups, reply);
     if (!misses.isEmpty()) {
@@ -116,10 +124,21 @@ final class CaffeineMemcached implements AppCache {
     }
   }
 
-  private static CompletableFuture<byte[]> miss(Item item, List<Miss> misses) {
+  private CompletableFuture<byte[]> miss(Item item, List<Miss> misses) {
     Miss miss = new Miss(item);
+    Miss earlier = pending.putIfAbsent(item, miss);
+    if (earlier != null) {
+      return earlier.value();
+    }
+    miss.value().whenComplete((value, failure) -> keep(miss, value));
     misses.add(miss);
     return miss.value();
+  }
+
+  private void keep(Miss miss, byte @Nullable [] value) {
+    if (pending.remove(miss.item(), miss) && value != null) {
+      near.put(miss.item(), value);
+    }
   }
 
   private void enqueue(List<Miss> misses) {
@@ -163,7 +182,12 @@ final class CaffeineMemcached implements AppCache {
     if (deletes) {
       items.forEach(item -> shared.delete(item.name()));
     }
-    loop.schedule(() -> near.synchronous().invalidateAll(items), DROP_DELAY_MILLIS, MILLISECONDS);
+    loop.schedule(() -> drop(items), DROP_DELAY_MILLIS, MILLISECONDS);
+  }
+
+  private void drop(List<Item> items) {
+    items.forEach(pending::remove);
+    near.invalidateAll(items);
   }
 
   @Override

@@ -13,6 +13,12 @@ record Item(int backend, String id) {
     return new Item(Integer.parseInt(name, 0, colon, 10), name.substring(colon + 1));
   }
 
+  /** A record's own would give many items of neighbouring backends the same. */
+  @Override
+  public int hashCode() {
+    return id.hashCode() + backend * 0x9E3779B9;
+  }
+
   /** Returns its key in a store that all backends share. */
   String name() {
     return backend + ":" + id;
