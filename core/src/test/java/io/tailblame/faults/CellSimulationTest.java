@@ -13,6 +13,7 @@ import io.tailblame.internal.store.Usage;
 import io.tailblame.policy.Allocation;
 import io.tailblame.policy.Policy;
 import io.tailblame.policy.PolicyVersion;
+import io.tailblame.policy.Reach;
 import io.tailblame.policy.Share;
 import io.tailblame.policy.Terms;
 import io.tailblame.source.ChangeFeed;
@@ -56,6 +57,7 @@ class CellSimulationTest {
   private boolean ownEpochs;
   private boolean cleanStops;
   private boolean inCells;
+  private boolean shiftingReaches;
   private List<String> names = List.of("a", "b", "c", "d");
 
   /** Whether feeds have several logs, name groups and carry values, and bounds differ. */
@@ -85,6 +87,9 @@ class CellSimulationTest {
     repeat(8 * MS, FAULTS_NANOS, this::write);
     repeat(300 * MS, FAULTS_NANOS, () -> any(faults()).run());
     repeat(200 * MS, FAULTS_NANOS, this::offerPolicy);
+    if (shiftingReaches) {
+      repeat(70 * MS, FAULTS_NANOS, this::limitReach);
+    }
     repeat(50 * MS, 2 * FAULTS_NANOS, () -> origins.forEach(this::followForRelay));
     time.pass(FAULTS_NANOS + 10 * SECOND);
 
@@ -133,6 +138,21 @@ class CellSimulationTest {
     long before = fetchesForLookups();
     herd("second");
     assertThat(fetchesForLookups() - before).isEqualTo(100);
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void threeCellsKeepThePromisesWhileServersDisagreeOnHowFarMissesTravel(long seed) {
+    shiftingReaches = true;
+    threeCellsThatFetchAsOneKeepThePromisesAndRecover(seed);
+  }
+
+  private void limitReach() {
+    Server server = anyServer();
+    float inCell = random.nextFloat();
+    var reach = new Reach(inCell * random.nextFloat(), inCell);
+    Origin origin = any(origins);
+    server.host.run(() -> server.backend(origin).limitReach(reach));
   }
 
   private void herd(String prefix) {

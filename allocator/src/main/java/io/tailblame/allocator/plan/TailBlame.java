@@ -32,6 +32,7 @@ public final class TailBlame implements Allocator {
 
   private AllocatorSettings settings;
   private final FleetModel fleet = new FleetModel();
+  private final ReachPlanner reaches = new ReachPlanner();
   private double lastAgeSeconds = Double.POSITIVE_INFINITY;
 
   public TailBlame(AllocatorSettings settings) {
@@ -77,7 +78,8 @@ public final class TailBlame implements Allocator {
     Allocation sold =
         split.allocation(Mode.LENDING, backend -> solver.share(backend, settings.prefetching()));
     Allocation next = isLawful(split, current) && isNear(current, sold) ? current : sold;
-    return explain(split, bounds, solver, current, next);
+    return explain(split, bounds, solver, current, next)
+        .withReaches(reaches.step(observation, fleet, current.fetchBudgets().keySet()));
   }
 
   @Override

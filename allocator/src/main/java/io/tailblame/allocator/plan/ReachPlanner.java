@@ -1,0 +1,171 @@
+package io.tailblame.allocator.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.allocator.model.Average;
+import io.tailblame.allocator.model.FleetModel;
+import io.tailblame.allocator.model.LatencyModel;
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.policy.Reach;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Chooses each backend's {@link Reach}. A hop that seldom saves a fetch costs processor time and
+ * latency for little, so a busy fleet with no sign of trouble gives such hops up.
+ *
+ * <p>Skipping a hop spends a backend's headroom, which cannot be seen until it is gone. So keys
+ * leave a hop slowly, and all return to it at the first sign of strain. Some keys always make the
+ * hop, to show what it is worth. See journal/reach.md.
+ */
+final class ReachPlanner {
+  /** With fewer asks a second, a server spends under a tenth of a core on hops. */
+  private static final double BUSY_ASKS = 2000;
+
+  /** No key leaves a hop until every backend has been well, and traffic steady, for this long. */
+  private static final double CALM_SECONDS = 60;
+
+  /** Traffic is surging at this many times its mean over {@link #MEMORY_SECONDS}. */
+  private static final double SURGE = 1.5;
+
+  private static final double MEMORY_SECONDS = 8;
+
+  /** A backend that takes this many times as long as usual gets its hops back. */
+  private static final double STRAINED_SLOWDOWN = 1.5;
+
+  /** If it was strained while some were skipped, it keeps them for this long. */
+  private static final double WARY_SECONDS = 3600;
+
+  /** A backend that has shown its ceiling gives up hops only below this part of that. */
+  private static final double USABLE = 0.5;
+
+  // A hop is given up if it saves a fetch for less than this part of its asks.
+  private static final double POOR_IN_CELL = 0.5;
+  private static final double POOR_BETWEEN_CELLS = 0.3;
+
+  /** A hop that has been given up is taken back once it is this many times better than that. */
+  private static final double HYSTERESIS = 1.2;
+
+  private static final double KEYS_A_SECOND = 1 / 32.0;
+  private static final double MOST_SKIPPED = 15 / 16.0;
+
+  /** One backend's hops of one kind. */
+  private static final class Hop {
+    private double asks;
+    private double saved;
+    private double skipped;
+
+    void learn(double newAsks, double newSaved, double kept) {
+      asks = asks * kept + newAsks;
+      saved = saved * kept + newSaved;
+    }
+
+    void move(double poor, boolean wanted, boolean calm, double seconds) {
+      if (!wanted || saved >= asks * poor * (skipped > 0 ? HYSTERESIS : 1)) {
+        skipped = Math.max(0, skipped - KEYS_A_SECOND * seconds);
+      } else if (calm) {
+        skipped = Math.min(MOST_SKIPPED, skipped + KEYS_A_SECOND * seconds);
+      }
+    }
+  }
+
+  /** One backend's hops of both kinds. */
+  private static final class Hops {
+    private final Hop toHome = new Hop();
+    private final Hop toFleetHome = new Hop();
+    private double warySeconds;
+
+    void takeBack() {
+      toHome.skipped = 0;
+      toFleetHome.skipped = 0;
+    }
+
+    void learn(BackendObservation backend, double kept) {
+      double visits = backend.perSecond(Counter.FLEET_HOME_LOOKUPS);
+      double savedByFleet = backend.perSecond(Counter.SAVED_BY_FLEET);
+      toFleetHome.learn(visits, savedByFleet, kept);
+      // A miss that skips its home skips its fleet home too.
+      toHome.learn(
+          backend.perSecond(Counter.HOME_LOOKUPS) - visits,
+          backend.perSecond(Counter.SAVED_BY_CELL) + savedByFleet,
+          kept);
+    }
+
+    Reach reach() {
+      return new Reach(
+          (float) toHome.skipped, (float) Math.max(toHome.skipped, toFleetHome.skipped));
+    }
+  }
+
+  private final Map<String, Hops> backends = new HashMap<>();
+  private double usualPagesPerSecond;
+  private double calmSeconds;
+
+  /**
+   * Takes an observation that {@code fleet} has just learned from.
+   *
+   * @param paced the backends that have a fetch budget
+   * @return the reach of each backend whose misses do not all go as far as they can
+   */
+  Map<String, Reach> step(Observation observation, FleetModel fleet, Set<String> paced) {
+    double seconds = observation.seconds();
+    double kept = Average.kept(seconds, MEMORY_SECONDS);
+    double pages = observation.pages().perSecond();
+    boolean steady = observation.isMostlyHeard() && pages <= SURGE * usualPagesPerSecond;
+    usualPagesPerSecond = steady ? kept * usualPagesPerSecond + (1 - kept) * pages : pages;
+    calmSeconds += seconds;
+    boolean busy = localMisses(observation) >= BUSY_ASKS * observation.serversKnown();
+
+    backends.keySet().retainAll(observation.backends().keySet());
+    observation
+        .backends()
+        .forEach(
+            (name, backend) ->
+                backends.computeIfAbsent(name, unused -> new Hops()).learn(backend, kept));
+    backends.forEach(
+        (name, hops) -> {
+          boolean strained = paced.contains(name) || isStrained(fleet.of(name).speed());
+          boolean blamed = strained && !hops.reach().equals(Reach.FLEET);
+          hops.warySeconds = blamed ? WARY_SECONDS : hops.warySeconds - seconds;
+          if (strained || !steady) {
+            hops.takeBack();
+            calmSeconds = 0;
+          }
+        });
+
+    boolean calm = calmSeconds >= CALM_SECONDS;
+    Map<String, Reach> reaches = new HashMap<>();
+    observation
+        .backends()
+        .forEach(
+            (name, backend) -> {
+              Hops hops = requireNonNull(backends.get(name));
+              boolean wanted =
+                  busy && hops.warySeconds <= 0 && hasRoom(backend, fleet.of(name).speed());
+              hops.toHome.move(POOR_IN_CELL, wanted, calm, seconds);
+              hops.toFleetHome.move(POOR_BETWEEN_CELLS, wanted, calm, seconds);
+              reaches.put(name, hops.reach());
+            });
+    reaches.values().removeIf(Reach.FLEET::equals);
+    return reaches;
+  }
+
+  private static boolean isStrained(LatencyModel speed) {
+    return speed.isQueueing() || speed.slowdown() >= STRAINED_SLOWDOWN;
+  }
+
+  private static boolean hasRoom(BackendObservation backend, LatencyModel speed) {
+    return !speed.hasKnownCeiling()
+        || backend.perSecond(Counter.FETCHES) < USABLE * speed.provenPerSecond();
+  }
+
+  /** Counts the asks that there would be if no hop were skipped. */
+  private static double localMisses(Observation observation) {
+    return observation.backends().values().stream()
+        .mapToDouble(it -> it.perSecond(Counter.LOOKUPS) - it.perSecond(Counter.HITS))
+        .sum();
+  }
+}

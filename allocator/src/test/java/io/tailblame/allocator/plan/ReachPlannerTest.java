@@ -1,0 +1,172 @@
+package io.tailblame.allocator.plan;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.allocator.model.FleetModel;
+import io.tailblame.allocator.observe.BackendObservation;
+import io.tailblame.allocator.observe.Latencies;
+import io.tailblame.allocator.observe.Observation;
+import io.tailblame.allocator.observe.ToyFleet;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.stats.LatencyScale;
+import io.tailblame.policy.Reach;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Ten servers, each of whose pages misses locally once on "ads" and once on "prices". */
+class ReachPlannerTest {
+  private static final Reach NOWHERE = new Reach(15 / 16f, 15 / 16f);
+
+  private static final class Hopping {
+    double savedByCell = 0.9;
+    double savedByFleet = 0.5;
+    double serviceSeconds = 0.005;
+    double queueSeconds;
+  }
+
+  private final ReachPlanner planner = new ReachPlanner();
+  private final FleetModel fleet = new FleetModel();
+  private final Hopping ads = new Hopping();
+  private final Hopping prices = new Hopping();
+  private double pagesPerSecond = 15_000;
+  private double coverage = 1;
+  private Set<String> paced = Set.of();
+
+  ReachPlannerTest() {
+    ads.savedByCell = 0.2;
+    ads.savedByFleet = 0.2;
+  }
+
+  @Test
+  void aBackendThatSeldomHitsLeavesItsHopsGraduallyAfterACalmMinute() {
+    assertThat(run(60)).isEmpty();
+    assertThat(run(8)).isEqualTo(Map.of("ads", new Reach(0.25f, 0.25f)));
+    assertThat(run(600)).isEqualTo(Map.of("ads", NOWHERE));
+  }
+
+  @Test
+  void missesStayInTheCellIfOnlyTheHopToOtherCellsIsPoor() {
+    ads.savedByCell = 0.7;
+
+    assertThat(run(100)).isEqualTo(Map.of("ads", new Reach(0, 15 / 16f)));
+  }
+
+  @Test
+  void aPoorHopIsKeptIfItLeadsToAGoodOne() {
+    ads.savedByFleet = 0.6;
+
+    assertThat(run(100)).isEmpty();
+  }
+
+  @Test
+  void aQuietFleetKeepsEveryHop() {
+    pagesPerSecond = 5000;
+
+    assertThat(run(600)).isEmpty();
+  }
+
+  @Test
+  void aHopThatStartsToPayIsTakenBack() {
+    assertThat(run(100)).isNotEmpty();
+
+    ads.savedByCell = 0.8;
+    ads.savedByFleet = 0.5;
+
+    assertThat(run(60)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"slowdown", "queue", "budget", "surge", "lost reports"})
+  void everyKeyReturnsInOneRoundAndStaysForAMinute(String trouble) {
+    assertThat(run(100)).isNotEmpty();
+
+    switch (trouble) {
+      case "slowdown" -> ads.serviceSeconds *= 2;
+      case "queue" -> ads.queueSeconds = 0.02;
+      case "budget" -> paced = Set.of("ads");
+      case "surge" -> pagesPerSecond *= 2;
+      default -> coverage = 0.5;
+    }
+    assertThat(run(1)).isEmpty();
+
+    ads.serviceSeconds = prices.serviceSeconds;
+    ads.queueSeconds = 0;
+    paced = Set.of();
+    coverage = 1;
+    assertThat(run(59)).isEmpty();
+  }
+
+  @Test
+  void aBackendThatHasQueuedAtItsPresentLoadIsNotTriedAgain() {
+    run(100);
+    ads.queueSeconds = 0.02;
+    run(3);
+    ads.queueSeconds = 0;
+
+    assertThat(run(600)).isEmpty();
+  }
+
+  @Test
+  void aBackendThatIsStrainedWithoutItsHopsKeepsThemForAnHour() {
+    run(100);
+    ads.serviceSeconds *= 2;
+    run(1);
+    ads.serviceSeconds /= 2;
+
+    assertThat(run(3590)).isEmpty();
+    assertThat(run(60)).isNotEmpty();
+  }
+
+  @Test
+  void noHopIsGivenUpWhileAnotherBackendIsSlow() {
+    run(30);
+    prices.serviceSeconds *= 3;
+
+    assertThat(run(60)).isEmpty();
+  }
+
+  private Map<String, Reach> run(int seconds) {
+    var none = new Latencies(Latencies.empty());
+    double[] pages = Latencies.empty();
+    pages[0] = pagesPerSecond;
+    var backends = Map.of("ads", observe(ads), "prices", observe(prices));
+    var observation =
+        new Observation(
+            1, 10, 10, coverage, 0, 1e9, new Latencies(pages), 0, none, none, Set.of(), backends);
+    Map<String, Reach> reaches = Map.of();
+    for (int i = 0; i < seconds; i++) {
+      backends.forEach((name, seen) -> fleet.of(name).speed().learn(seen, 1, true, false));
+      reaches = planner.step(observation, fleet, paced);
+    }
+    return reaches;
+  }
+
+  private BackendObservation observe(Hopping backend) {
+    double visits = pagesPerSecond * (1 - backend.savedByCell);
+    double fetches = visits * (1 - backend.savedByFleet);
+    double[] latencies = Latencies.empty();
+    for (int i = 0; i < 100; i++) {
+      double nanos = 1e9 * (backend.serviceSeconds * (0.5 + i / 100.0) + backend.queueSeconds);
+      latencies[LatencyScale.bucket((long) nanos)] += fetches / 100;
+    }
+    return ToyFleet.seen(
+        Map.of(
+            Counter.LOOKUPS,
+            pagesPerSecond,
+            Counter.HOME_LOOKUPS,
+            pagesPerSecond + visits,
+            Counter.SAVED_BY_CELL,
+            pagesPerSecond - visits,
+            Counter.FLEET_HOME_LOOKUPS,
+            visits,
+            Counter.SAVED_BY_FLEET,
+            visits - fetches,
+            Counter.FETCHES,
+            fetches),
+        latencies,
+        0);
+  }
+}
