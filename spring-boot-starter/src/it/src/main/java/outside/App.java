@@ -14,6 +14,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.cache.annotation.CacheEvict;
+import org.springframework.cache.annotation.Cacheable;
+import org.springframework.cache.annotation.EnableCaching;
 import org.springframework.jdbc.core.JdbcTemplate;
 import org.springframework.transaction.annotation.Transactional;
 import org.springframework.web.bind.annotation.GetMapping;
@@ -23,6 +26,7 @@ import org.springframework.web.bind.annotation.RestController;
 
 /** Reads a backend of each kind from the fleet file, and one through its own loader. */
 @SpringBootApplication
+@EnableCaching
 @RestController
 public class App {
   private final JdbcTemplate database;
@@ -70,8 +74,18 @@ public class App {
     return backends.get(1).getAll(keys).toString();
   }
 
+  /** A note, and when it was read. */
+  public record Note(String text, long readNanos) {}
+
+  @Cacheable(cacheNames = "annotated", key = "1")
+  public Note note() {
+    return new Note(
+        database.queryForObject("SELECT note FROM notes", String.class), System.nanoTime());
+  }
+
   /** Announces a change long before its commit, while another request reads the old row. */
   @Transactional
+  @CacheEvict(cacheNames = "annotated", key = "1")
   public void writeNote(String note, Runnable meanwhile) {
     database.update("UPDATE notes SET note = ?", note);
     noteChanges.append(Key.of("1"));

@@ -85,6 +85,8 @@ public final class Check {
                   "--spring.datasource.url=" + postgres.url(),
                   "--spring.datasource.username=postgres",
                   "--tailblame.name=app",
+                  "--tailblame.cacheable.enabled=true",
+                  "--tailblame.cacheable.change-table=evictions",
                   "--tailblame.fleet-file=" + file)) {
         Engine engine = context.getBean(EmbeddedServer.class).cache().engine();
         eventually("a page", () -> get("/page").equals("old old old old"));
@@ -96,6 +98,7 @@ public final class Check {
         require("the metrics", get("/actuator/health").contains("UP") && hasMeters(context));
 
         App app = context.getBean(App.class);
+        eventually("an annotated entry that lasts", () -> outlivesItsLoad(app));
         app.writeNote("new", Check::readAfterThePollOfTheFeed);
         app.writeReview("new");
         stock.set("1", "new");
@@ -103,8 +106,17 @@ public final class Check {
         Thread.sleep(2000);
         String page = get("/page");
         require("every write, in " + page, page.equals("new new new new"));
+        require("the annotated note", app.note().text().equals("new"));
+        String rows = "SELECT count(*) FROM notes n JOIN tailblame.evictions e ON e.xmin = n.xmin";
+        require("the eviction in the write's transaction", postgres.sql(rows).equals("1"));
       }
     }
+  }
+
+  private static boolean outlivesItsLoad(App app) throws InterruptedException {
+    App.Note first = app.note();
+    Thread.sleep(2100);
+    return app.note().equals(first);
   }
 
   private static boolean hasMeters(ApplicationContext context) {

@@ -5,7 +5,9 @@ import static org.springframework.transaction.support.TransactionSynchronization
 import static org.springframework.transaction.support.TransactionSynchronizationManager.isSynchronizationActive;
 import static org.springframework.transaction.support.TransactionSynchronizationManager.registerSynchronization;
 
+import io.tailblame.time.Clock;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +55,7 @@ final class OpenTransaction implements TransactionSynchronization {
   private final @Nullable OpenTransaction outer;
   private final boolean hookedAtItsStart;
   private final boolean inEmptyScope;
+  private final long hookedNanos = Clock.SYSTEM.nanos();
 
   /** Is set if its manager takes no hooks, so that only the listener hears of its end. */
   private final @Nullable TransactionExecution hookless;
@@ -88,6 +91,15 @@ final class OpenTransaction implements TransactionSynchronization {
     for (OpenTransaction each = innermost(); each != null; each = each.realOuter()) {
       each.tasks.add(task);
     }
+  }
+
+  /** Returns when the outermost began, of the thread's transactions whose start was seen. */
+  static OptionalLong outermostBeganNanos() {
+    OptionalLong began = OptionalLong.empty();
+    for (OpenTransaction each = innermost(); each != null; each = each.outer) {
+      began = each.real && each.hookedAtItsStart ? OptionalLong.of(each.hookedNanos) : began;
+    }
+    return began;
   }
 
   private static void hookCurrent(boolean atItsStart, boolean inEmptyScope) {

@@ -1,5 +1,6 @@
 package io.tailblame.spring;
 
+import io.tailblame.spring.cache.CacheableProperties;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ import org.springframework.util.unit.DataSize;
  * @param tls turns on TLS for every link
  * @param cell turns on pooling
  * @param zone this server's zone, which its cell stays within
+ * @param cacheable how Spring's cache annotations are served
  */
 @ConfigurationProperties(prefix = "tailblame", ignoreUnknownFields = false)
 public record TailblameProperties(
@@ -41,7 +43,8 @@ public record TailblameProperties(
     @Nullable String secondSecret,
     @Nullable TlsFiles tls,
     @Nullable Cell cell,
-    @Nullable String zone) {
+    @Nullable String zone,
+    @DefaultValue CacheableProperties cacheable) {
 
   public TailblameProperties {
     if (name == null

@@ -1,0 +1,36 @@
+package io.tailblame.spring.cache;
+
+import io.tailblame.data.Key;
+import io.tailblame.source.ChangeFeed;
+import io.tailblame.source.Changes;
+import io.tailblame.source.NonBlocking;
+import io.tailblame.source.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** One cache's view of the change table: its own evictions, and the writes to its tables. */
+record CacheFeed(ChangeFeed table, String cache, WatchedColumns watched)
+    implements ChangeFeed, NonBlocking {
+  @Override
+  public CompletableFuture<Changes> changesSince(@Nullable Position since) {
+    return ChangeFeed.askThen(table, since, changes -> changes.withKeys(own(changes.keys())));
+  }
+
+  private List<Key> own(List<Key> rows) {
+    String prefix = Eviction.prefixOf(cache);
+    List<Key> changes = new ArrayList<>();
+    for (Key key : rows) {
+      String row = key.toString();
+      String change =
+          row.startsWith(prefix) ? row.substring(prefix.length()) : watched.changeIn(cache, row);
+      if (change != null) {
+        changes.add(Key.of(change));
+      } else if (row.equals(CacheKey.EVERY_KEY)) {
+        changes.add(key);
+      }
+    }
+    return changes;
+  }
+}

@@ -1,0 +1,131 @@
+package io.tailblame.spring.cache;
+
+import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
+import static java.util.Objects.requireNonNull;
+import static org.springframework.beans.factory.config.BeanDefinition.ROLE_INFRASTRUCTURE;
+
+import io.tailblame.Tailblame;
+import io.tailblame.spring.TailblameAutoConfiguration;
+import io.tailblame.spring.TailblameProperties;
+import java.sql.SQLException;
+import javax.sql.DataSource;
+import org.aopalliance.intercept.MethodInterceptor;
+import org.springframework.aop.Advisor;
+import org.springframework.aop.support.DefaultPointcutAdvisor;
+import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.SmartInitializingSingleton;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnProperty;
+import org.springframework.cache.interceptor.BeanFactoryCacheOperationSourceAdvisor;
+import org.springframework.cache.interceptor.CacheInterceptor;
+import org.springframework.cache.interceptor.CacheOperationSource;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Primary;
+import org.springframework.context.annotation.Role;
+import org.springframework.core.Ordered;
+import org.springframework.core.env.Environment;
+import org.springframework.transaction.TransactionManager;
+import org.springframework.util.ClassUtils;
+
+/** Serves the annotations of an app that has {@code @EnableCaching}, if its properties say so. */
+@AutoConfiguration(
+    after = TailblameAutoConfiguration.class,
+    // Of two advisors with the same order, the later is the inner. The names are Boot 3's and 4's.
+    afterName = {
+      "org.springframework.boot.autoconfigure.transaction.TransactionAutoConfiguration",
+      "org.springframework.boot.transaction.autoconfigure.TransactionAutoConfiguration"
+    },
+    beforeName = {
+      "org.springframework.boot.autoconfigure.cache.CacheAutoConfiguration",
+      "org.springframework.boot.cache.autoconfigure.CacheAutoConfiguration"
+    })
+@ConditionalOnProperty(PREFIX + ".enabled")
+@ConditionalOnBean(BeanFactoryCacheOperationSourceAdvisor.class)
+public class CacheableAutoConfiguration {
+  /** Spring keeps the first two places for itself. */
+  private static final int OUTERMOST = Ordered.HIGHEST_PRECEDENCE + 2;
+
+  @Bean
+  @ConditionalOnProperty(PREFIX + ".change-table")
+  AppChangeTable tailblameChangeTable(
+      TailblameProperties properties, ConfigurableListableBeanFactory beans) throws SQLException {
+    require("org.springframework.jdbc.core.JdbcTemplate", "spring-boot-starter-jdbc");
+    require("com.zaxxer.hikari.HikariDataSource", "HikariCP");
+    require("io.tailblame.sources.postgres.PostgresChangeTable", "tailblame-source-postgres");
+    boolean onlyDatabase =
+        beans.getBeanNamesForType(DataSource.class).length == 1
+            && beans.getBeanNamesForType(TransactionManager.class).length == 1;
+    return new AppChangeTable(
+        requireNonNull(properties.cacheable().changeTable()).strip(),
+        beans.getBean(DataSource.class),
+        onlyDatabase,
+        new WatchedColumns(properties.cacheable()));
+  }
+
+  private static void require(String className, String artifact) {
+    if (!ClassUtils.isPresent(className, CacheableAutoConfiguration.class.getClassLoader())) {
+      throw new IllegalStateException(PREFIX + ".change-table needs a dependency on " + artifact);
+    }
+  }
+
+  @Bean
+  @Primary
+  TailblameCacheManager tailblameCacheManager(
+      Tailblame cache,
+      TailblameProperties properties,
+      Environment environment,
+      ObjectProvider<AppChangeTable> table) {
+    return new TailblameCacheManager(
+        cache,
+        properties.cacheable(),
+        environment.getProperty("spring.cache.caffeine.spec", ""),
+        table.getIfAvailable());
+  }
+
+  @Bean
+  SmartInitializingSingleton tailblameRenewalSurvey(
+      TailblameCacheManager manager,
+      ConfigurableListableBeanFactory beans,
+      CacheOperationSource annotations) {
+    return () -> manager.start(new RenewalSurvey(beans, annotations));
+  }
+
+  /** Spring's own configuration takes whichever bean is a {@link CacheInterceptor}. */
+  @Bean(autowireCandidate = false)
+  @Role(ROLE_INFRASTRUCTURE)
+  static EarlyEvictions tailblameEarlyEvictions(
+      CacheInterceptor springs, CacheOperationSource annotations) {
+    return new EarlyEvictions(springs, annotations);
+  }
+
+  @Bean
+  @Role(ROLE_INFRASTRUCTURE)
+  static Advisor tailblameCallAdvisor(BeanFactoryCacheOperationSourceAdvisor springs) {
+    return advisor(springs, OUTERMOST, CallScope::around);
+  }
+
+  @Bean
+  @Role(ROLE_INFRASTRUCTURE)
+  static Advisor tailblameEvictionAdvisor(
+      BeanFactoryCacheOperationSourceAdvisor springs, ConfigurableListableBeanFactory beans) {
+    return advisor(
+        springs,
+        Ordered.LOWEST_PRECEDENCE,
+        beans.getBean("tailblameEarlyEvictions", EarlyEvictions.class));
+  }
+
+  @Bean
+  @Role(ROLE_INFRASTRUCTURE)
+  static Advisor tailblameMethodAdvisor(BeanFactoryCacheOperationSourceAdvisor springs) {
+    return advisor(springs, Ordered.LOWEST_PRECEDENCE, CallScope::aroundMethod);
+  }
+
+  private static Advisor advisor(
+      BeanFactoryCacheOperationSourceAdvisor springs, int order, MethodInterceptor advice) {
+    var advisor = new DefaultPointcutAdvisor(springs.getPointcut(), advice);
+    advisor.setOrder(order);
+    return advisor;
+  }
+}

@@ -1,0 +1,47 @@
+package io.tailblame.spring.cache;
+
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.springframework.boot.context.properties.bind.DefaultValue;
+
+/**
+ * The properties under {@code tailblame.cacheable}.
+ *
+ * @param enabled whether tailblame serves Spring's cache annotations
+ * @param changeTable the table, in the app's database, through which instances hear of evictions
+ * @param timeToLive the longest that the table may keep an entry cached: by default the {@code
+ *     expireAfterWrite} of {@code spring.cache.caffeine.spec}, or 10 minutes
+ * @param caches the settings of single caches, by name
+ */
+public record CacheableProperties(
+    boolean enabled,
+    @Nullable String changeTable,
+    @Nullable Duration timeToLive,
+    @DefaultValue Map<String, OneCache> caches) {
+  static final String PREFIX = "tailblame.cacheable";
+
+  /**
+   * The settings of one cache.
+   *
+   * @param watch each table whose writes change its values, and the column that holds the cached
+   *     method's first argument, or {@code *} if a write may change any value
+   * @param maxStaleness how long after a write its old value may be served, if longer than 2 s
+   */
+  public record OneCache(
+      @DefaultValue Map<String, String> watch, @Nullable Duration maxStaleness) {}
+
+  public CacheableProperties {
+    if (changeTable == null && caches.values().stream().anyMatch(one -> !one.watch().isEmpty())) {
+      throw new IllegalArgumentException("to watch a table, set " + PREFIX + ".change-table");
+    }
+    if (timeToLive != null && timeToLive.compareTo(Duration.ofSeconds(1)) < 0) {
+      throw new IllegalArgumentException(
+          PREFIX + ".time-to-live must be at least 1s; give it a unit, as in 10m");
+    }
+  }
+
+  OneCache of(String cache) {
+    return caches.getOrDefault(cache, new OneCache(Map.of(), null));
+  }
+}

@@ -1,0 +1,58 @@
+package io.tailblame.spring.cache;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.springframework.cache.Cache.ValueWrapper;
+import org.springframework.cache.support.SimpleValueWrapper;
+import org.springframework.core.NestedExceptionUtils;
+
+/**
+ * Makes one cache's entries. Plain data becomes bytes. Any other object stays on the heap, and its
+ * entry is only a ticket for it, which goes stale as the bytes would. Thread-safe.
+ */
+final class EntryCodec {
+  private record OnHeap(long ticket, Object key, @Nullable Object value) {}
+
+  private final PlainData plain;
+  private final Cache<String, OnHeap> heap;
+  private final AtomicLong tickets = new AtomicLong();
+  private final Consumer<String> whyOnHeap;
+
+  EntryCodec(PlainData plain, long maxOnHeap, Duration life, Consumer<String> whyOnHeap) {
+    this.plain = plain;
+    this.heap = Caffeine.newBuilder().maximumSize(maxOnHeap).expireAfterWrite(life).build();
+    this.whyOnHeap = whyOnHeap;
+  }
+
+  byte[] encode(CacheKey key, @Nullable Object value) {
+    try {
+      byte[] bytes = plain.encode(new @Nullable Object[] {key.original(), value});
+      if (key.text().equals(key.change()) || decode(key, bytes) != null) {
+        return bytes;
+      }
+      whyOnHeap.accept("a copy of the key is not equal to it");
+    } catch (RuntimeException notPlain) {
+      String why = String.valueOf(NestedExceptionUtils.getMostSpecificCause(notPlain).getMessage());
+      whyOnHeap.accept(why.lines().findFirst().orElse(""));
+    }
+    long ticket = tickets.incrementAndGet();
+    heap.put(key.text(), new OnHeap(ticket, key.original(), value));
+    return plain.encode(ticket);
+  }
+
+  /** Returns null if the entry is that of another key, or its object has left the heap. */
+  @Nullable ValueWrapper decode(CacheKey key, byte[] bytes) {
+    Object decoded = plain.decode(bytes);
+    if (decoded instanceof Object[] pair) {
+      return key.original().equals(pair[0]) ? new SimpleValueWrapper(pair[1]) : null;
+    }
+    OnHeap held = heap.getIfPresent(key.text());
+    return held != null && decoded.equals(held.ticket()) && key.original().equals(held.key())
+        ? new SimpleValueWrapper(held.value())
+        : null;
+  }
+}

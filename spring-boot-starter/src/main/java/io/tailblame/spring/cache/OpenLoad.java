@@ -1,0 +1,67 @@
+package io.tailblame.spring.cache;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.util.concurrent.CountDownLatch;
+import org.jspecify.annotations.Nullable;
+
+/** A miss whose thread is working out the value. Other threads may only wait for it. */
+final class OpenLoad {
+  /** The age of a value that must not be stored. */
+  static final long UNDATED = Long.MIN_VALUE;
+
+  final TailblameCache cache;
+  final CacheKey key;
+  private final Thread owner = Thread.currentThread();
+  private final CountDownLatch ended = new CountDownLatch(1);
+  private Runnable onEnd = () -> {};
+
+  /** The value will miss no write that was acknowledged before this instant. */
+  private long asOfNanos;
+
+  private @Nullable String builtFrom;
+
+  OpenLoad(TailblameCache cache, CacheKey key, long asOfNanos) {
+    this.cache = cache;
+    this.key = key;
+    this.asOfNanos = asOfNanos;
+  }
+
+  boolean isFor(TailblameCache other, Object otherKey) {
+    return cache.equals(other) && key.original().equals(otherKey);
+  }
+
+  /** Notes that the value depends on something else that is cached, and is as old as this. */
+  void read(String source, long evidenceNanos) {
+    builtFrom = source;
+    asOfNanos = Math.min(asOfNanos, evidenceNanos);
+  }
+
+  long asOfNanos() {
+    return asOfNanos;
+  }
+
+  /** Returns something cached that it read, whose changes its own feed does not name. */
+  @Nullable String builtFrom() {
+    return builtFrom;
+  }
+
+  void onEnd(Runnable task) {
+    onEnd = task;
+  }
+
+  void end() {
+    onEnd.run();
+    ended.countDown();
+  }
+
+  /** Returns whether it ended in this time. Its own thread does not wait. */
+  boolean await(long nanos) {
+    try {
+      return !owner.equals(Thread.currentThread()) && ended.await(nanos, NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+}

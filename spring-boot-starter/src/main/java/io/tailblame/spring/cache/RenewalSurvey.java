@@ -1,0 +1,114 @@
+package io.tailblame.spring.cache;
+
+import static org.springframework.transaction.TransactionDefinition.PROPAGATION_MANDATORY;
+import static org.springframework.transaction.TransactionDefinition.PROPAGATION_NESTED;
+import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRED;
+import static org.springframework.transaction.TransactionDefinition.PROPAGATION_REQUIRES_NEW;
+
+import java.lang.reflect.Method;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.springframework.aop.framework.autoproxy.AutoProxyUtils;
+import org.springframework.beans.factory.config.ConfigurableListableBeanFactory;
+import org.springframework.cache.interceptor.CacheOperation;
+import org.springframework.cache.interceptor.CacheOperationSource;
+import org.springframework.core.MethodIntrospector;
+import org.springframework.core.MethodIntrospector.MetadataLookup;
+import org.springframework.core.ReactiveAdapterRegistry;
+import org.springframework.transaction.interceptor.TransactionAttribute;
+import org.springframework.transaction.interceptor.TransactionAttributeSource;
+import org.springframework.transaction.interceptor.TransactionalProxy;
+import org.springframework.util.ClassUtils;
+
+/** Reads the app's annotations, to find the caches whose every eviction commits with its write. */
+final class RenewalSurvey {
+  private static final Set<Integer> ALWAYS_IN_ONE =
+      Set.of(
+          PROPAGATION_REQUIRED,
+          PROPAGATION_REQUIRES_NEW,
+          PROPAGATION_MANDATORY,
+          PROPAGATION_NESTED);
+
+  private final @Nullable TransactionAttributeSource transactions;
+  private final Set<String> named = new TreeSet<>();
+  private final Set<String> evicted = new HashSet<>();
+
+  /** For each cache that has one, a method that may evict with no transaction. */
+  private final Map<String, String> unsafeMethods = new HashMap<>();
+
+  RenewalSurvey(ConfigurableListableBeanFactory beans, CacheOperationSource annotations) {
+    transactions = beans.getBeanProvider(TransactionAttributeSource.class).getIfUnique();
+    for (String bean : beans.getBeanDefinitionNames()) {
+      Class<?> target = AutoProxyUtils.determineTargetClass(beans, bean);
+      if (target != null && annotations.isCandidateClass(target)) {
+        Class<?> type = ClassUtils.getUserClass(target);
+        MetadataLookup<Collection<CacheOperation>> operationsOf =
+            method -> annotations.getCacheOperations(method, type);
+        MethodIntrospector.selectMethods(type, operationsOf)
+            .forEach((method, operations) -> operations.forEach(it -> note(type, method, it)));
+      }
+    }
+  }
+
+  private void note(Class<?> type, Method method, CacheOperation operation) {
+    if (!operation.getCacheManager().isEmpty() || !operation.getCacheResolver().isEmpty()) {
+      return;
+    }
+    String name = method.getDeclaringClass().getSimpleName() + '.' + method.getName();
+    named.addAll(operation.getCacheNames());
+    if (!EarlyEvictions.evicts(operation)) {
+      if (isAsync(method)) {
+        throw new IllegalStateException(
+            "tailblame cannot tell how old the result of %s is, since that comes on another thread; cache a method that returns the value, or name another cacheManager in its annotation"
+                .formatted(name));
+      }
+    } else if (!isAsync(method) && writesInTransaction(type, method)) {
+      evicted.addAll(operation.getCacheNames());
+    } else {
+      operation.getCacheNames().forEach(cache -> unsafeMethods.put(cache, name));
+    }
+  }
+
+  private static boolean isAsync(Method method) {
+    return CompletableFuture.class.isAssignableFrom(method.getReturnType())
+        || ReactiveAdapterRegistry.getSharedInstance().getAdapter(method.getReturnType()) != null;
+  }
+
+  /** A repository of Spring Data's begins its transaction behind all our advice. */
+  private boolean writesInTransaction(Class<?> type, Method method) {
+    if (transactions == null
+        || type.isInterface()
+        || TransactionalProxy.class.isAssignableFrom(type)) {
+      return false;
+    }
+    TransactionAttribute transaction = transactions.getTransactionAttribute(method, type);
+    return transaction != null
+        && !transaction.isReadOnly()
+        && ALWAYS_IN_ONE.contains(transaction.getPropagationBehavior());
+  }
+
+  /** Returns the caches that annotations name. */
+  Set<String> cacheNames() {
+    return named;
+  }
+
+  /** Returns why its evictions cannot keep a cache fresh, or null if they can. */
+  @Nullable String flawOf(String cache) {
+    String method = unsafeMethods.get(cache);
+    if (method != null) {
+      return method
+          + " evicts from it outside a writing transaction, so a crash could lose the eviction. Put"
+          + " the eviction on a @Transactional method of a service";
+    }
+    return evicted.contains(cache)
+        ? null
+        : "no method evicts from it. Put @CacheEvict on each @Transactional method that writes its"
+            + " data";
+  }
+}

@@ -1,0 +1,276 @@
+package io.tailblame.spring.cache;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.getResourceMap;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isActualTransactionActive;
+import static org.springframework.transaction.support.TransactionSynchronizationManager.isCurrentTransactionReadOnly;
+
+import io.tailblame.AsideCache;
+import io.tailblame.AsideCache.AsideLookup;
+import io.tailblame.engine.Aside.FreshEntry;
+import io.tailblame.spring.SpringTransactions;
+import io.tailblame.time.Clock;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.springframework.cache.Cache;
+
+/**
+ * One of Spring's caches, as a backend. Thread-safe.
+ *
+ * <p>Only a value that follows its own miss is stored, since only then is its age known. Any other
+ * {@code put} is a write, and evicts.
+ */
+final class TailblameCache implements Cache {
+  private static final Logger LOG = LoggerFactory.getLogger(TailblameCache.class);
+
+  /** How long a miss waits for another thread's load, which may need a lock that it holds. */
+  private static final long PATIENCE_NANOS = MILLISECONDS.toNanos(500);
+
+  /** The same with {@code sync = true}, in a thread for which no other can be waiting. */
+  private static final long SYNC_PATIENCE_NANOS = SECONDS.toNanos(30);
+
+  /**
+   * An entry with no span would count as changed, and lose a longer bound. This one is well inside
+   * the deadline that each hit has to spare.
+   */
+  private static final long LEAST_SPAN_NANOS = MILLISECONDS.toNanos(70);
+
+  /** What a lookup comes to: a value, or else the load that the caller must now make. */
+  private record Found(@Nullable ValueWrapper value, @Nullable OpenLoad load) {}
+
+  private final String name;
+  private final AsideCache entries;
+  private final EntryCodec codec;
+  private final Announcer announcer;
+  private final Map<String, OpenLoad> running = new ConcurrentHashMap<>();
+  private final Set<String> explained = ConcurrentHashMap.newKeySet();
+
+  /** How long the change table may renew an entry. */
+  private volatile long spanNanos;
+
+  private volatile boolean renewsOnlyIds;
+
+  TailblameCache(
+      String name,
+      AsideCache entries,
+      Function<Consumer<String>, EntryCodec> codec,
+      Announcer announcer) {
+    this.name = name;
+    this.entries = entries;
+    this.announcer = announcer;
+    this.codec =
+        codec.apply(why -> explain("keeps some values on the heap, outside its capacity", why));
+  }
+
+  /** Lets the change table keep entries: all of them, or those whose key begins with an id. */
+  void renew(long spanNanos, boolean onlyIds) {
+    this.renewsOnlyIds = onlyIds;
+    this.spanNanos = spanNanos;
+  }
+
+  /** Logs why the cache does less than it might, once for each effect. */
+  void explain(String effect, String why) {
+    if (explained.add(effect)) {
+      LOG.warn("Cache {} {}: {}", name, effect, why);
+    }
+  }
+
+  @Override
+  public String getName() {
+    return name;
+  }
+
+  @Override
+  public AsideCache getNativeCache() {
+    return entries;
+  }
+
+  @Override
+  public @Nullable ValueWrapper get(Object key) {
+    boolean willEnd = CallScope.ofAnnotation() != null;
+    Found found = find(CacheKey.of(key), willEnd, /* sync= */ false);
+    if (found.load() != null) {
+      CallScope.begin(found.load());
+    }
+    return found.value();
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> @Nullable T get(Object key, @Nullable Class<T> type) {
+    ValueWrapper hit = get(key);
+    Object value = hit == null ? null : hit.get();
+    if (value != null && type != null && !type.isInstance(value)) {
+      throw new IllegalStateException("the cached value is no " + type.getName());
+    }
+    return (T) value;
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <T> @Nullable T get(Object key, Callable<T> loader) {
+    Found found = find(CacheKey.of(key), /* willEnd= */ true, /* sync= */ !CallScope.isLoading());
+    OpenLoad load = found.load();
+    if (load == null) {
+      return found.value() == null ? null : (T) found.value().get();
+    }
+    try {
+      T value = CallScope.load(load, loader);
+      store(load, value);
+      return value;
+    } catch (Exception e) {
+      throw new ValueRetrievalException(key, loader, e);
+    } finally {
+      load.end();
+    }
+  }
+
+  /**
+   * Looks for a value, and then waits for a thread that is loading it.
+   *
+   * @param willEnd whether the caller's own load is sure to be ended, so that others may wait for
+   *     it
+   */
+  private Found find(CacheKey key, boolean willEnd, boolean sync) {
+    boolean changing = announcer.isChanging(this);
+    AsideLookup lookup = entries.open(key.text());
+    FreshEntry entry = changing ? null : lookup.read();
+    ValueWrapper value = use(key, entry);
+    if (entry != null && value != null) {
+      lookup.hit(entry);
+    }
+    long untilNanos = Clock.SYSTEM.nanos() + (sync ? SYNC_PATIENCE_NANOS : PATIENCE_NANOS);
+    for (boolean patient = !changing; value == null; patient = sync) {
+      OpenLoad load = new OpenLoad(this, key, snapshotNanos(lookup));
+      if (!willEnd) {
+        lookup.close();
+        return new Found(null, load);
+      }
+      boolean shared = load.asOfNanos() != OpenLoad.UNDATED;
+      OpenLoad other = shared ? running.putIfAbsent(key.text(), load) : null;
+      if (other == null || !patient || !other.await(untilNanos - Clock.SYSTEM.nanos())) {
+        lookup.beginLoad();
+        load.onEnd(
+            () -> {
+              running.remove(key.text(), load);
+              lookup.close();
+            });
+        return new Found(null, load);
+      }
+      value = use(key, lookup.read());
+    }
+    lookup.close();
+    return new Found(value, null);
+  }
+
+  private @Nullable ValueWrapper use(CacheKey key, @Nullable FreshEntry entry) {
+    CallScope.noteRead(name, entry == null ? Long.MAX_VALUE : entry.evidenceNanos());
+    return entry == null ? null : codec.decode(key, entry.value().bytes());
+  }
+
+  /**
+   * Returns how old the data may be that this thread now reads. A transaction may read a snapshot,
+   * and a session that stays open for a request gives back the entities that it has already read.
+   */
+  private long snapshotNanos(AsideLookup lookup) {
+    OptionalLong transaction = SpringTransactions.beganNanos();
+    boolean inOne = transaction.isPresent() || isActualTransactionActive();
+    if (inOne && !isCurrentTransactionReadOnly()) {
+      explain(
+          "stores nothing that is loaded in a writing transaction",
+          "it may never commit. Mark the caller's transaction readOnly, if it is");
+      return OpenLoad.UNDATED;
+    }
+    if (!inOne && getResourceMap().isEmpty()) {
+      return Clock.SYSTEM.nanos();
+    }
+    Long pageNanos = lookup.pageBeganNanos();
+    if (pageNanos == null && transaction.isEmpty()) {
+      explain(
+          "stores nothing that is loaded in a session of unknown age",
+          "open it in a request, or in a transaction whose manager is a bean");
+      return OpenLoad.UNDATED;
+    }
+    return Math.min(
+        transaction.orElse(Long.MAX_VALUE), pageNanos == null ? Long.MAX_VALUE : pageNanos);
+  }
+
+  @Override
+  public void put(Object key, @Nullable Object value) {
+    OpenLoad load = CallScope.take(this, key);
+    // The app's own put may be a write, though it follows a miss.
+    if (load == null || (spanNanos > 0 && CallScope.ofAnnotation() == null)) {
+      evict(key);
+      return;
+    }
+    try {
+      store(load, value);
+    } finally {
+      load.end();
+    }
+  }
+
+  private void store(OpenLoad load, @Nullable Object value) {
+    long span = spanOf(load);
+    if (load.asOfNanos() != OpenLoad.UNDATED) {
+      entries.store(
+          load.key.text(),
+          codec.encode(load.key, value),
+          load.asOfNanos(),
+          Math.max(LEAST_SPAN_NANOS, span));
+    }
+  }
+
+  private long spanOf(OpenLoad load) {
+    if (load.builtFrom() != null) {
+      explain(
+          "does not renew values that are built from other cached ones",
+          "one read " + load.builtFrom() + ". Cache only the inner method, or read the database");
+      return 0;
+    }
+    if (renewsOnlyIds && !load.key.hasId()) {
+      explain(
+          "does not renew keys that begin with no id",
+          "its watched column cannot name them. Give them a cache that watches *");
+      return 0;
+    }
+    return spanNanos;
+  }
+
+  @Override
+  public void evict(Object key) {
+    announce(CacheKey.of(key).change());
+  }
+
+  @Override
+  public void clear() {
+    announce(CacheKey.EVERY_KEY);
+  }
+
+  private void announce(String change) {
+    Eviction eviction = new Eviction(this, change);
+    CallScope scope = CallScope.ofAnnotation();
+    if (scope == null || !scope.hasAnnounced(eviction)) {
+      announcer.announce(eviction);
+    }
+  }
+
+  /** Announces an eviction that Spring's own interceptor will make again later. */
+  void announceEarly(String change) {
+    Eviction eviction = new Eviction(this, change);
+    announcer.announce(eviction);
+    CallScope scope = CallScope.ofAnnotation();
+    if (scope != null) {
+      scope.noteAnnounced(eviction);
+    }
+  }
+}

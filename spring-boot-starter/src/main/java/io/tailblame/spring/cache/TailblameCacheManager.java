@@ -1,0 +1,121 @@
+package io.tailblame.spring.cache;
+
+import static io.tailblame.spring.cache.CacheableProperties.PREFIX;
+import static java.util.Objects.requireNonNullElse;
+
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Policy;
+import io.tailblame.AsideCache;
+import io.tailblame.Tailblame;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.springframework.cache.CacheManager;
+
+/** Makes each of Spring's caches a backend, and decides which the change table may renew. */
+final class TailblameCacheManager implements CacheManager {
+  private static final Duration USUAL_BOUND = Duration.ofSeconds(2);
+  private static final Duration DEFAULT_TIME_TO_LIVE = Duration.ofMinutes(10);
+  private static final long DEFAULT_MAX_ON_HEAP = 10_000;
+
+  private final Tailblame tailblame;
+  private final CacheableProperties properties;
+  private final @Nullable AppChangeTable table;
+  private final Announcer announcer;
+  private final Duration timeToLive;
+  private final long maxOnHeap;
+  private final PlainData plain = new PlainData();
+  private final Map<String, TailblameCache> caches = new ConcurrentHashMap<>();
+
+  // Guarded by this object's lock.
+  private @Nullable RenewalSurvey survey;
+
+  TailblameCacheManager(
+      Tailblame tailblame,
+      CacheableProperties properties,
+      String caffeineSpec,
+      @Nullable AppChangeTable table) {
+    Policy<Object, Object> before = Caffeine.from(caffeineSpec).build(key -> key).policy();
+    this.tailblame = tailblame;
+    this.properties = properties;
+    this.table = table;
+    this.announcer = new Announcer(table);
+    this.maxOnHeap = before.eviction().map(Policy.Eviction::getMaximum).orElse(DEFAULT_MAX_ON_HEAP);
+    this.timeToLive =
+        requireNonNullElse(
+            properties.timeToLive(),
+            before.expireAfterWrite().map(it -> it.getExpiresAfter()).orElse(DEFAULT_TIME_TO_LIVE));
+    AsideCache.watchOtherLookups(
+        tailblame, () -> CallScope.noteRead("a BackendCache", OpenLoad.UNDATED));
+  }
+
+  /** Takes the app's annotations, once all its beans are known. Until then nothing is renewed. */
+  synchronized void start(RenewalSurvey found) {
+    survey = found;
+    caches.values().forEach(cache -> judge(cache, found));
+    found.cacheNames().forEach(this::getCache);
+    for (String name : properties.caches().keySet()) {
+      if (!found.cacheNames().contains(name)) {
+        getCache(name)
+            .explain(
+                "has properties, but may be misspelt", "annotations name " + found.cacheNames());
+      }
+    }
+  }
+
+  @Override
+  public TailblameCache getCache(String name) {
+    TailblameCache cache = caches.get(name);
+    return cache != null ? cache : open(name);
+  }
+
+  private synchronized TailblameCache open(String name) {
+    TailblameCache cache = caches.get(name);
+    if (cache == null) {
+      Duration bound = requireNonNullElse(properties.of(name).maxStaleness(), USUAL_BOUND);
+      cache =
+          new TailblameCache(
+              name,
+              new AsideCache(tailblame, name, table == null ? null : table.feedOf(name), bound),
+              whyOnHeap -> new EntryCodec(plain, maxOnHeap, timeToLive.plus(bound), whyOnHeap),
+              announcer);
+      if (survey != null) {
+        judge(cache, survey);
+      }
+      caches.put(name, cache);
+    }
+    return cache;
+  }
+
+  private void judge(TailblameCache cache, RenewalSurvey found) {
+    String name = cache.getName();
+    String flaw = flawOf(name, found);
+    if (flaw == null) {
+      cache.renew(timeToLive.toNanos(), new WatchedColumns(properties).namesKeysOf(name));
+    } else if (properties.of(name).maxStaleness() == null) {
+      cache.explain("keeps each value for under 2 s", flaw);
+    }
+  }
+
+  private @Nullable String flawOf(String name, RenewalSurvey found) {
+    if (table == null) {
+      return "nothing tells it of other instances' writes. Set " + PREFIX + ".change-table";
+    }
+    String flaw =
+        table.isInEveryTransaction()
+            ? found.flawOf(name)
+            : "a write may be in another database than the change table. Keep one DataSource and"
+                + " one transaction manager";
+    return flaw == null || !properties.of(name).watch().isEmpty()
+        ? null
+        : "%s, or list its tables under %s.caches.%s.watch".formatted(flaw, PREFIX, name);
+  }
+
+  @Override
+  public Collection<String> getCacheNames() {
+    return List.copyOf(caches.keySet());
+  }
+}

@@ -1,0 +1,20 @@
+/**
+ * Spring's cache annotations, with a bound on staleness across instances.
+ *
+ * <p>An eviction becomes a row in a change table, inside the transaction of the write, and every
+ * instance follows that table. {@code RenewalSurvey} decides at the start which caches can rely on
+ * those rows. The others keep an entry for under 2 s.
+ *
+ * <p>A call to an annotated method passes these layers, from the outside:
+ *
+ * <ol>
+ *   <li>{@code CallScope}, which ends the loads that Spring never reports, as after an exception;
+ *   <li>Spring's cache interceptor, which calls {@code TailblameCache};
+ *   <li>Spring's transaction;
+ *   <li>{@code EarlyEvictions}, which works out the method's evictions before that commits.
+ * </ol>
+ */
+@NullMarked
+package io.tailblame.spring.cache;
+
+import org.jspecify.annotations.NullMarked;
