@@ -241,7 +241,7 @@ class CacheableTest {
     reader.find(id);
     writer.rename(id, "new");
     sleep(900);
-    outer.get();
+    var unused = outer.get();
     sleep(1100);
 
     assertThat(outer.get().name()).isEqualTo("new");
