@@ -32,7 +32,7 @@ class PlainDataTest {
     SMALL {}
   }
 
-  record Offer(String sku, BigDecimal price, List<String> tags, Size size, int[] stock) {}
+  record Offer(String sku, BigDecimal price, List<String> tags, Size size, Object stock) {}
 
   static class Named {
     final String name;
