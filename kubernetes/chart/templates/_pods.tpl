@@ -1,0 +1,62 @@
+{{/* Takes the root and a role. */}}
+{{- define "tailblame.labels" -}}
+app.kubernetes.io/name: tailblame
+app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
+app.kubernetes.io/component: {{ last . }}
+{{- end }}
+
+{{/* What every container of ours has. */}}
+{{- define "tailblame.container" -}}
+{{- $scheme := ternary "HTTPS" "HTTP" (hasKey .Values.fleet "tls") -}}
+name: tailblame
+image: {{ .Values.image | quote }}
+env:
+  - {name: POD, valueFrom: {fieldRef: {fieldPath: metadata.name}}}
+envFrom:
+  - secretRef: {name: {{ .Values.secret | quote }}}
+startupProbe:
+  httpGet: {path: /ready, port: 7301, scheme: {{ $scheme }}}
+  periodSeconds: 2
+  failureThreshold: 90
+readinessProbe:
+  httpGet: {path: /ready, port: 7301, scheme: {{ $scheme }}}
+  periodSeconds: 2
+  timeoutSeconds: 2
+livenessProbe:
+  httpGet: {path: /health, port: 7301, scheme: {{ $scheme }}}
+  timeoutSeconds: 5
+  failureThreshold: 6
+securityContext:
+  runAsNonRoot: true
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+  seccompProfile: {type: RuntimeDefault}
+volumeMounts:
+  - {name: tailblame-fleet, mountPath: /etc/tailblame}
+  - {name: tailblame-tmp, mountPath: /tmp}
+  {{- if .Values.files }}
+  - {name: tailblame-files, mountPath: /run/secrets/tailblame}
+  {{- end }}
+{{- end }}
+
+{{- define "tailblame.volumes" -}}
+- {name: tailblame-fleet, configMap: {name: {{ .Release.Name }}-fleet}}
+- {name: tailblame-tmp, emptyDir: {}}
+{{- with .Values.files }}
+- {name: tailblame-files, secret: {secretName: {{ quote . }}}}
+{{- end }}
+{{- end }}
+
+{{/* Takes the root and a role. */}}
+{{- define "tailblame.oneAtATime" -}}
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata:
+  name: {{ (first .).Release.Name }}-{{ last . }}
+spec:
+  maxUnavailable: 1
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {{- include "tailblame.labels" . | nindent 6 }}
+{{- end }}

@@ -1,0 +1,96 @@
+{{- $labels := include "tailblame.labels" (list . "server") }}
+{{- $servers := .Values.servers }}
+{{- range $zone := .Values.zones }}
+{{- $name := printf "%s-server-%s" $.Release.Name (lower $zone) }}
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: {{ $name }}
+spec:
+  # A new server takes its keys from its peers, and an old one hands its own over, one at a time.
+  strategy:
+    rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
+  selector:
+    matchLabels:
+      {{- $labels | nindent 6 }}
+      tailblame/zone: {{ quote $zone }}
+  template:
+    metadata:
+      labels:
+        {{- $labels | nindent 8 }}
+        tailblame/zone: {{ quote $zone }}
+        {{- with $servers.podLabels }}
+        {{- toYaml . | nindent 8 }}
+        {{- end }}
+    spec:
+      nodeSelector: {topology.kubernetes.io/zone: {{ quote $zone }}}
+      topologySpreadConstraints:
+        - topologyKey: kubernetes.io/hostname
+          maxSkew: 1
+          whenUnsatisfiable: ScheduleAnyway
+          labelSelector:
+            matchLabels: {{- $labels | nindent 14 }}
+      terminationGracePeriodSeconds: 60
+      enableServiceLinks: false
+      imagePullSecrets: {{ toJson $.Values.imagePullSecrets }}
+      {{- if $servers.app }}
+      containers: {{- toYaml $servers.app | nindent 8 }}
+      # A sidecar is ready before the app starts, and stops after it.
+      initContainers:
+        - restartPolicy: Always
+      {{- else }}
+      automountServiceAccountToken: false
+      containers:
+        # The Service needs a moment to stop sending new connections.
+        - lifecycle: {preStop: {sleep: {seconds: 5}}}
+      {{- end }}
+          {{- include "tailblame.container" $ | nindent 10 }}
+          args:
+            - server
+            - /etc/tailblame/fleet.yaml
+            - --id=$(POD)
+            - --zone={{ $zone }}
+            - --listen={{ if $servers.app }}127.0.0.1{{ else }}0.0.0.0{{ end }}:6380
+            - --peer-listen=0.0.0.0:7300
+            - --http=0.0.0.0:7301
+            - --state=/tmp/state
+          ports:
+            - {name: tailblame-http, containerPort: 7301}
+          resources: {{ toJson $servers.resources }}
+      volumes:
+        {{- include "tailblame.volumes" $ | nindent 8 }}
+        {{- with $servers.volumes }}
+        {{- toYaml . | nindent 8 }}
+        {{- end }}
+---
+apiVersion: autoscaling/v2
+kind: HorizontalPodAutoscaler
+metadata:
+  name: {{ $name }}
+spec:
+  scaleTargetRef: {apiVersion: apps/v1, kind: Deployment, name: {{ $name }}}
+  minReplicas: {{ $servers.minReplicas }}
+  maxReplicas: {{ $servers.maxReplicas }}
+  metrics:
+    - type: Resource
+      resource:
+        name: cpu
+        target: {type: Utilization, averageUtilization: {{ $servers.targetCpuPercent }}}
+  # Each server that leaves takes its memory with it, which must not reach the backends all at once.
+  behavior:
+    scaleDown:
+      policies: [{type: Pods, value: 1, periodSeconds: 120}]
+---
+{{- end }}
+{{ include "tailblame.oneAtATime" (list . "server") }}
+{{- if not $servers.app }}
+---
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+spec:
+  selector: {{- $labels | nindent 4 }}
+  trafficDistribution: PreferClose
+  ports: [{name: redis, port: 6380}]
+{{- end }}
