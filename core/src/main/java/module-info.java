@@ -6,6 +6,7 @@
 module tailblame.core {
   requires transitive tailblame.api;
   requires com.dynatrace.hash4j;
+  requires com.github.luben.zstd_jni;
   requires jdk.management;
   requires org.slf4j;
   requires static micrometer.core;

@@ -14,7 +14,8 @@ public final class HeapSink implements ValueSink {
   }
 
   @Override
-  public void tag(int encoding, long version) {
+  public void beginTagged(int lengthBytes, int sizeBytes, int encoding, long version) {
+    begin(lengthBytes, sizeBytes);
     value = value.withEncoding(encoding).withVersion(version);
   }
 
@@ -27,6 +28,11 @@ public final class HeapSink implements ValueSink {
   @Override
   public void notFound() {
     value = Value.NOT_FOUND;
+  }
+
+  @Override
+  public void accept(Value whole) {
+    value = whole;
   }
 
   /** Returns the value of the last hit. */

@@ -1,5 +1,7 @@
 package io.tailblame.data;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a backend holds for a key: bytes that nobody may change, or "not found". */
 public final class Value {
   /** The longest value that can be served. */
@@ -21,8 +23,14 @@ public final class Value {
   private final int sizeBytes;
   private final int encoding;
   private final long version;
+  private final @Nullable Value original;
 
   private Value(byte[] bytes, int sizeBytes, int encoding, long version) {
+    this(bytes, sizeBytes, encoding, version, null);
+  }
+
+  private Value(byte[] bytes, int sizeBytes, int encoding, long version, @Nullable Value original) {
+    this.original = original;
     this.bytes = bytes;
     this.sizeBytes = sizeBytes;
     this.encoding = encoding;
@@ -84,6 +92,16 @@ public final class Value {
       throw new IllegalArgumentException("there is no encoding " + encoding);
     }
     return found() ? new Value(bytes, sizeBytes, encoding, version) : this;
+  }
+
+  /** Returns a packed form of this value, with the same version. It is for the cache's own use. */
+  public Value packedAs(int encoding, byte[] packed, int packedSizeBytes) {
+    return new Value(packed, packedSizeBytes, encoding, version, this);
+  }
+
+  /** Returns the value whose {@link #packedAs} made this one, if any did. */
+  public @Nullable Value original() {
+    return original;
   }
 
   /** Returns how its bytes are packed. */

@@ -31,12 +31,32 @@ public interface ValueSink {
    */
   void begin(int lengthBytes, int sizeBytes);
 
-  /** Follows {@link #begin} for a value that has a version, or is not {@link Value#PLAIN}. */
-  default void tag(int encoding, long version) {}
+  /**
+   * Starts a value that has a version or is packed. A page's sink is given only {@link Value#PLAIN}
+   * values.
+   */
+  default void beginTagged(int lengthBytes, int sizeBytes, int encoding, long version) {
+    begin(lengthBytes, sizeBytes);
+  }
 
   /** Copies the next part of the value. It must not keep {@code source} or move its position. */
   void append(ByteBuffer source, int offset, int length);
 
   /** Takes "not found" as the value, dropping anything given earlier in the same lookup. */
   void notFound();
+
+  /** Takes a whole value, which it may keep, dropping anything given earlier in the same lookup. */
+  default void accept(Value value) {
+    if (!value.found()) {
+      notFound();
+      return;
+    }
+    int length = value.bytes().length;
+    if (value.encoding() == Value.PLAIN && value.version() == Value.NO_VERSION) {
+      begin(length, value.sizeBytes());
+    } else {
+      beginTagged(length, value.sizeBytes(), value.encoding(), value.version());
+    }
+    append(ByteBuffer.wrap(value.bytes()), 0, length);
+  }
 }

@@ -30,12 +30,13 @@ public final class Aside {
   /** Returns the key's entry, if it was fresh for a deadline after the instant of the lookup. */
   public @Nullable FreshEntry read(Key key, long askedNanos) {
     HeapSink sink = new HeapSink();
-    MeasuringSink measuring = new MeasuringSink(sink);
-    Reading entry = backend.freshness.read(key, measuring);
+    HitSink hit = new HitSink(sink);
+    Reading entry = backend.freshness.read(key, hit);
     long oldestNanos =
         askedNanos + backend.settings.deadlineNanos() - backend.freshness.leaseNanos();
     return entry.satisfies(Math.max(oldestNanos, backend.scheduler.wokeNanos()))
-        ? new FreshEntry(sink.value(), measuring.sizeBytes, entry.evidenceNanos())
+            && hit.deliver(backend.packer, key, Tier.HOME)
+        ? new FreshEntry(sink.value(), hit.sizeBytes, entry.evidenceNanos())
         : null;
   }
 
@@ -56,8 +57,9 @@ public final class Aside {
    * @param spanNanos how long after that the feed may renew it
    */
   public void store(Key key, Value value, long asOfNanos, long spanNanos) {
+    Value kept = backend.packer.fetched(key, value);
     var unused =
         backend.freshness.admit(
-            key, backend.freshness.dateLoad(key, value, asOfNanos), spanNanos, Tier.HOME);
+            key, backend.freshness.dateLoad(key, kept, asOfNanos), spanNanos, Tier.HOME);
   }
 }

@@ -10,6 +10,8 @@ import io.tailblame.internal.freshness.KeptEntries;
 import io.tailblame.internal.freshness.SpotChecks;
 import io.tailblame.internal.lookup.CatchUp;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.pack.Packer;
+import io.tailblame.internal.pack.Repacker;
 import io.tailblame.internal.peer.PooledBackend;
 import io.tailblame.internal.refresh.Headroom;
 import io.tailblame.internal.refresh.Refetcher;
@@ -35,6 +37,7 @@ public final class Backend {
   final String identity;
 
   final Partition partition;
+  final Packer packer;
   final BackendRecorder recorder;
   final Freshness freshness;
   final KeptEntries kept;
@@ -50,6 +53,7 @@ public final class Backend {
   Backend(
       BackendSettings settings,
       Store store,
+      Repacker repacker,
       BackendRecorder recorder,
       LogWindow recentChanges,
       Scheduler scheduler,
@@ -61,12 +65,14 @@ public final class Backend {
     this.partition = KeptEntries.open(store, settings.name(), dataset, settings.feed() != null);
     this.recorder = recorder;
     this.scheduler = scheduler;
+    this.packer = new Packer(repacker, partition, recorder);
     SpotChecks checks = new SpotChecks(settings.name(), recorder, seed);
     this.refetcher = new Refetcher();
     this.freshness =
         new Freshness(
             source,
             partition,
+            packer,
             keys -> warm(store, keys),
             recorder,
             refetcher,

@@ -7,6 +7,9 @@ import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.pack.Compressor;
+import io.tailblame.internal.pack.Repacker;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.peer.PeerNetwork;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -46,6 +49,7 @@ public final class Engine implements AutoCloseable {
 
   private final LogWindow recentChanges = new LogWindow(RECENT_CHANGES_BYTES);
   private final Store store;
+  private final Repacker repacker;
   private final Scheduler scheduler;
   private final Recorder recorder;
   private final long seed;
@@ -74,7 +78,13 @@ public final class Engine implements AutoCloseable {
    * @param seed must differ from server to server and from one start to the next
    */
   public Engine(Store store, Scheduler scheduler, long seed) {
+    this(store, ZstdCompressor.INSTANCE, scheduler, seed);
+  }
+
+  /** Does the same with another compressor, such as one for a simulation's stand-ins. */
+  public Engine(Store store, Compressor compressor, Scheduler scheduler, long seed) {
     this.store = store;
+    this.repacker = new Repacker(compressor, scheduler);
     this.scheduler = scheduler;
     this.sendTimers = scheduler;
     this.seed = seed;
@@ -103,7 +113,8 @@ public final class Engine implements AutoCloseable {
     String name = settings.name();
     BackendRecorder counts = recorder.open(name); // First, since it may refuse the name.
     Backend backend =
-        new Backend(settings, store, counts, recentChanges, scheduler, seed + name.hashCode());
+        new Backend(
+            settings, store, repacker, counts, recentChanges, scheduler, seed + name.hashCode());
     Remains earlier = remains.remove(backend.identity);
     if (earlier != null) {
       backend.inherit(earlier);
@@ -341,6 +352,7 @@ public final class Engine implements AutoCloseable {
     scheduler.schedule(TICK_NANOS, this::tick);
     backends.values().forEach(Backend::tick);
     remains.values().removeIf(each -> each.isOver(scheduler.nanos()));
+    repacker.tick(listed.stream().map(each -> each.packer).toList());
   }
 
   /** Removes every backend and stops the timers. The store may keep their entries. */

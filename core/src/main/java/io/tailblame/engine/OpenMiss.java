@@ -3,6 +3,7 @@ package io.tailblame.engine;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.engine.LookupException.Kind;
+import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.peer.Search;
@@ -119,12 +120,20 @@ final class OpenMiss extends Search implements Miss {
 
   @Override
   public void answer(Evidenced answer, long backendNanos) {
+    if (state != OPEN) {
+      return;
+    }
+    Value plain = backend.packer.plain(key, answer.value());
+    if (plain == null) {
+      Dispatch.after(this::fetchHere);
+      return;
+    }
     long nowNanos = backend.scheduler.nanos();
     long untilNanos = answer.evidenceNanos() + backend.freshness.leaseNanos();
     if (nowNanos > untilNanos) {
       fail(Round.tooLate(backend));
     } else if (STATE.compareAndSet(this, OPEN, ENDING)) {
-      value = answer.value();
+      value = plain;
       freshUntilNanos = untilNanos;
       onPeer = peerNanos > backendNanos;
       end(nowNanos);

@@ -38,7 +38,7 @@ public final class Round {
   private final long endsNanos;
   private final long wokeNanos;
   private final List<OpenMiss> misses = new ArrayList<>();
-  private @Nullable MeasuringSink measured;
+  private @Nullable HitSink lastSink;
   private long hitsFreshUntilNanos = Long.MAX_VALUE;
   private long lostNanos;
   private boolean shed;
@@ -88,18 +88,18 @@ public final class Round {
    * @return null for a hit, whose value is then in {@code sink}; otherwise the miss to wait for
    */
   public @Nullable Miss lookup(Backend backend, Key key, ValueSink sink) {
-    MeasuringSink measuring = measured;
-    if (measuring == null || measuring.target != sink) {
-      measuring = new MeasuringSink(sink);
-      measured = measuring;
+    HitSink hit = lastSink;
+    if (hit == null || hit.target != sink) {
+      hit = new HitSink(sink);
+      lastSink = hit;
     }
     Tier tier = backend.pooled.tierOf(key);
-    Reading entry = backend.freshness.read(key, measuring);
+    Reading entry = backend.freshness.read(key, hit);
     long leaseNanos = backend.freshness.leaseNanos();
     long oldestNanos = Math.max(endsNanos - leaseNanos, wokeNanos);
-    if (entry.satisfies(oldestNanos)) {
+    if (entry.satisfies(oldestNanos) && hit.deliver(backend.packer, key, tier)) {
       hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, entry.evidenceNanos() + leaseNanos);
-      trace.lookup(backend.recorder, key.hash(), tier, measuring.sizeBytes);
+      trace.lookup(backend.recorder, key.hash(), tier, hit.sizeBytes);
       backend.pooled.refreshes.hit(key, entry, oldestNanos, beganNanos);
       return null;
     }

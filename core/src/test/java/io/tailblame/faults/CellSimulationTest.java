@@ -58,6 +58,7 @@ class CellSimulationTest {
   private boolean cleanStops;
   private boolean inCells;
   private boolean shiftingReaches;
+  private boolean packedValues;
   private List<String> names = List.of("a", "b", "c", "d");
 
   /** Whether feeds have several logs, name groups and carry values, and bounds differ. */
@@ -76,6 +77,9 @@ class CellSimulationTest {
     random = cell.random;
     origins = List.of(cell.addOrigin("direct"), cell.addOrigin("relayed"), cell.addOrigin("bare"));
     origins.forEach(origin -> origin.carriesValues = richFeeds);
+    if (packedValues) {
+      origins.forEach(origin -> origin.paddingBytes = CellSimulationTest::paddingBytes);
+    }
     relayWire = cell.wire();
     maxFetches = any(List.of(4, 32, 256));
     longestDeadlineNanos = any(List.of(100, 500, 1200)) * MS;
@@ -153,6 +157,30 @@ class CellSimulationTest {
     var reach = new Reach(inCell * random.nextFloat(), inCell);
     Origin origin = any(origins);
     server.host.run(() -> server.backend(origin).limitReach(reach));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("fewSeeds")
+  void aCellThatMustPackItsValuesKeepsThePromisesAndRecovers(long seed) {
+    packedValues = true;
+    richFeeds = seed % 2 == 0;
+    cleanStops = seed % 3 > 0;
+    keepsThePromisesAndRecovers(seed);
+
+    assertThat(cell.servers.values())
+        .flatMap(server -> server.engine.measure().backends().values())
+        .anyMatch(backend -> backend.count(Counter.BYTES_AFTER_PACKING) > 0)
+        .allMatch(backend -> backend.count(Counter.UNREADABLE_VALUES) == 0);
+  }
+
+  /** Leaves a storm's keys short, since they are only written. */
+  private static int paddingBytes(String key) {
+    int number = Integer.parseInt(key.contains("k") ? key.substring(key.indexOf('k') + 1) : "0");
+    return number < KEYS ? 500 << (number % 9) : 0;
+  }
+
+  static LongStream fewSeeds() {
+    return seeds().limit(Long.getLong("seed.count", 4));
   }
 
   private void herd(String prefix) {

@@ -1,6 +1,7 @@
 package io.tailblame.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
@@ -11,6 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.function.ToIntFunction;
 
 /** A backend's data of record. A key starts at {@code v0}, and each write adds one. */
 final class Origin {
@@ -18,6 +21,8 @@ final class Origin {
 
   private static final long LOG_BYTES = 1 << 20;
   private static final int SHARDS = 3;
+  private static final String PADDING =
+      new Random(1).ints(50_000, 100, 1000).mapToObj(number -> " sku=" + number).collect(joining());
 
   /** The epochs of readers' own logs lie this far apart from one restart to the next. */
   private static final long EPOCHS_A_RUN = 1000;
@@ -31,6 +36,9 @@ final class Origin {
 
   /** Whether its values have versions, and its changes carry them. */
   boolean carriesValues;
+
+  /** How much text, which packs to about a third, follows the content in a key's values. */
+  ToIntFunction<String> paddingBytes = key -> 0;
 
   private final List<ChangeLog> shards = new ArrayList<>();
   private long epoch;
@@ -90,7 +98,7 @@ final class Origin {
     String content = history.get(history.size() - 1).content();
     return content.equals(NOT_FOUND)
         ? Value.NOT_FOUND
-        : Value.wrap((label(key) + content).getBytes(UTF_8))
+        : Value.wrap((label(key) + content + padding(key)).getBytes(UTF_8))
             .withVersion(carriesValues ? history.size() : Value.NO_VERSION);
   }
 
@@ -100,7 +108,14 @@ final class Origin {
     if (!value.found()) {
       return NOT_FOUND;
     }
-    return text.startsWith(label(key)) ? text.substring(label(key).length()) : null;
+    String padding = padding(key);
+    return text.startsWith(label(key)) && text.endsWith(padding)
+        ? text.substring(label(key).length(), text.length() - padding.length())
+        : null;
+  }
+
+  private String padding(String key) {
+    return PADDING.substring(0, paddingBytes.applyAsInt(key));
   }
 
   /** Returns whether a key has held this content at any time after {@code nanos}. */

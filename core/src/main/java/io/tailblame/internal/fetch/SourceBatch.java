@@ -163,7 +163,8 @@ final class SourceBatch implements Batch {
     }
     Evidenced answer;
     try {
-      Evidenced arrival = fetcher.freshness.date(flight.key, value, dating, beganNanos, position);
+      Value kept = fetcher.freshness.packer().fetched(flight.key, value);
+      Evidenced arrival = fetcher.freshness.date(flight.key, kept, dating, beganNanos, position);
       answer =
           fetcher.freshness.admit(
               flight.key, arrival, dating.validForNanos(), fetcher.homes.tierOf(flight.key));
@@ -174,7 +175,7 @@ final class SourceBatch implements Batch {
     Dispatch dispatch = dispatch();
     try {
       fetcher.fetched(this, flight, answer, recordEnd(false), dispatch);
-      fetcher.homes.fetched(flight.key, value.sizeBytes());
+      fetcher.homes.fetched(flight.key, answer.value().sizeBytes());
     } finally {
       finish(dispatch);
     }

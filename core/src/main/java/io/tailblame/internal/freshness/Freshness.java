@@ -6,6 +6,7 @@ import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.freshness.GroupChanges.GroupChange;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.pack.Packer;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Condition;
 import io.tailblame.internal.stats.Counter;
@@ -55,6 +56,7 @@ public final class Freshness {
 
   private final Source source;
   private final Partition partition;
+  private final Packer packer;
   private final Consumer<Key[]> warm;
   private final BackendRecorder recorder;
   private final EntryListener listener;
@@ -92,6 +94,7 @@ public final class Freshness {
   public Freshness(
       Source source,
       Partition partition,
+      Packer packer,
       Consumer<Key[]> warm,
       BackendRecorder recorder,
       EntryListener listener,
@@ -104,6 +107,7 @@ public final class Freshness {
     this.checks = checks;
     this.warm = warm;
     this.partition = partition;
+    this.packer = packer;
     this.recorder = recorder;
     this.refill = new Refill(recorder);
     this.clock = clock;
@@ -111,6 +115,10 @@ public final class Freshness {
 
   Source source() {
     return source;
+  }
+
+  public Packer packer() {
+    return packer;
   }
 
   public SpotChecks checks() {
@@ -251,7 +259,17 @@ public final class Freshness {
     HeapSink sink = new HeapSink();
     return vouchedForLonger
         || (partition.peek(key, sink) != Partition.ABSENT
-            && !SpotChecks.same(sink.value(), arrival.value()));
+            && !same(key, sink.value(), arrival.value()));
+  }
+
+  /** Compares the backend's own bytes. A damaged value is the same as no sound one. */
+  private boolean same(Key key, Value one, Value other) {
+    if (one.encoding() == other.encoding() && SpotChecks.same(one, other)) {
+      return true;
+    }
+    Value plain = packer.plain(key, one);
+    Value otherPlain = packer.plain(key, other);
+    return plain != null && otherPlain != null && SpotChecks.same(plain, otherPlain);
   }
 
   /** A carried value may have overtaken a fetch. */
@@ -295,7 +313,11 @@ public final class Freshness {
   }
 
   private void spotCheck(Key key, Evidenced arrival, Reading held) {
-    if (checks.hasSuspects() && checks.follow(key, arrival, clock.nanos())) {
+    if (checks.hasSuspects() && checks.isSuspect(key)) {
+      Value plain = packer.plain(key, arrival.value());
+      if (plain != null) {
+        checks.follow(key, plain, arrival.evidenceNanos(), clock.nanos());
+      }
       return;
     }
     Position position = held.feed().position();
@@ -304,8 +326,13 @@ public final class Freshness {
       long nowNanos = clock.nanos();
       // A value with a time to live may end with no word from the feed.
       if (Lease.renewalLimitNanos(held.stamp()) > nowNanos
-          && partition.peek(key, sink) == held.stamp()) {
-        checks.compare(key, sink.value(), arrival.value(), position, nowNanos);
+          && partition.peek(key, sink) == held.stamp()
+          && !same(key, sink.value(), arrival.value())) {
+        Value before = packer.plain(key, sink.value());
+        Value after = packer.plain(key, arrival.value());
+        if (before != null && after != null) {
+          checks.compare(key, before, after, position, nowNanos);
+        }
       }
     }
   }
@@ -491,7 +518,7 @@ public final class Freshness {
         return false;
       }
       if (value.version() <= heldVersion) {
-        return value.version() == heldVersion && SpotChecks.same(value, sink.value());
+        return value.version() == heldVersion && same(key, value, sink.value());
       }
       partition.write(key, value, held.stamp(), partition.holdsCopy(key) ? Tier.COPY : Tier.HOME);
     }

@@ -165,7 +165,10 @@ public final class SpotChecks {
     return !off && suspectCount < MAX_SUSPECTS;
   }
 
-  /** Compares an arrival with an entry that the feed says is unchanged up to a position. */
+  /**
+   * Compares an arrival with an entry that the feed says is unchanged up to a position. Both must
+   * be plain.
+   */
   synchronized void compare(Key key, Value held, Value arrival, Position upTo, long nowNanos) {
     if (!same(held, arrival) && !onlyReordered(held, arrival) && hasRoom()) {
       boolean foundByCheck = key.equals(taken);
@@ -176,20 +179,23 @@ public final class SpotChecks {
     }
   }
 
-  /** Judges a suspect by a value that has arrived, and returns whether the key was one. */
-  synchronized boolean follow(Key key, Evidenced arrival, long nowNanos) {
+  synchronized boolean isSuspect(Key key) {
+    return suspect(key) != null;
+  }
+
+  /** Judges a suspect by a plain value that has arrived. */
+  synchronized void follow(Key key, Value arrival, long evidenceNanos, long nowNanos) {
     Suspect suspect = suspect(key);
     if (suspect == null) {
-      return false;
+      return;
     }
-    if (hash(arrival.value()) != suspect.valueHash) {
+    if (hash(arrival) != suspect.valueHash) {
       suspects.remove(suspect);
-    } else if (isSecondFetch(suspect, arrival.evidenceNanos())) {
+    } else if (isSecondFetch(suspect, evidenceNanos)) {
       suspects.remove(suspect);
       judge.omitted(key, nowNanos);
     }
     suspectCount = suspects.size();
-    return true;
   }
 
   /**

@@ -3,6 +3,7 @@ package io.tailblame.internal.peer;
 import io.tailblame.data.Value;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.pack.ZstdCompressor;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -131,7 +132,8 @@ final class Ask {
         (sentNanos - search.oldestNanos) / 101 * 100,
         search.expiresNanos - sentNanos,
         search.isOptional(),
-        search.isFromOtherCell());
+        search.isFromOtherCell(),
+        !ZstdCompressor.AVAILABLE);
   }
 
   /**

@@ -17,8 +17,14 @@ import java.nio.ByteBuffer;
  *     from format 2
  * @param background whether no page is waiting for it
  * @param fromOtherCell whether a gateway is passing it on, so that it must not leave this cell
+ * @param plainOnly whether the asker cannot unpack values
  */
-record Need(long maxAgeNanos, long remainingNanos, boolean background, boolean fromOtherCell) {
+record Need(
+    long maxAgeNanos,
+    long remainingNanos,
+    boolean background,
+    boolean fromOtherCell,
+    boolean plainOnly) {
   static final long UNKNOWN = -1;
 
   private static final long MARK = 0b10;
@@ -30,17 +36,19 @@ record Need(long maxAgeNanos, long remainingNanos, boolean background, boolean f
   private static final long REMAINING_STEP_NANOS = 100_000;
   private static final long BACKGROUND = 1L << 56;
   private static final long FROM_OTHER_CELL = 1L << 57;
+  private static final long PLAIN_ONLY = 1L << 61;
 
   static Need read(ByteBuffer in) {
     long word = in.getLong();
     if (word >>> MARK_SHIFT != MARK) {
-      return new Need(Math.max(0, word), UNKNOWN, false, false);
+      return new Need(Math.max(0, word), UNKNOWN, false, false, true);
     }
     return new Need(
         (word & MAX_AGE_STEPS) * AGE_STEP_NANOS,
         ((word >>> AGE_BITS) & MAX_REMAINING_STEPS) * REMAINING_STEP_NANOS,
         (word & BACKGROUND) != 0,
-        (word & FROM_OTHER_CELL) != 0);
+        (word & FROM_OTHER_CELL) != 0,
+        (word & PLAIN_ONLY) != 0);
   }
 
   /** Returns whether the asker can read a reply in format 3. */
@@ -61,6 +69,7 @@ record Need(long maxAgeNanos, long remainingNanos, boolean background, boolean f
     return MARK << MARK_SHIFT
         | (background ? BACKGROUND : 0)
         | (fromOtherCell ? FROM_OTHER_CELL : 0)
+        | (plainOnly ? PLAIN_ONLY : 0)
         | steps(remainingNanos, REMAINING_STEP_NANOS, MAX_REMAINING_STEPS) << AGE_BITS
         | steps(maxAgeNanos, AGE_STEP_NANOS, MAX_AGE_STEPS);
   }

@@ -2,9 +2,11 @@ package io.tailblame.internal.peer;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tailblame.data.HeapSink;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.fetch.Failure;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.store.ValueTag;
 import io.tailblame.source.Position;
 import java.nio.ByteBuffer;
@@ -76,8 +78,9 @@ record Outcome(
             : Value.standIn(Frame.readBytes(in, length, Value.MAX_BYTES), sizeBytes);
     long ageNanos = in.getLong();
     Position goodAt = readPosition(in);
-    if (value.encoding() != Value.PLAIN) {
-      return new Outcome(index, null, 0, null, null); // What cannot be unpacked is as if declined.
+    if (value.encoding() > ZstdCompressor.ENCODING) {
+      return new Outcome(
+          index, null, 0, null, null); // A later release's encoding is as if declined.
     }
     return new Outcome(index, code == NOT_FOUND ? Value.NOT_FOUND : value, ageNanos, goodAt, null);
   }
@@ -100,12 +103,16 @@ record Outcome(
   static final class Writer implements ValueSink {
     private final Frame frame;
 
-    private boolean unreadable;
+    private boolean plainOnly;
+    private boolean packed;
     private boolean formatThree;
     private int start;
     private int index;
     private int lengthBytes;
     private int sizeBytes;
+
+    /** A packed value that the asker cannot unpack, which is kept out of the frame. */
+    private @Nullable HeapSink heldBack;
 
     Writer(Frame frame) {
       this.frame = frame;
@@ -114,6 +121,7 @@ record Outcome(
     /** Starts an outcome, which {@link #found}, {@link #declined} or {@link #failed} may end. */
     void start(int place, Need need) {
       formatThree = need.inFormatThree();
+      plainOnly = need.plainOnly();
 
       start = frame.length();
       index = place;
@@ -125,13 +133,16 @@ record Outcome(
     }
 
     @Override
-    public void tag(int encoding, long version) {
-      if (formatThree) {
+    public void beginTagged(int length, int size, int encoding, long version) {
+      begin(length, size);
+      packed = encoding != Value.PLAIN;
+      if (packed && plainOnly) {
+        heldBack = new HeapSink();
+        heldBack.beginTagged(length, size, encoding, version);
+      } else if (formatThree) {
         new ValueTag(encoding, version)
             .write(frame.room(ValueTag.MAX_BYTES))
             .put(start + Short.BYTES, TAGGED);
-      } else {
-        unreadable = encoding != Value.PLAIN;
       }
     }
 
@@ -141,7 +152,8 @@ record Outcome(
     }
 
     private void beginValue(byte code, int length, int size) {
-      unreadable = false;
+      packed = false;
+      heldBack = null;
       lengthBytes = length;
       sizeBytes = size;
       restart(code, length).putInt(length).putInt(size);
@@ -149,17 +161,18 @@ record Outcome(
 
     @Override
     public void append(ByteBuffer source, int offset, int length) {
+      if (heldBack != null) {
+        heldBack.append(source, offset, length);
+        return;
+      }
       ByteBuffer out = frame.room(length);
       out.put(out.position(), source, offset, length);
       out.position(out.position() + length);
     }
 
-    void put(Value value) {
-      beginValue(value.found() ? FOUND : NOT_FOUND, value.bytes().length, value.sizeBytes());
-      if (ValueTag.lengthOf(value) > 0) {
-        tag(value.encoding(), value.version());
-      }
-      frame.room(lengthBytes).put(value.bytes());
+    /** Returns whether the value that it was given is packed. */
+    boolean isPacked() {
+      return packed;
     }
 
     /** Returns the size of the value that has been written. */
@@ -168,9 +181,13 @@ record Outcome(
     }
 
     void found(long ageNanos, @Nullable Position goodAt) {
-      if (unreadable) {
-        declined();
-        return;
+      if (heldBack != null) {
+        Value plain = ZstdCompressor.INSTANCE.unpack(heldBack.value());
+        if (plain == null) {
+          declined();
+          return;
+        }
+        accept(plain);
       }
       frame.room(FIELDS_BYTES).putLong(ageNanos);
       if (goodAt == null || (goodAt.logs() > 1 && !formatThree)) {

@@ -170,6 +170,9 @@ final class PeerServer {
         gateway || need.fromOtherCell(), hit || backend.fetcher().isFetching(key));
     if (hit) {
       found(request, entry.evidenceNanos(), entry.goodAt());
+      if (!out.isPacked()) {
+        backend.freshness.packer().sentPlain(key, out.sizeBytes());
+      }
       if (!cellCopy) {
         spares.used(backend, key, out.sizeBytes());
       }
@@ -244,7 +247,7 @@ final class PeerServer {
     public void answer(Evidenced answer, long backendNanos) {
       synchronized (lock) {
         begin();
-        out.put(answer.value());
+        out.accept(answer.value());
         // With the fetch's own start, the peer can tell whether what it holds is newer.
         long ownNanos = answer.fetchedNanos();
         found(

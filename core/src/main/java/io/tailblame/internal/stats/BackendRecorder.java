@@ -118,6 +118,16 @@ public final class BackendRecorder {
     }
   }
 
+  /** Notes that an entry has been packed or unpacked. */
+  public void resized(long keyHash, int sizeBytes) {
+    homeKeys.resized(keyHash, sizeBytes);
+    copyKeys.resized(keyHash, sizeBytes);
+    ShadowPartition sampling = shadowOf(keyHash);
+    if (sampling != null) {
+      sampling.resized(keyHash, sizeBytes);
+    }
+  }
+
   /** Notes a home entry that is being taken over from a peer, and has had this many uses. */
   public void inherited(long keyHash, int sizeBytes, int uses) {
     homeKeys.inherited(keyHash, sizeBytes, uses);

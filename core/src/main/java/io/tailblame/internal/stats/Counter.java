@@ -111,7 +111,14 @@ public enum Counter {
   SAVED_BY_FLEET,
 
   /** The other {@link #HOME_LOOKUPS} that did. */
-  SAVED_BY_CELL;
+  SAVED_BY_CELL,
+
+  /** What the values that were packed here took before, and after. */
+  BYTES_BEFORE_PACKING,
+  BYTES_AFTER_PACKING,
+
+  /** Packed values that could not be unpacked, and so were misses. */
+  UNREADABLE_VALUES;
 
   /** Returns its place in a report. */
   @SuppressWarnings("EnumOrdinal") // A change of order is a new report format.
@@ -130,6 +137,8 @@ public enum Counter {
       case HOME_LOOKUPS,
           HOME_HITS,
           CARRIED_VALUES,
+          BYTES_BEFORE_PACKING,
+          BYTES_AFTER_PACKING,
           FETCHES,
           FETCH_FAILURES,
           FILLED_BYTES,

@@ -91,6 +91,20 @@ final class KeySample {
     }
   }
 
+  void resized(long keyHash, int sizeBytes) {
+    long mixed = mix(keyHash);
+    if (isSampled(mixed)) {
+      resize(tag(mixed), sizeBytes);
+    }
+  }
+
+  private synchronized void resize(int tag, int sizeBytes) {
+    int slot = table.slot(tag);
+    if (table.tag(slot) != 0 && table.bytes(slot) > 0) {
+      set(slot, tag, table.uses(slot), sizeBytes, table.isChanged(slot));
+    }
+  }
+
   /** Learns of a key from its uses at another server. It counts no use. */
   void inherited(long keyHash, int sizeBytes, int uses) {
     long mixed = mix(keyHash);

@@ -85,6 +85,10 @@ final class ShadowPartition {
     }
   }
 
+  void resized(long keyHash, int sizeBytes) {
+    entries.recast(key(keyHash), Value.wrap(NO_TOKEN), Value.standIn(NO_TOKEN, sizeBytes));
+  }
+
   void changed(long keyHash) {
     entries.restamp(key(keyHash), stamp -> CHANGED);
   }

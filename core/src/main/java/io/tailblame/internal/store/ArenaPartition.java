@@ -5,8 +5,10 @@ import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.store.Table.Outcome;
 import java.util.BitSet;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One backend's part of an {@link ArenaStore}. Reads take no lock (see {@link Reader}). Writers
@@ -18,6 +20,9 @@ final class ArenaPartition implements Partition {
 
   /** A write gives up after this many evictions, as when other writers keep taking the space. */
   private static final int MAX_ATTEMPTS = 100_000;
+
+  /** No entry is recast to take more than one part in this many of the space that it may use. */
+  private static final int LARGEST_RECAST_PARTS = 16;
 
   enum State {
     /** It came from an earlier process, and nobody has opened it. Its entries may be evicted. */
@@ -38,6 +43,7 @@ final class ArenaPartition implements Partition {
   private final Account[] accounts = {new Account(this, Tier.HOME), new Account(this, Tier.COPY)};
   private final Table table;
   private final Reader reader;
+  private final Hand hand;
 
   private volatile State state = State.OPEN;
   private volatile byte[] note = {};
@@ -51,6 +57,7 @@ final class ArenaPartition implements Partition {
     this.index = table.index;
     this.slabs = table.slabs;
     this.reader = new Reader(index, slabs);
+    this.hand = new Hand(index, slabs);
   }
 
   static int number(Tier tier) {
@@ -101,6 +108,46 @@ final class ArenaPartition implements Partition {
   @Override
   public boolean isFull() {
     return !ledger.isHard() && !ledger.hasSpace(0);
+  }
+
+  @Override
+  public boolean isTight() {
+    return ledger.isTight(accounts[0]);
+  }
+
+  @Override
+  public boolean recast(Key key, Value from, Value to) {
+    int valueBytes = Slab.sizeBytes(to, standIns);
+    long mostBytes =
+        Math.max(from.sizeBytes(), ledger.limitBytes(accounts[0]) / LARGEST_RECAST_PARTS);
+    if (valueBytes > Math.min(Slab.MAX_VALUE_BYTES, mostBytes)) {
+      return false;
+    }
+    int sizeClass = SizeClass.of(Slab.HEADER_BYTES + key.length() + valueBytes);
+    Account account;
+    Outcome outcome;
+    int attempts = 0;
+    do {
+      synchronized (this) {
+        long position = find(key);
+        if (position == Index.NONE) {
+          return false;
+        }
+        account = accounts[Slot.tier(index.get(position))];
+        outcome = table.recast(position, key, from, to, sizeClass);
+      }
+    } while (outcome == Outcome.NO_SPACE
+        && attempts++ < MAX_ATTEMPTS
+        && evictFor(account, false) > 0);
+    if (outcome == Outcome.STORED) {
+      payFor(account, to, to.sizeBytes() - from.sizeBytes(), /* handedOver= */ false);
+    }
+    return outcome == Outcome.STORED;
+  }
+
+  @Override
+  public synchronized @Nullable Key nextPlain(IntPredicate sizes) {
+    return closed() ? null : hand.nextPlain(upkeep.laps(), sizes);
   }
 
   @Override
@@ -158,15 +205,23 @@ final class ArenaPartition implements Partition {
         outcome = table.offer(key, value, stamp, number(tier), sizeClass, 0);
       }
     }
-    while (outcome == Outcome.STORED && freedBytes <= entryBytes && ledger.isOverdrawn(account)) {
+    if (outcome == Outcome.STORED) {
+      payFor(account, value, entryBytes - freedBytes, handedOver);
+    }
+    if (batchEnded) {
+      upkeep.advance(handedOver ? 0 : WRITES_PER_UPKEEP);
+    }
+  }
+
+  /** Evicts a little more than is owed for a value that has been stored, if space is short. */
+  private void payFor(Account account, Value value, long owedBytes, boolean handedOver) {
+    upkeep.stored(account, value);
+    for (long left = owedBytes; left >= 0 && ledger.isOverdrawn(account); ) {
       int bytes = evictFor(account, handedOver);
       if (bytes == 0) {
         break;
       }
-      freedBytes += bytes;
-    }
-    if (batchEnded) {
-      upkeep.advance(handedOver ? 0 : WRITES_PER_UPKEEP);
+      left -= bytes;
     }
   }
 

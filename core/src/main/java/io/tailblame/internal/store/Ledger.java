@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Ledger {
   private static final int RESERVE_PARTS = 512;
   private static final int SHARED_COPY_PARTS = 10;
+  private static final int TIGHT_PARTS = 8;
 
   /** An account within one part in this many of its target counts as full. */
   private static final int NEARLY_PARTS = 128;
@@ -156,6 +157,13 @@ final class Ledger {
   /** Returns whether an entry would fit in space that nobody holds. */
   boolean hasSpace(int entryBytes) {
     return freeBytes >= 2 * reserveBytes + entryBytes;
+  }
+
+  /** See {@link Partition#isTight}. */
+  boolean isTight(Account account) {
+    long limitBytes = limitBytes(account);
+    long leftBytes = isHard() ? limitBytes - account.partition.heldBytes() : freeBytes;
+    return leftBytes < limitBytes / TIGHT_PARTS;
   }
 
   /** Returns the worth that a new entry needs if it is to be let in. */

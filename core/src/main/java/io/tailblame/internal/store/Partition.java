@@ -3,8 +3,10 @@ package io.tailblame.internal.store;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
+import java.util.function.IntPredicate;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One backend's entries. An entry is a key, a value and a stamp: a non-negative number whose
@@ -48,6 +50,27 @@ public interface Partition {
   /** Returns whether a new entry would have to displace another. */
   default boolean isFull() {
     return false;
+  }
+
+  /** Returns whether space is so nearly gone that values are worth packing. */
+  default boolean isTight() {
+    return false;
+  }
+
+  /**
+   * Puts another form of the same value in an entry's place, and returns whether it did. It does so
+   * only if the entry still holds {@code from}. The entry keeps its stamp, tier and history.
+   */
+  default boolean recast(Key key, Value from, Value to) {
+    return false;
+  }
+
+  /**
+   * Moves a hand round the entries, as far as it is due to go, and returns the key of the next
+   * plain home entry whose size is accepted. It returns null if there is none for now.
+   */
+  default @Nullable Key nextPlain(IntPredicate sizes) {
+    return null;
   }
 
   /**

@@ -118,7 +118,9 @@ final class Slab extends Region {
     } else if (memory.peek(address(start)) < 0) {
       readTagged(valueStart, size, sink);
     } else {
-      appendTo(sink, standIns ? valueStart + 1 : valueStart, begin(sink, valueStart, size));
+      int length = lengthOf(valueStart, size);
+      sink.begin(length, size);
+      appendTo(sink, standIns ? valueStart + 1 : valueStart, length);
     }
     return stamp(ordinal);
   }
@@ -127,17 +129,23 @@ final class Slab extends Region {
     byte[] tag = new byte[ValueTag.lengthFrom(byteAt(tagStart))];
     get(tagStart, tag, tag.length);
     long valueStart = tagStart + tag.length;
-    int length = begin(sink, valueStart, Math.max(0, size - tag.length));
+    int valueSize = Math.max(0, size - tag.length);
+    int length = lengthOf(valueStart, valueSize);
     ValueTag read = ValueTag.read(ByteBuffer.wrap(tag));
-    sink.tag(read.encoding(), read.version());
+    sink.beginTagged(length, valueSize, read.encoding(), read.version());
     appendTo(sink, standIns ? valueStart + 1 : valueStart, length);
   }
 
-  /** Starts the sink, and returns how many bytes it must be given. */
-  private int begin(ValueSink sink, long valueStart, int size) {
-    int length = standIns ? Byte.toUnsignedInt(byteAt(valueStart)) : size;
-    sink.begin(length, size);
-    return length;
+  /** Returns how many bytes are kept of a value of this size. */
+  private int lengthOf(long valueStart, int size) {
+    return standIns ? Byte.toUnsignedInt(byteAt(valueStart)) : size;
+  }
+
+  boolean isPlain(int ordinal) {
+    long start = start(ordinal);
+    return memory.peek(address(start)) >= 0
+        || ValueTag.encodingFrom(byteAt(start + HEADER_BYTES + (lengths(start) >>> SIZE_BITS)))
+            == Value.PLAIN;
   }
 
   private byte byteAt(long position) {

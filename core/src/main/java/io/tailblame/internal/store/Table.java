@@ -1,7 +1,9 @@
 package io.tailblame.internal.store;
 
+import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.DoubleSupplier;
 
@@ -88,6 +90,19 @@ final class Table {
       pickVictims(tier);
     }
     return Outcome.STORED;
+  }
+
+  /** See {@link Partition#recast}. */
+  Outcome recast(long position, Key key, Value from, Value to, int sizeClass) {
+    long slot = index.get(position);
+    HeapSink sink = new HeapSink();
+    long stamp = slabs.of(slot).read(Slot.ordinal(slot), key.length(), sink);
+    Value held = sink.value();
+    boolean unchanged =
+        held.encoding() == from.encoding()
+            && held.version() == from.version()
+            && Arrays.equals(held.bytes(), from.bytes());
+    return unchanged ? offer(key, to, stamp, Slot.tier(slot), sizeClass, 0) : Outcome.DECLINED;
   }
 
   /** Gives a key at least the count of this history, and returns the history that it then has. */

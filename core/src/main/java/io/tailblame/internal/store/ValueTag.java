@@ -29,6 +29,10 @@ public record ValueTag(int encoding, long version) {
     return (first & VERSIONED) == 0 ? 1 : MAX_BYTES;
   }
 
+  static int encodingFrom(byte first) {
+    return first & Value.MAX_ENCODING;
+  }
+
   public ByteBuffer write(ByteBuffer out) {
     return version == Value.NO_VERSION
         ? out.put((byte) encoding)
@@ -39,7 +43,7 @@ public record ValueTag(int encoding, long version) {
   public static ValueTag read(ByteBuffer in) {
     byte first = in.get();
     return new ValueTag(
-        first & Value.MAX_ENCODING,
+        encodingFrom(first),
         lengthFrom(first) == 1 ? Value.NO_VERSION : in.getLong() & Long.MAX_VALUE);
   }
 }

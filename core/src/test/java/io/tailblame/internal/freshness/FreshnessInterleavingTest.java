@@ -9,6 +9,9 @@ import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.data.ValueSink;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.pack.Packer;
+import io.tailblame.internal.pack.Repacker;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.store.Partition;
@@ -94,12 +97,16 @@ class FreshnessInterleavingTest {
         });
   }
 
+  private static final Packer PACKER =
+      new Packer(new Repacker(ZstdCompressor.INSTANCE, null), new OneEntry(), RECORDER);
+
   private static final class Cache {
     private long nowNanos;
     final Freshness freshness =
         new Freshness(
             batch -> {},
             new OneEntry(),
+            PACKER,
             keys -> {},
             RECORDER,
             new EntryListener() {},

@@ -6,6 +6,9 @@ import io.tailblame.data.HeapSink;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.internal.memory.LogWindow;
+import io.tailblame.internal.pack.Packer;
+import io.tailblame.internal.pack.Repacker;
+import io.tailblame.internal.pack.ZstdCompressor;
 import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Recorder;
 import io.tailblame.internal.store.ArenaStore;
@@ -32,6 +35,7 @@ class FreshnessTest {
       new Freshness(
           batch -> {},
           interruptedAtTheLastChange(),
+          new Packer(new Repacker(ZstdCompressor.INSTANCE, null), partition, recorder),
           keys -> {},
           recorder,
           new EntryListener() {},

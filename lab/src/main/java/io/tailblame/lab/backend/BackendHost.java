@@ -1,13 +1,8 @@
 package io.tailblame.lab.backend;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tailblame.cluster.link.Network;
 import io.tailblame.cluster.link.Security;
-import io.tailblame.lab.scenario.BackendSpec;
-import io.tailblame.lab.scenario.Event;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.lab.scenario.Timeline;
 import java.io.IOException;
@@ -30,40 +25,10 @@ public final class BackendHost {
 
   private BackendHost() {}
 
-  /**
-   * Writes the file that {@link #run} reads. It leaves out what backends do not need, so that those
-   * of an earlier release, which refuse fields that they do not know, can read it too.
-   */
+  /** Writes the file that {@link #run} reads. */
   public static void writePlan(Path file, Scenario scenario, List<BackendPorts> backends)
       throws IOException {
-    ObjectMapper json = new ObjectMapper();
-    ObjectNode plan = json.valueToTree(new Plan(FORMAT, scenario, backends));
-    ObjectNode world = (ObjectNode) plan.get("scenario");
-    world.remove("zones");
-    if (scenario.content() == Scenario.Content.RANDOM) {
-      world.remove("content");
-    }
-    ArrayNode events = world.putArray("events");
-    for (Event event : scenario.events()) {
-      if (event.effect().hitsBackends()) {
-        events.add(json.<ObjectNode>valueToTree(event).<ObjectNode>without("atATime"));
-      }
-    }
-    for (JsonNode backend : plan.at("/scenario/backends")) {
-      if (!backend.path("feedCarriesValues").asBoolean()) {
-        ((ObjectNode) backend).remove("feedCarriesValues");
-      }
-      if (backend.path("serviceByKey").asDouble() == 0) {
-        ((ObjectNode) backend).remove("serviceByKey");
-      }
-    }
-    json.writeValue(file.toFile(), plan);
-  }
-
-  /** Returns whether the backends of release 0.6.0 could play a scenario. */
-  public static boolean suitsEarlierRelease(Scenario scenario) {
-    return scenario.content() == Scenario.Content.RANDOM
-        && scenario.backends().stream().noneMatch(BackendSpec::feedCarriesValues);
+    new ObjectMapper().writeValue(file.toFile(), new Plan(FORMAT, scenario, backends));
   }
 
   /** Serves the backends of a plan until the process ends. Writes are saved in {@code data}. */

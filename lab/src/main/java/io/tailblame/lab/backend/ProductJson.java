@@ -53,7 +53,7 @@ final class ProductJson implements Filling {
     int room = Math.max(0, length - FIXED_BYTES);
     int members = wholeMembers(start, room);
     out.writeBytes(ITEMS).writeBytes(records, start, members).writeBytes(ETAG);
-    RandomLetters.INSTANCE.write(hash, room - members, out);
+    RandomText.LETTERS.write(hash, room - members, out);
     out.writeBytes(END);
   }
 
@@ -67,7 +67,7 @@ final class ProductJson implements Filling {
         && has(bytes, from, ITEMS)
         && Arrays.equals(bytes, from + ITEMS.length, etag, records, start, start + members)
         && has(bytes, etag, ETAG)
-        && RandomLetters.INSTANCE.matches(
+        && RandomText.LETTERS.matches(
             hash, room - members, bytes, etag + ETAG.length, to - END.length)
         && has(bytes, to - END.length, END);
   }

@@ -31,7 +31,7 @@ public final class Values {
 
   /** Takes the backend's name, and the size of each key's value, up to 1 MB. */
   public Values(String backend, Content content, LongToIntFunction sizeBytes) {
-    this.filling = content == Content.JSON ? ProductJson.INSTANCE : RandomLetters.INSTANCE;
+    this.filling = content == Content.JSON ? ProductJson.INSTANCE : RandomText.PRINTABLE;
     this.opening = (filling.opening() + backend + ":").getBytes(UTF_8);
     this.prefix = (backend + ":").getBytes(UTF_8);
     this.salt = backend.hashCode();

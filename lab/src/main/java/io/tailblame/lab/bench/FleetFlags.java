@@ -96,7 +96,7 @@ final class FleetFlags {
   @Option(
       names = "--jars",
       paramLabel = "DIR",
-      description = "Runs all but the driver from these jars of another release.")
+      description = "Runs servers, relays and controllers from these jars of another release.")
   private @Nullable Path jars;
 
   @Option(

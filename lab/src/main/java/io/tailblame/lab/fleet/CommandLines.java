@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
-import io.tailblame.lab.backend.BackendHost;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -124,10 +123,7 @@ final class CommandLines {
       options.addAll(setup.launch().javaOptions());
     }
     Path jars = setup.launch().jars();
-
-    boolean ours =
-        role == Role.BACKENDS && !BackendHost.suitsEarlierRelease(setup.layout().scenario());
-    if (jars != null && !ours) {
+    if (jars != null && role != Role.BACKENDS) {
       options.addAll(List.of("-cp", jars.toAbsolutePath() + "/*"));
     }
     return options;

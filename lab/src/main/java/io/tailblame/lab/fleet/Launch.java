@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param javaOptions for the servers, after the usual ones
  * @param jars a directory with the jars of another release, to run in place of this one's. The
- *     backends come from it too, if it can play the scenario.
+ *     backends stay this release's, since the driver must know their values.
  * @param cpus the processors to keep them on, or none for all that this process may use
  * @param app what runs in place of each sidecar, if servers are embedded
  */

@@ -27,7 +27,7 @@ public record Scenario(
 
   /** What the values are made of. */
   public enum Content {
-    /** Random letters. */
+    /** Random characters, which are not worth compressing. */
     RANDOM,
     /** Made-up product records. */
     JSON

@@ -7,6 +7,7 @@ import io.tailblame.cluster.link.Address;
 import io.tailblame.engine.Backend;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Engine;
+import io.tailblame.internal.pack.Compressor;
 import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.store.ArenaStore;
 import io.tailblame.internal.store.Store;
@@ -155,8 +156,9 @@ final class SimServer {
     long incarnation = Seeds.derive(world.scenario.seed(), name, starts++);
     Store store = kept != null ? kept : world.setup.stores().apply(world.scenario.cacheBytes());
     kept = null;
+    Compressor compressor = StandInCompressor.of(world.scenario.content());
     // Its ticks keep the phase of the first, and each is as much work as several pages.
-    Engine engine = host.gathering(() -> new Engine(store, host, incarnation));
+    Engine engine = host.gathering(() -> new Engine(store, compressor, host, incarnation));
     apply(engine, saved);
     SplittableRandom service = Seeds.random(incarnation, "service", 0);
     Backend[] added =

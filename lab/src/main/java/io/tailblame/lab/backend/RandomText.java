@@ -9,17 +9,20 @@ import java.util.SplittableRandom;
  * Fills a value with a slice of one fixed random text. So making a value is one copy, and checking
  * it is one comparison.
  */
-final class RandomLetters implements Filling {
-  static final RandomLetters INSTANCE = new RandomLetters();
+final class RandomText implements Filling {
+  static final RandomText LETTERS = new RandomText('a', 'z');
+
+  /** Too varied to be worth compressing, where letters alone would shrink by two fifths. */
+  static final RandomText PRINTABLE = new RandomText('!', '~');
 
   private static final int PLACE_BITS = 16;
 
-  private final byte[] letters = new byte[BackendSpec.MAX_VALUE_BYTES + (1 << PLACE_BITS)];
+  private final byte[] text = new byte[BackendSpec.MAX_VALUE_BYTES + (1 << PLACE_BITS)];
 
-  private RandomLetters() {
+  private RandomText(char first, char last) {
     SplittableRandom random = new SplittableRandom(1);
-    for (int i = 0; i < letters.length; i++) {
-      letters[i] = (byte) ('a' + random.nextInt(26));
+    for (int i = 0; i < text.length; i++) {
+      text[i] = (byte) random.nextInt(first, last + 1);
     }
   }
 
@@ -30,12 +33,12 @@ final class RandomLetters implements Filling {
 
   @Override
   public void write(long hash, int length, ByteBuf out) {
-    out.writeBytes(letters, place(hash), length);
+    out.writeBytes(text, place(hash), length);
   }
 
   @Override
   public boolean matches(long hash, int length, byte[] bytes, int from, int to) {
-    return Arrays.equals(bytes, from, to, letters, place(hash), place(hash) + length);
+    return Arrays.equals(bytes, from, to, text, place(hash), place(hash) + length);
   }
 
   private static int place(long hash) {

@@ -1,0 +1,71 @@
+package io.tailblame.engine;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.data.ValueSink;
+import io.tailblame.internal.pack.Packer;
+import io.tailblame.internal.store.Tier;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands between the store and a page's sink. A plain value goes straight through. A packed one is
+ * held back until the lookup is known to be a hit, so the page's sink sees only the backend's own
+ * bytes and their true length.
+ */
+final class HitSink implements ValueSink {
+  final ValueSink target;
+
+  /** What the value takes in the store. */
+  int sizeBytes;
+
+  private @Nullable HeapSink packed;
+
+  HitSink(ValueSink target) {
+    this.target = target;
+  }
+
+  @Override
+  public void begin(int lengthBytes, int sizeBytes) {
+    this.sizeBytes = sizeBytes;
+    packed = null;
+    target.begin(lengthBytes, sizeBytes);
+  }
+
+  @Override
+  public void beginTagged(int lengthBytes, int sizeBytes, int encoding, long version) {
+    this.sizeBytes = sizeBytes;
+    packed = encoding == Value.PLAIN ? null : new HeapSink();
+    (packed == null ? target : packed).beginTagged(lengthBytes, sizeBytes, encoding, version);
+  }
+
+  @Override
+  public void append(ByteBuffer source, int offset, int length) {
+    if (packed == null) {
+      target.append(source, offset, length);
+    } else {
+      packed.append(source, offset, length);
+    }
+  }
+
+  @Override
+  public void notFound() {
+    sizeBytes = 0;
+    packed = null;
+    target.notFound();
+  }
+
+  /** Completes a hit, and returns false if its value is damaged. */
+  boolean deliver(Packer packer, Key key, Tier tier) {
+    return packed == null || deliver(packer.hit(key, packed.value(), tier));
+  }
+
+  private boolean deliver(@Nullable Value plain) {
+    packed = null;
+    if (plain != null) {
+      target.accept(plain);
+    }
+    return plain != null;
+  }
+}

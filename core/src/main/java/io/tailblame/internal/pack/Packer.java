@@ -1,0 +1,149 @@
+package io.tailblame.internal.pack;
+
+import io.tailblame.data.HeapSink;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.internal.stats.BackendRecorder;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the form of one backend's values. Any thread may call it.
+ *
+ * <p>While the store is {@linkplain Partition#isTight tight}, a value is packed as it is fetched. A
+ * plain home entry is packed in the background, when a peer asks for it or the store's {@linkplain
+ * Partition#nextPlain hand} comes round to it.
+ *
+ * <p>Now and then, a hit that had to unpack its entry leaves it plain. So an entry is mostly plain
+ * if this server's pages read it many times between two visits of a peer or the hand.
+ */
+public final class Packer {
+  /** A longer value would hold up its source's thread for over half a millisecond. */
+  private static final int MAX_AT_ONCE_BYTES = 256 << 10;
+
+  /** Packing an entry again costs what three hits on it do, so this wastes a tenth at worst. */
+  private static final int HITS_TO_UNPACK_A_HOME = 32;
+
+  /** A copy is never packed again, but takes more space. */
+  private static final int HITS_TO_UNPACK_A_COPY = 4;
+
+  private static final int MAX_WAITING = 1024;
+
+  private final Compressor compressor;
+  private final Repacker repacker;
+  private final Partition partition;
+  private final BackendRecorder recorder;
+  private final PackingOdds odds = new PackingOdds();
+
+  /** Keys to pack ahead of the hand. */
+  private final Queue<Key> waiting = new LinkedBlockingQueue<>(MAX_WAITING);
+
+  /** Races on it are harmless. */
+  private long dice;
+
+  public Packer(Repacker repacker, Partition partition, BackendRecorder recorder) {
+    this.compressor = repacker.compressor;
+    this.repacker = repacker;
+    this.partition = partition;
+    this.recorder = recorder;
+  }
+
+  /** Returns the form in which to store and send a value that has just been fetched. */
+  public Value fetched(Key key, Value plain) {
+    if (!partition.isTight() || !odds.worthTrying(plain.sizeBytes())) {
+      return plain;
+    }
+    if (plain.sizeBytes() > MAX_AT_ONCE_BYTES) {
+      packSoon(key);
+      return plain;
+    }
+    Value packed = tryToPack(plain);
+    return packed == null ? plain : packed;
+  }
+
+  /** Notes that a peer was sent a plain entry. */
+  public void sentPlain(Key key, int sizeBytes) {
+    if (odds.areGood(sizeBytes) && partition.isTight()) {
+      packSoon(key);
+    }
+  }
+
+  private void packSoon(Key key) {
+    waiting.offer(Key.wrap(key.toBytes()));
+  }
+
+  /** Returns the packed form if it saves a quarter, which Base64 alone does not. */
+  private @Nullable Value tryToPack(Value plain) {
+    Value packed = compressor.pack(plain);
+    if (packed == null || 4L * packed.sizeBytes() > 3L * plain.sizeBytes()) {
+      odds.tried(plain.sizeBytes(), false);
+      return null;
+    }
+    odds.tried(plain.sizeBytes(), true);
+    recorder.add(Counter.BYTES_BEFORE_PACKING, plain.sizeBytes());
+    recorder.add(Counter.BYTES_AFTER_PACKING, packed.sizeBytes());
+    return packed;
+  }
+
+  /**
+   * Returns the backend's own bytes for a key's value. If the value is damaged, it removes the
+   * key's entry and returns null.
+   */
+  public @Nullable Value plain(Key key, Value value) {
+    Value plain = compressor.plain(value);
+    if (plain == null) {
+      recorder.count(Counter.UNREADABLE_VALUES);
+      partition.remove(key);
+    }
+    return plain;
+  }
+
+  /** Does the same for a page's hit on a packed entry, which it may leave plain. */
+  public @Nullable Value hit(Key key, Value packed, Tier tier) {
+    Value plain = plain(key, packed);
+    if (plain != null
+        && oneIn(tier == Tier.COPY ? HITS_TO_UNPACK_A_COPY : HITS_TO_UNPACK_A_HOME)
+        && (tier == Tier.COPY || !repacker.isBehind())) {
+      recast(key, packed, plain);
+    }
+    return plain;
+  }
+
+  /** A plain count would keep choosing the same keys of a page that repeats. */
+  private boolean oneIn(int count) {
+    long roll = dice * 0xD1342543DE82EF95L + 1;
+    dice = roll;
+    return (roll >>> Integer.SIZE) % count == count - 1;
+  }
+
+  /** Packs an entry that is due, and returns how many bytes it worked on, or -1 if none is due. */
+  int packNext() {
+    Key key = waiting.poll();
+    key = key != null ? key : partition.nextPlain(odds::areGood);
+    if (key == null) {
+      return -1;
+    }
+    HeapSink held = new HeapSink();
+    if (partition.peek(key, held) == Partition.ABSENT) {
+      return 0;
+    }
+    Value value = held.value();
+    if (value.encoding() == Value.PLAIN && odds.worthTrying(value.sizeBytes())) {
+      Value packed = tryToPack(value);
+      if (packed != null) {
+        recast(key, value, packed);
+      }
+    }
+    return value.sizeBytes();
+  }
+
+  private void recast(Key key, Value from, Value to) {
+    if (partition.recast(key, from, to)) {
+      recorder.resized(key.hash(), to.sizeBytes());
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package io.tailblame.faults;
+
+import static io.tailblame.faults.Time.MS;
+import static io.tailblame.faults.Time.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
+import io.tailblame.internal.pack.ZstdCompressor;
+import io.tailblame.internal.stats.Counter;
+import io.tailblame.internal.store.ArenaStore;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
+import io.tailblame.internal.store.Usage;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** When values are packed, and what must not notice. Every reply is checked byte for byte. */
+class PackingTest {
+  private static final int CAPACITY_BYTES = 8 << 20;
+  private static final int VALUE_BYTES = 3000;
+
+  private final Cell cell = new Cell(1);
+  private final Time time = cell.time;
+  private final Origin origin = cell.addOrigin("reviews");
+  private final Map<String, ByteBuffer> memories = new HashMap<>();
+
+  @BeforeEach
+  void padValues() {
+    origin.paddingBytes = key -> VALUE_BYTES;
+  }
+
+  private Server start(String name) {
+    ByteBuffer memory = ByteBuffer.allocateDirect(CAPACITY_BYTES + 64).alignedSlice(64);
+    memories.put(name, memory);
+    Server server =
+        cell.start(name, 1, ArenaStore.over(List.of(memory), CAPACITY_BYTES), each -> each);
+    cell.join();
+    return server;
+  }
+
+  private Server startTight(String name) {
+    Server server = start(name);
+    tighten(server);
+    return server;
+  }
+
+  private static void tighten(Server server) {
+    Partition ballast = server.engine.store().open("ballast");
+    for (int key = 0; key < 220; key++) {
+      ballast.write(Key.of("k" + key), Value.wrap(new byte[33_000]), 1, Tier.HOME);
+    }
+    assertThat(ballast.isTight()).isTrue();
+  }
+
+  private void readKeys(Server server, int from, int to) {
+    for (int key = from; key < to; key++) {
+      assertThat(server.read(origin, "k" + key).content).startsWith("v");
+    }
+  }
+
+  private long count(Server server, Counter counter) {
+    return server.engine.measure().backends().get(origin.name).count(counter);
+  }
+
+  private Usage usage(Server server) {
+    return server.engine.store().usage().get(origin.name);
+  }
+
+  private long bytesAnEntry(Server server) {
+    return usage(server).liveBytes() / usage(server).entries();
+  }
+
+  @Test
+  void aStoreWithRoomToSparePacksNothing() {
+    Server server = start("a");
+
+    readKeys(server, 0, 2000);
+    time.pass(SECOND);
+
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING)).isZero();
+  }
+
+  @Test
+  void aStoreThatFillsPacksWhatItHeldBeforeItEvictsAny() {
+    Server server = start("a");
+    int keys = 2 * CAPACITY_BYTES / VALUE_BYTES;
+
+    readKeys(server, 0, keys);
+
+    assertThat(usage(server).entries()).isEqualTo(keys);
+  }
+
+  @Test
+  void entriesThatPagesKeepReadingBecomePlain() {
+    Server server = startTight("a");
+    readKeys(server, 0, 10);
+    assertThat(bytesAnEntry(server)).isLessThan(VALUE_BYTES / 2);
+
+    IntStream.range(0, 200).forEach(page -> readKeys(server, 0, 10));
+
+    assertThat(bytesAnEntry(server)).isGreaterThan(VALUE_BYTES);
+    assertThat(server.fetches).isEqualTo(10);
+  }
+
+  @Test
+  void keysThatFitOnlyWhenPackedAllStayThoughAllAreHot() {
+    origin.paddingBytes = key -> 30_000;
+    Server server = start("a");
+    int keys = 2 * CAPACITY_BYTES / 30_000;
+
+    for (int pass = 0; pass < 60; pass++) {
+      readKeys(server, 0, keys);
+      time.pass(250 * MS);
+    }
+
+    assertThat(usage(server).entries()).isEqualTo(keys);
+  }
+
+  @Test
+  void aHomePacksThePlainEntriesThatPeersAskFor() {
+    Server asker = start("a");
+    Server home = start("b");
+    readKeys(home, 0, 100);
+    tighten(home);
+    asker = start(asker.name);
+
+    readKeys(asker, 0, 100);
+    time.pass(SECOND);
+
+    assertThat(count(home, Counter.BYTES_BEFORE_PACKING) / VALUE_BYTES).isEqualTo(home.fetches);
+  }
+
+  @Test
+  void largeValuesArePackedOneAtATimeAfterTheyAreServed() {
+    origin.paddingBytes = key -> 270_000;
+    Server server = startTight("a");
+
+    List<Server.Read> reads = server.send(origin, "k1", "k2");
+    for (int ms = 0; ms < 500 && count(server, Counter.BYTES_BEFORE_PACKING) == 0; ms++) {
+      time.pass(MS);
+    }
+
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    assertThat(count(server, Counter.BYTES_BEFORE_PACKING) / 270_000).isOne();
+    time.pass(10 * MS);
+    assertThat(bytesAnEntry(server)).isLessThan(270_000 / 2);
+  }
+
+  @Test
+  void aDamagedEntryIsAMissAndIsReplaced() {
+    Server server = startTight("a");
+    readKeys(server, 0, 1);
+    damage(server, "k0");
+
+    readKeys(server, 0, 1);
+
+    assertThat(count(server, Counter.UNREADABLE_VALUES)).isOne();
+    assertThat(server.fetches).isEqualTo(2);
+    assertThat(server.read(origin, "k0").hit).isTrue();
+  }
+
+  @Test
+  void aDamagedValueFromAPeerIsFetchedInstead() {
+    Server home = startTight("b");
+    readKeys(home, 0, 20);
+    IntStream.range(0, 20).forEach(key -> damage(home, "k" + key));
+    Server asker = start("a");
+
+    readKeys(asker, 0, 20);
+
+    assertThat(count(asker, Counter.PEER_HITS)).isPositive();
+    assertThat(asker.fetches).isEqualTo(20);
+  }
+
+  private void damage(Server server, String key) {
+    ByteBuffer packed = ByteBuffer.wrap(ZstdCompressor.INSTANCE.pack(origin.value(key)).bytes());
+    ByteBuffer memory = memories.get(server.name);
+    ByteBuffer part = packed.slice(0, 8);
+    for (int at = 0; at < CAPACITY_BYTES - 8; at++) {
+      if (memory.get(at + 7) == part.get(7) && memory.slice(at, 8).equals(part)) {
+        memory.put(at + 7, (byte) ~part.get(7));
+      }
+    }
+  }
+
+  @Test
+  void aCarriedValueTakesAPackedEntrysPlaceAndARepeatOfItsOwnLeavesIt() {
+    origin.carriesValues = true;
+    Server server = startTight("a");
+    readKeys(server, 0, 2);
+    time.pass(SECOND);
+
+    origin.write("k0");
+    origin.announce("k1", origin.value("k1"));
+    time.pass(3 * SECOND);
+
+    assertThat(server.peek(origin, "k0", "k1")).containsExactly("v1", "v0");
+    assertThat(server.fetches).isEqualTo(2);
+  }
+
+  @Test
+  void spotChecksSeeThroughAChangeOfFormAndStillCatchAnOmittedChange() {
+    Server server = startTight("a");
+    readKeys(server, 0, 1);
+
+    peekFor(server, 120);
+    assertThat(count(server, Counter.SPOT_CHECKS)).isGreaterThan(1);
+    assertThat(count(server, Counter.OMITTED_CHANGES)).isZero();
+
+    origin.writeUnannounced("k0");
+    peekFor(server, 60);
+    assertThat(count(server, Counter.OMITTED_CHANGES)).isOne();
+  }
+
+  private void peekFor(Server server, int seconds) {
+    for (int step = 0; step < 100 * seconds; step++) {
+      server.peek(origin, "k0");
+      time.pass(10 * MS);
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package io.tailblame.internal.pack;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.data.Value;
+import io.tailblame.fuzz.Fuzzer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ZstdCompressorFuzzTest {
+  private static final Compressor ZSTD = ZstdCompressor.INSTANCE;
+
+  private static Value prices(int count) {
+    String json =
+        new SplittableRandom(count)
+            .ints(count, 0, 10_000)
+            .mapToObj(cents -> "{\"cents\":" + cents + "}")
+            .collect(joining(","));
+    return Value.wrap(json.getBytes(UTF_8));
+  }
+
+  private static Value unpack(byte[] bytes) {
+    return ZSTD.unpack(Value.wrap(bytes).withEncoding(ZstdCompressor.ENCODING));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 2000})
+  void aDamagedValueUnpacksExactlyOrNotAtAll(int count) {
+    Value plain = prices(count);
+    byte[] packed = ZSTD.pack(plain).bytes();
+
+    Fuzzer.of(List.of(packed))
+        .allowingBytes(ZstdCompressor.MAX_PLAIN_BYTES + (64 << 10))
+        .run(
+            damaged -> {
+              Value unpacked = unpack(damaged);
+              // The context that has just failed must serve the next value.
+              assertThat((unpacked == null ? unpack(packed) : unpacked).bytes())
+                  .isEqualTo(plain.bytes());
+            });
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 0, 999_999, 1_000_001, 2_000_001, Integer.MAX_VALUE})
+  void aValueThatStatesAnotherLengthIsRefused(int statedBytes) {
+    byte[] packed = ZSTD.pack(Value.wrap(new byte[1_000_000])).bytes();
+
+    assertThat(unpack(ByteBuffer.wrap(packed).putInt(statedBytes).array())).isNull();
+  }
+
+  @Test
+  void aValueTooLongToUnpackIsNotPacked() {
+    byte[] longest = new byte[ZstdCompressor.MAX_PLAIN_BYTES];
+
+    assertThat(unpack(ZSTD.pack(Value.wrap(longest)).bytes()).bytes()).isEqualTo(longest);
+    assertThat(ZSTD.pack(Value.wrap(new byte[longest.length + 1]))).isNull();
+  }
+
+  @Test
+  void threadsThatShareContextsGetTheirOwnBytesAndVersionsBack() {
+    assertThat(IntStream.range(1, 2000).parallel().filter(count -> !survives(count))).isEmpty();
+  }
+
+  private static boolean survives(int count) {
+    Value back = ZSTD.unpack(ZSTD.pack(prices(count).withVersion(count)));
+    return back.version() == count && Arrays.equals(back.bytes(), prices(count).bytes());
+  }
+}
