@@ -134,7 +134,10 @@ final class SourceBatch implements Batch {
   @Override
   public @Nullable Value held(int index) {
     HeapSink sink = new HeapSink();
-    return fetcher.freshness.peek(keys.get(index), sink).present() ? sink.value() : null;
+    Key key = keys.get(index);
+    return fetcher.freshness.peek(key, sink).present()
+        ? fetcher.freshness.packer().plain(key, sink.value())
+        : null;
   }
 
   @Override

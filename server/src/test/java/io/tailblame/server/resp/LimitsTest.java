@@ -9,8 +9,12 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.tailblame.cluster.link.Security;
+import io.tailblame.data.Key;
+import io.tailblame.data.Value;
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.engine.Page;
+import io.tailblame.internal.store.Partition;
+import io.tailblame.internal.store.Tier;
 import io.tailblame.server.RawClient;
 import io.tailblame.server.Shelf;
 import java.io.IOException;
@@ -81,6 +85,27 @@ class LimitsTest {
       assertThat(client.call("GET", longest + "k")).asString().startsWith("-TOOLARGE the key");
       assertThat(client.call(mget("reviews:1", 1025))).asString().contains("at most 1024 keys");
       assertThat(client.call("GET", "reviews:1")).isEqualTo("one");
+    }
+  }
+
+  @Test
+  void aPackedValueCountsAgainstAReplysLimitAtItsFullLength() throws IOException {
+    try (Rig rig = rig(10, 5 << 19, 256 << 20, LONG)) {
+      Partition ballast = rig.engine.store().open("ballast");
+      for (int key = 0; !ballast.isTight(); key++) {
+        ballast.write(Key.of("k" + key), Value.wrap(new byte[10_000]), 1, Tier.HOME);
+      }
+      RawClient client = rig.connect();
+      assertThat(client.call("GET", "reviews:big")).isEqualTo(MEGABYTE);
+      rig.time.advance(Duration.ofMillis(500));
+      assertThat(rig.engine.store().usage().get("reviews").liveBytes()).isBetween(1L, 1000L);
+
+      assertThat(client.call(mget("reviews:big", 3)))
+          .asInstanceOf(LIST)
+          .startsWith(MEGABYTE, MEGABYTE)
+          .last()
+          .asString()
+          .startsWith("-TOOLARGE");
     }
   }
 
