@@ -35,16 +35,27 @@ public final class ZstdCompressor implements Compressor {
   /** Whether this process can pack and unpack. */
   public static final boolean AVAILABLE = load();
 
-  public static final ZstdCompressor INSTANCE = new ZstdCompressor();
+  public static final ZstdCompressor INSTANCE = new ZstdCompressor(new byte[0]);
 
-  private final ContextPool<ZstdCompressCtx> packing =
-      new ContextPool<>(
-          () -> new ZstdCompressCtx().setLevel(LEVEL).setMagicless(true).setContentSize(false),
-          ZstdCompressCtx::close);
-  private final ContextPool<ZstdDecompressCtx> unpacking =
-      new ContextPool<>(() -> new ZstdDecompressCtx().setMagicless(true), ZstdDecompressCtx::close);
+  private final ContextPool<ZstdCompressCtx> packing;
+  private final ContextPool<ZstdDecompressCtx> unpacking;
 
-  private ZstdCompressor() {}
+  ZstdCompressor(byte[] dictionary) {
+    packing =
+        new ContextPool<>(
+            () ->
+                new ZstdCompressCtx()
+                    .setLevel(LEVEL)
+                    .setMagicless(true)
+                    .setContentSize(false)
+                    .setDictID(false)
+                    .loadDict(dictionary),
+            ZstdCompressCtx::close);
+    unpacking =
+        new ContextPool<>(
+            () -> new ZstdDecompressCtx().setMagicless(true).loadDict(dictionary),
+            ZstdDecompressCtx::close);
+  }
 
   private static boolean load() {
     try {
@@ -102,7 +113,7 @@ public final class ZstdCompressor implements Compressor {
     }
   }
 
-  private static int checksum(byte[] bytes) {
+  static int checksum(byte[] bytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();
