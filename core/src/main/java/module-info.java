@@ -8,7 +8,6 @@ module tailblame.core {
   requires com.dynatrace.hash4j;
   requires com.github.luben.zstd_jni;
   requires jdk.management;
-  requires org.lz4.java;
   requires org.slf4j;
   requires static micrometer.core;
   requires static org.jspecify;

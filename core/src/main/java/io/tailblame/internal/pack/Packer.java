@@ -7,7 +7,6 @@ import io.tailblame.internal.stats.BackendRecorder;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.store.Partition;
 import io.tailblame.internal.store.Tier;
-import java.nio.file.Path;
 import java.util.Queue;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -27,10 +26,10 @@ public final class Packer {
   private static final int MAX_AT_ONCE_BYTES = 256 << 10;
 
   /** Packing an entry again costs what three hits on it do, so this wastes a tenth at worst. */
-  private static final int HITS_TO_UNPACK_A_HOME = Integer.getInteger("trial.home", 32);
+  private static final int HITS_TO_UNPACK_A_HOME = 32;
 
   /** A copy is never packed again, but takes more space. */
-  private static final int HITS_TO_UNPACK_A_COPY = Integer.getInteger("trial.copy", 4);
+  private static final int HITS_TO_UNPACK_A_COPY = 4;
 
   private static final int MAX_WAITING = 1024;
 
@@ -47,13 +46,7 @@ public final class Packer {
   private long dice;
 
   public Packer(Repacker repacker, Partition partition, BackendRecorder recorder) {
-    this.compressor =
-        switch (System.getProperty("trial.codec", "zstd")) {
-          case "lz4" -> new Lz4Compressor();
-          case "dictionary" ->
-              new DictionaryCompressor(Path.of(System.getProperty("trial.folder"), recorder.name));
-          default -> repacker.compressor;
-        };
+    this.compressor = repacker.compressor;
     this.repacker = repacker;
     this.partition = partition;
     this.recorder = recorder;

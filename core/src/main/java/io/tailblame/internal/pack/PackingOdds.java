@@ -7,7 +7,7 @@ package io.tailblame.internal.pack;
  */
 final class PackingOdds {
   /** A shorter value has too few repeats within itself. */
-  static final int MIN_BYTES = Integer.getInteger("trial.least", 256);
+  static final int MIN_BYTES = 256;
 
   private static final int FORGIVEN_FAILURES = 4;
   private static final int MOST_FAILURES = FORGIVEN_FAILURES + 8;

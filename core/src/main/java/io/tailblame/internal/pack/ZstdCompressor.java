@@ -35,27 +35,16 @@ public final class ZstdCompressor implements Compressor {
   /** Whether this process can pack and unpack. */
   public static final boolean AVAILABLE = load();
 
-  public static final ZstdCompressor INSTANCE = new ZstdCompressor(new byte[0]);
+  public static final ZstdCompressor INSTANCE = new ZstdCompressor();
 
-  private final ContextPool<ZstdCompressCtx> packing;
-  private final ContextPool<ZstdDecompressCtx> unpacking;
+  private final ContextPool<ZstdCompressCtx> packing =
+      new ContextPool<>(
+          () -> new ZstdCompressCtx().setLevel(LEVEL).setMagicless(true).setContentSize(false),
+          ZstdCompressCtx::close);
+  private final ContextPool<ZstdDecompressCtx> unpacking =
+      new ContextPool<>(() -> new ZstdDecompressCtx().setMagicless(true), ZstdDecompressCtx::close);
 
-  ZstdCompressor(byte[] dictionary) {
-    packing =
-        new ContextPool<>(
-            () ->
-                new ZstdCompressCtx()
-                    .setLevel(LEVEL)
-                    .setMagicless(true)
-                    .setContentSize(false)
-                    .setDictID(false)
-                    .loadDict(dictionary),
-            ZstdCompressCtx::close);
-    unpacking =
-        new ContextPool<>(
-            () -> new ZstdDecompressCtx().setMagicless(true).loadDict(dictionary),
-            ZstdDecompressCtx::close);
-  }
+  private ZstdCompressor() {}
 
   private static boolean load() {
     try {
@@ -113,7 +102,7 @@ public final class ZstdCompressor implements Compressor {
     }
   }
 
-  static int checksum(byte[] bytes) {
+  private static int checksum(byte[] bytes) {
     CRC32C crc = new CRC32C();
     crc.update(bytes);
     return (int) crc.getValue();

@@ -24,7 +24,7 @@ public final class BackendRecorder {
   private static final int ALSO_BLOCKED = BLOCKED + BUCKETS;
   private static final int FETCH_LATENCY = ALSO_BLOCKED + BUCKETS;
 
-  public final String name;
+  final String name;
 
   /** Its place in the recorder's tables, which a later backend may take over. */
   final int slot;
