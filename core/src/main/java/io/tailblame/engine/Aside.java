@@ -33,7 +33,9 @@ public final class Aside {
     HitSink hit = new HitSink(sink);
     Reading entry = backend.freshness.read(key, hit);
     long oldestNanos =
-        askedNanos + backend.settings.deadlineNanos() - backend.freshness.leaseNanos();
+        askedNanos
+            + backend.settings.deadlineNanos()
+            - backend.freshness.leaseNanos(entry, askedNanos);
     return entry.satisfies(Math.max(oldestNanos, backend.scheduler.wokeNanos()))
             && hit.deliver(backend.packer, key, Tier.HOME)
         ? new FreshEntry(sink.value(), hit.sizeBytes, entry.evidenceNanos())

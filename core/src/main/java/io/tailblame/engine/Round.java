@@ -95,7 +95,7 @@ public final class Round {
     }
     Tier tier = backend.pooled.tierOf(key);
     Reading entry = backend.freshness.read(key, hit);
-    long leaseNanos = backend.freshness.leaseNanos();
+    long leaseNanos = backend.freshness.leaseNanos(entry, beganNanos);
     long oldestNanos = Math.max(endsNanos - leaseNanos, wokeNanos);
     if (entry.satisfies(oldestNanos) && hit.deliver(backend.packer, key, tier)) {
       hitsFreshUntilNanos = Math.min(hitsFreshUntilNanos, entry.evidenceNanos() + leaseNanos);

@@ -63,6 +63,19 @@ class ImmutableTest {
   }
 
   @Test
+  void notFoundFromAPeerEndsAsSoonUnderALongerBound() {
+    Server asker = cell.start("a", each -> immutable(each).withMaxStalenessNanos(60 * SECOND));
+    cell.join();
+    origin.delete(KEY);
+    asker.read(origin, KEY);
+
+    origin.write(KEY);
+    time.pass(2 * SECOND);
+
+    assertThat(asker.read(origin, KEY).content).startsWith("v");
+  }
+
+  @Test
   void aSpotCheckCatchesAValueThatChanges() {
     cell.join();
     home.read(origin, KEY);

@@ -191,4 +191,47 @@ class LeasesTest {
     time.pass(10 * MS);
     assertThat(server.peek(origin, "{g}k")).as("the fetch that it overtook").isEmpty();
   }
+
+  private Server startWithFeed(String name) {
+    Server server = cell.start(name, each -> each.withMaxStalenessNanos(60 * SECOND));
+    cell.join();
+    return server;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aHomeWhoseFeedIsSilentGivesNoValueThatTheAskersFeedHasNamed(boolean askerHeldIt) {
+    Server asker = startWithFeed("a");
+    Server home = startWithFeed("b");
+    (askerHeldIt ? asker : home).read(origin, KEY);
+    home.feedReplies.hold();
+    origin.write(KEY);
+    time.pass(2 * SECOND);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v1");
+  }
+
+  @Test
+  void aHomesEntryOutlastsASilenceOfEveryFeedUnderALongerBound() {
+    Server asker = startWithFeed("a");
+    Server home = startWithFeed("b");
+    home.read(origin, KEY);
+    asker.feedReplies.hold();
+    home.feedReplies.hold();
+    origin.write(KEY);
+    time.pass(30 * SECOND);
+
+    assertThat(asker.read(origin, KEY).content).isEqualTo("v0");
+  }
+
+  @Test
+  void aResetEndsEntriesWithinTwoSecondsEvenUnderALongerBound() {
+    Server server = startWithFeed("a");
+    server.read(origin, KEY);
+
+    origin.restart();
+    time.pass(2 * SECOND);
+
+    assertThat(server.peek(origin, KEY)).isEmpty();
+  }
 }

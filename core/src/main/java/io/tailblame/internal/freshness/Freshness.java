@@ -138,9 +138,23 @@ public final class Freshness {
     }
   }
 
-  /** Returns how long after its evidence a value may be served. */
+  /** Returns the longest that any value may be served after its evidence. */
   public long leaseNanos() {
     return leaseNanos;
+  }
+
+  /**
+   * Returns the lease for a lookup that found this. A longer bound is for want of knowing, so with
+   * a feed it covers only entries that the feed still renews, and misses while the feed is silent.
+   */
+  public long leaseNanos(Reading entry, long nowNanos) {
+    long longestNanos = leaseNanos;
+    if (longestNanos == Lease.NANOS || entry.feed().first() == null) {
+      return longestNanos;
+    }
+    boolean unknown =
+        entry.present() ? entry.renewed() : entry.feed().isSilent(nowNanos, Lease.NANOS);
+    return unknown ? longestNanos : Lease.NANOS;
   }
 
   public FeedState feed() {
@@ -358,11 +372,12 @@ public final class Freshness {
   }
 
   /**
-   * Returns the stamp of a value that is known to have changed since this evidence. A longer bound
-   * is for want of knowing, so the value is backdated to last only the usual lease.
+   * Returns the stamp of a value that is known to have changed since this evidence. With no feed
+   * nothing else marks it out, so it is backdated to last only the usual lease.
    */
   private long replacedAfter(long evidenceNanos) {
-    return Lease.stamp(evidenceNanos - (leaseNanos - Lease.NANOS), 0);
+    long extraNanos = feed.first() == null ? leaseNanos - Lease.NANOS : 0;
+    return Lease.stamp(evidenceNanos - extraNanos, 0);
   }
 
   /** Writes the changes to groups into their entries, for a process that will not know of them. */
