@@ -48,8 +48,8 @@ record DebeziumPipeline(String prefix, SortedMap<String, KeyPattern> watched, Pr
 
   @Override
   public String ifMissing() {
-    return "Create it, and check that the connector has provide.transaction.metadata=true and captures "
-        + tables();
+    return "Check that the connector has provide.transaction.metadata=true and captures %s, and write a row to each watched table"
+        .formatted(tables());
   }
 
   @Override

@@ -45,6 +45,7 @@ final class DebeziumReader implements TopicReader {
   private record Views(DatabaseView first, long firstNanos, DatabaseView latest) {}
 
   private final DebeziumPipeline pipeline;
+  private final List<TopicFacts> topics;
   private final String identity;
   private final String reason;
   private final Clock clock;
@@ -64,6 +65,7 @@ final class DebeziumReader implements TopicReader {
 
   DebeziumReader(DebeziumPipeline pipeline, List<TopicFacts> topics, String reason, Clock clock) {
     this.pipeline = pipeline;
+    this.topics = topics;
     this.reason = reason;
     this.clock = clock;
     identity =
@@ -85,7 +87,16 @@ final class DebeziumReader implements TopicReader {
   }
 
   @Override
-  public Prober newProber(KafkaClients clients) {
+  public Prober newProber(KafkaClients clients)
+      throws ExecutionException, InterruptedException, Refusal {
+    for (TopicFacts topic : topics) {
+      String table = pipeline.tableOf(topic.name());
+      if (pipeline.watched().containsKey(table) && !topic.hasHadRecords(clients.admin())) {
+        throw new Refusal(
+            "nothing shows that the connector captures %s, since its topic has never had a record. Check table.include.list, and write a row to that table"
+                .formatted(table));
+      }
+    }
     return new TableProber(pipeline.probeTable(), this);
   }
 

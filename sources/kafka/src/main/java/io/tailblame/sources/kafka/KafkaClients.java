@@ -49,6 +49,8 @@ final class KafkaClients implements AutoCloseable {
           10_000,
           "fetch.max.bytes",
           4 << 20,
+          "max.poll.records",
+          100,
           "receive.buffer.bytes",
           -1);
 
@@ -65,13 +67,17 @@ final class KafkaClients implements AutoCloseable {
   }
 
   static KafkaClients open(Map<String, Object> login)
-      throws ExecutionException, InterruptedException {
+      throws ExecutionException, InterruptedException, Refusal {
     KafkaClients clients = new KafkaClients(login);
     try {
       clients.admin.describeCluster().clusterId().get();
       return clients;
     } catch (ExecutionException | InterruptedException e) {
       clients.close();
+      if (e.getCause() instanceof RetriableException) {
+        throw new Refusal(
+            "no broker answers. Check their addresses, and whether they need TLS or a login");
+      }
       throw e;
     }
   }

@@ -92,6 +92,16 @@ record TopicFacts(
         .toList();
   }
 
+  boolean hasHadRecords(Admin admin) throws ExecutionException, InterruptedException {
+    return admin
+        .listOffsets(Bookmarks.each(partitions(), OffsetSpec.latest()))
+        .all()
+        .get()
+        .values()
+        .stream()
+        .anyMatch(end -> end.offset() > 0);
+  }
+
   /** Checks that a later look shows the same topic. Fewer partitions are a broker's old news. */
   void checkAgainst(TopicFacts later) throws LostChanges {
     if (!id.equals(later.id)) {

@@ -99,6 +99,8 @@ final class TopicFollower implements OpenFeed {
       lose(
           e.partitions()
               + " no longer has the records that were to be read next. Check its retention");
+    } catch (OutOfMemoryError e) { // The client sets no limit on what a record unpacks to.
+      lose("a record does not fit in memory");
     } catch (Throwable e) {
       fail(Refusal.reasonFor(e));
     }

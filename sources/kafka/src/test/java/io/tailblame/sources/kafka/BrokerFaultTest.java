@@ -102,6 +102,29 @@ class BrokerFaultTest {
   }
 
   @Test
+  void aNewPartitionIsFoundThoughTheOnlyListedBrokerNeverHearsOfIt() throws Exception {
+    String growing = FIRST.create(new NewTopic("growing", Map.of(0, List.of(0))));
+    try (OpenFeed misled =
+        KafkaFeed.ofService(SECOND.cluster()).topic(growing, "$key").openFeed()) {
+      Position position = FeedReader.caughtUp(misled).position();
+      SECOND.cutOffFromController();
+      eventually()
+          .ignoreExceptions() // The request may go to the broker that is cut off.
+          .until(
+              () ->
+                  FIRST
+                          .admin()
+                          .createPartitions(
+                              Map.of(growing, NewPartitions.increaseTo(2, List.of(List.of(0)))))
+                          .all()
+                          .get(4, SECONDS)
+                      == null);
+
+      assertThat(awaitReset(misled, position)).contains("has new partitions");
+    }
+  }
+
+  @Test
   void aForcedUncleanElectionResetsTheFeedOnANewRelayToo() throws Exception {
     SECOND.cutOffFromReplicas();
     write(0, "lost");

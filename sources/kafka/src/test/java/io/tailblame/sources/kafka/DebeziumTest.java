@@ -41,6 +41,7 @@ class DebeziumTest implements FeedContract {
         CREATE TABLE products (id int PRIMARY KEY, name text);
         CREATE TABLE prices (id serial PRIMARY KEY, sku text, currency text);
         ALTER TABLE prices REPLICA IDENTITY FULL;
+        CREATE TABLE uncaptured (id int PRIMARY KEY);
         CREATE TABLE unwatched (id serial PRIMARY KEY)
         """);
     DATABASE.sql(settings().sql());
@@ -48,6 +49,7 @@ class DebeziumTest implements FeedContract {
     KAFKA.create(new NewTopic("shop.public.prices", 2, (short) 1));
     connect = ScratchDebezium.start(KAFKA, DATABASE);
     feed = settings().openFeed();
+    DATABASE.sql("INSERT INTO products VALUES (-1); INSERT INTO prices DEFAULT VALUES");
   }
 
   @Override
@@ -128,6 +130,15 @@ class DebeziumTest implements FeedContract {
     connect.restart();
 
     assertThat(awaitReset(feed, reader.position())).contains("skipped some changes");
+  }
+
+  @Test
+  void aTableThatTheConnectorLeavesOutIsRefusedEvenIfItsTopicExists() {
+    KAFKA.create(new NewTopic("shop.public.uncaptured", 1, (short) 1));
+    DATABASE.sql("INSERT INTO uncaptured VALUES (1)");
+    try (OpenFeed blind = settings().watch("uncaptured", "id").openFeed()) {
+      FeedReader.awaitRefusal(blind, "nothing shows that the connector captures public.uncaptured");
+    }
   }
 
   @Test

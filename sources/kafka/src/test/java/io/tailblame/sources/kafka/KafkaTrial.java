@@ -1,39 +1,40 @@
 package io.tailblame.sources.kafka;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.junit.jupiter.api.AutoClose;
-import java.io.BufferedReader;
-import java.nio.ByteBuffer;
-import java.util.concurrent.Callable;
-import io.tailblame.sources.testkit.Child;
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.ElectionType;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.io.InputStreamReader;
-import java.time.Instant;
-import java.util.stream.IntStream;
-import java.util.LinkedHashSet;
-import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.Map;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.net.Socket;
-import io.tailblame.time.Tasks;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.ThreadLocalRandom;
-import java.net.URI;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.tailblame.sources.testkit.TestCache.eventually;
 import static io.tailblame.sources.testkit.TestCache.letTheBoundPass;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tailblame.sources.testkit.Child;
+import io.tailblame.time.Tasks;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.ElectionType;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 
 /**
  * Loads a Kafka feed on real processes, and checks every read. It takes minutes, so it runs only
@@ -48,16 +49,28 @@ class KafkaTrial {
   /** More changes a second, to keys that nobody reads. */
   private static final int CHANGES = Integer.getInteger("trial.changes", 0);
 
-  private static final double[] WEIGHTS = IntStream.range(0, TrialRig.KEYS).mapToDouble(rank -> Math.pow(rank + 1, -0.9)).toArray();
+  private static final double[] WEIGHTS =
+      IntStream.range(0, TrialRig.KEYS).mapToDouble(rank -> Math.pow(rank + 1, -0.9)).toArray();
 
   static {
     Arrays.parallelPrefix(WEIGHTS, Double::sum);
   }
 
   @AutoClose private final TrialRig rig = ScratchKafka.call(() -> new TrialRig(PROOF, FAULTS));
-  @AutoClose private final Socket client = ScratchKafka.call(() -> new Socket(InetAddress.getLoopbackAddress(), rig.server.port()));
-  private final BufferedReader replies = ScratchKafka.call(() -> new BufferedReader(new InputStreamReader(client.getInputStream(), UTF_8)));
-  @AutoClose private final Producer<byte[], byte[]> bulk = rig.controller.producer(Map.of("linger.ms", 20, "batch.size", 1 << 18, "compression.type", "lz4"));
+
+  @AutoClose
+  private final Socket client =
+      ScratchKafka.call(() -> new Socket(InetAddress.getLoopbackAddress(), rig.server.port()));
+
+  private final BufferedReader replies =
+      ScratchKafka.call(
+          () -> new BufferedReader(new InputStreamReader(client.getInputStream(), UTF_8)));
+
+  @AutoClose
+  private final Producer<byte[], byte[]> bulk =
+      rig.controller.producer(
+          Map.of("linger.ms", 20, "batch.size", 1 << 18, "compression.type", "lz4"));
+
   private final TrialHistory history = new TrialHistory();
   private final List<Double> ages = new ArrayList<>();
   private int version;
@@ -66,14 +79,23 @@ class KafkaTrial {
 
   @Test
   void noReadIsWrongOrStale() throws Exception {
-    eventually().until(() -> rig.relays.stream().allMatch(relay -> relay.output().contains("Following the changes")));
+    eventually()
+        .until(
+            () ->
+                rig.relays.stream()
+                    .allMatch(relay -> relay.output().contains("Following the changes")));
     letTheBoundPass();
     for (int first = 0; first < TrialRig.KEYS; first += 100) {
       page(IntStream.range(first, first + 100).toArray());
     }
     long[] before = lookupsAndHits();
     long beganNanos = System.nanoTime();
-    var load = List.of(repeat(300, this::read), repeat(50, this::write), repeat(7, this::sampleAge), repeat(20, this::changeInBulk));
+    var load =
+        List.of(
+            repeat(300, this::read),
+            repeat(50, this::write),
+            repeat(7, this::sampleAge),
+            repeat(20, this::changeInBulk));
     if (FAULTS) {
       breakEachProcess();
     } else {
@@ -87,8 +109,19 @@ class KafkaTrial {
     Collections.sort(ages);
     System.out.printf(
         "%s%s%nTRIAL %s for %.0f s: %s, %.1f%% hits, %.0f more changes a second, evidence %.2f s old at the median and %.2f s at most%n",
-        rig.relays.get(0).output(), rig.server.output(), PROOF, seconds, history, hitPercent, bulkChanges / seconds, ages.get(ages.size() / 2), Collections.max(ages));
-    assertThat(history.counts()).containsEntry("stale", 0).containsEntry("wrong", 0).containsKeys("right", "writes");
+        rig.relays.get(0).output(),
+        rig.server.output(),
+        PROOF,
+        seconds,
+        history,
+        hitPercent,
+        bulkChanges / seconds,
+        ages.get(ages.size() / 2),
+        Collections.max(ages));
+    assertThat(history.counts())
+        .containsEntry("stale", 0)
+        .containsEntry("wrong", 0)
+        .containsKeys("right", "writes");
     assertThat(hitPercent).isGreaterThan(FAULTS ? 30 : 95);
   }
 
@@ -104,7 +137,9 @@ class KafkaTrial {
   }
 
   private static int pick() {
-    int found = Arrays.binarySearch(WEIGHTS, ThreadLocalRandom.current().nextDouble(WEIGHTS[WEIGHTS.length - 1]));
+    int found =
+        Arrays.binarySearch(
+            WEIGHTS, ThreadLocalRandom.current().nextDouble(WEIGHTS[WEIGHTS.length - 1]));
     return found < 0 ? -found - 1 : found;
   }
 
@@ -116,13 +151,17 @@ class KafkaTrial {
   }
 
   private String[] page(int[] keys) throws IOException {
-    String command = IntStream.of(keys).mapToObj(key -> " p:" + key).collect(Collectors.joining("", "MGET", "\r\n"));
+    String command =
+        IntStream.of(keys)
+            .mapToObj(key -> " p:" + key)
+            .collect(Collectors.joining("", "MGET", "\r\n"));
     client.getOutputStream().write(command.getBytes(UTF_8));
     String[] values = new String[keys.length];
     boolean refused = replies.readLine().startsWith("-");
     for (int each = 0; each < keys.length && !refused; each++) {
       String head = replies.readLine();
-      values[each] = head.startsWith("-") ? null : head.equals("$-1") ? "not found" : replies.readLine();
+      values[each] =
+          head.startsWith("-") ? null : head.equals("$-1") ? "not found" : replies.readLine();
     }
     return values;
   }
@@ -145,11 +184,15 @@ class KafkaTrial {
     int count = CHANGES / 20;
     if (PROOF.equals("debezium") && count > 0) {
       long first = TrialRig.KEYS + bulkChanges % (TrialRig.KEYS - count);
-      rig.database.sql("UPDATE p SET v = v + 1 WHERE id >= %d AND id < %d".formatted(first, first + count));
+      rig.database.sql(
+          "UPDATE p SET v = v + 1 WHERE id >= %d AND id < %d".formatted(first, first + count));
     } else {
       byte[] value = new byte[200];
       for (int each = 0; each < count; each++) {
-        var unused = bulk.send(new ProducerRecord<>("events", ("sku" + (bulkChanges + each)).getBytes(UTF_8), value));
+        var unused =
+            bulk.send(
+                new ProducerRecord<>(
+                    "events", ("sku" + (bulkChanges + each)).getBytes(UTF_8), value));
       }
     }
     bulkChanges += count;
@@ -157,15 +200,22 @@ class KafkaTrial {
   }
 
   private Void sampleAge() throws IOException {
-    try (var metrics = URI.create("http://127.0.0.1:" + rig.httpPort + "/metrics").toURL().openStream()) {
-      ages.add(Double.parseDouble(find("tailblame_feed_age_seconds\\{.*} (\\S+)", new String(metrics.readAllBytes(), UTF_8)).group(1)));
+    try (var metrics =
+        URI.create("http://127.0.0.1:" + rig.httpPort + "/metrics").toURL().openStream()) {
+      ages.add(
+          Double.parseDouble(
+              find(
+                      "tailblame_feed_age_seconds\\{.*} (\\S+)",
+                      new String(metrics.readAllBytes(), UTF_8))
+                  .group(1)));
     }
     return null;
   }
 
   private long[] lookupsAndHits() throws IOException {
     client.getOutputStream().write("INFO\r\nPING\r\n".getBytes(UTF_8));
-    String info = replies.lines().takeWhile(line -> !line.equals("+PONG")).collect(Collectors.joining("\n"));
+    String info =
+        replies.lines().takeWhile(line -> !line.equals("+PONG")).collect(Collectors.joining("\n"));
     Matcher counts = find(",lookups=(\\d+),hits=(\\d+)", info);
     return new long[] {Long.parseLong(counts.group(1)), Long.parseLong(counts.group(2))};
   }
@@ -177,7 +227,9 @@ class KafkaTrial {
   }
 
   private void breakEachProcess() throws Exception {
-    for (Child process : new LinkedHashSet<>(List.of(rig.publisher, rig.writer, rig.relays.get(0), rig.relays.get(1)))) {
+    for (Child process :
+        new LinkedHashSet<>(
+            List.of(rig.publisher, rig.writer, rig.relays.get(0), rig.relays.get(1)))) {
       strike(process::pause, 6, process::resume);
       strike(process::kill, 3, process::restart);
     }
@@ -193,14 +245,17 @@ class KafkaTrial {
         rig.broker::mendLinks);
   }
 
-  /** Strikes the broker for longer than an election takes, and then gives it back its partitions. */
+  /**
+   * Strikes the broker for longer than an election takes, and then gives it back its partitions.
+   */
   private void failOver(Runnable fault, Runnable mend) throws Exception {
     strike(fault, 25, mend);
     rig.controller.admin().electLeaders(ElectionType.PREFERRED, null).partitions().get();
     SECONDS.sleep(4);
   }
 
-  private static void strike(Runnable fault, int seconds, Runnable mend) throws InterruptedException {
+  private static void strike(Runnable fault, int seconds, Runnable mend)
+      throws InterruptedException {
     System.out.println(Instant.now() + " a fault of " + seconds + " s begins");
     fault.run();
     SECONDS.sleep(seconds);

@@ -29,6 +29,7 @@ final class ScratchDebezium {
       plugin.name=pgoutput
       snapshot.mode=no_data
       topic.prefix=shop
+      table.exclude.list=public.uncaptured
       provide.transaction.metadata=true
       poll.interval.ms=50
       """;
@@ -42,6 +43,9 @@ final class ScratchDebezium {
     Files.writeString(
         connect.directory().resolve("connector"), CONNECTOR.formatted(database.port()));
     connect.start(ScratchKafka.java(ConnectStandalone.class, "worker", "connector"));
+    eventually()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> database.sql("SELECT state FROM pg_stat_replication").equals("streaming"));
     return connect;
   }
 }

@@ -1,33 +1,46 @@
 package io.tailblame.sources.kafka;
 
-import org.apache.kafka.common.serialization.ByteArraySerializer;
-import java.sql.Connection;
+import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.DataInputStream;
-import java.sql.DriverManager;
-import java.util.concurrent.Future;
-import java.util.HashMap;
 import java.io.IOException;
 import java.net.InetAddress;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import java.util.Map;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.RecordMetadata;
-import java.sql.ResultSet;
-import io.tailblame.sources.testkit.ScratchPostgres;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
 
-/** The programs that a {@link KafkaTrial} runs as a user would write them, so that it can kill them. */
+/**
+ * The programs that a {@link KafkaTrial} runs as a user would write them, so that it can kill them.
+ */
 final class TrialApp {
   private TrialApp() {}
 
   /** Takes its role, a port to listen on, the brokers and the database's URL. */
   public static void main(String[] arguments) throws Exception {
-    Map<String, Object> settings = Map.of("bootstrap.servers", arguments[2], "linger.ms", 0, "request.timeout.ms", 2000, "metadata.max.age.ms", 1000);
-    try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    Map<String, Object> settings =
+        Map.of(
+            "bootstrap.servers",
+            arguments[2],
+            "linger.ms",
+            0,
+            "request.timeout.ms",
+            2000,
+            "metadata.max.age.ms",
+            1000);
+    try (var producer =
+            new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
         Connection database = DriverManager.getConnection(arguments[3], ScratchPostgres.USER, "");
-        var listener = new ServerSocket(Integer.parseInt(arguments[1]), 9, InetAddress.getLoopbackAddress())) {
+        var listener =
+            new ServerSocket(Integer.parseInt(arguments[1]), 9, InetAddress.getLoopbackAddress())) {
       if (arguments[0].equals("publisher")) {
         publish(KafkaCluster.at(arguments[2]), producer, database.createStatement());
       } else {
@@ -37,13 +50,18 @@ final class TrialApp {
   }
 
   /** Reads a key and its version from each caller, and acknowledges that write with a byte. */
-  private static void serveWrites(String proof, ServerSocket listener, Producer<byte[], byte[]> producer, Statement sql) throws Exception {
+  private static void serveWrites(
+      String proof, ServerSocket listener, Producer<byte[], byte[]> producer, Statement sql)
+      throws Exception {
     while (true) {
       try (Socket caller = listener.accept()) {
         var in = new DataInputStream(caller.getInputStream());
         int key = in.readInt();
         String write = "UPDATE p SET v = %d WHERE id = %d".formatted(in.readInt(), key);
-        sql.execute(proof.equals("outbox") ? write + "; INSERT INTO outbox (key) VALUES (" + key + ")" : write);
+        sql.execute(
+            proof.equals("outbox")
+                ? write + "; INSERT INTO outbox (key) VALUES (" + key + ")"
+                : write);
         if (proof.equals("service")) {
           producer.send(ScratchKafka.record("events", null, "" + key, "")).get();
         }
@@ -54,7 +72,8 @@ final class TrialApp {
     }
   }
 
-  private static void publish(KafkaCluster kafka, Producer<byte[], byte[]> producer, Statement sql) throws Exception {
+  private static void publish(KafkaCluster kafka, Producer<byte[], byte[]> producer, Statement sql)
+      throws Exception {
     try (OutboxEcho echo = OutboxEcho.of(kafka, "probes", "events")) {
       while (true) {
         echo.after(() -> drain(producer, sql));
@@ -66,7 +85,9 @@ final class TrialApp {
   private static void drain(Producer<byte[], byte[]> producer, Statement sql) throws Exception {
     Map<Long, Future<RecordMetadata>> sent = new HashMap<>();
     for (ResultSet rows = sql.executeQuery("SELECT id, key FROM outbox"); rows.next(); ) {
-      sent.put(rows.getLong(1), producer.send(ScratchKafka.record("events", null, rows.getString(2), "")));
+      sent.put(
+          rows.getLong(1),
+          producer.send(ScratchKafka.record("events", null, rows.getString(2), "")));
     }
     for (var row : sent.entrySet()) {
       row.getValue().get();

@@ -1,12 +1,16 @@
 package io.tailblame.sources.kafka;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import java.util.TreeMap;
 
-/** Records what a trial's clients wrote, and judges each value that they read. Any thread may call it. */
+/**
+ * Records what a trial's clients wrote, and judges each value that they read. Any thread may call
+ * it.
+ */
 final class TrialHistory {
   private static final long BOUND_NANOS = SECONDS.toNanos(2);
 
@@ -32,12 +36,19 @@ final class TrialHistory {
 
   private String judge(int key, String reply) {
     TreeMap<Integer, Long> versions = writes.getOrDefault(key, new TreeMap<>());
-    int version = reply.startsWith(key + "=") ? Integer.parseInt(reply.substring(reply.indexOf('=') + 1)) : -1;
+    int version =
+        reply.startsWith(key + "=")
+            ? Integer.parseInt(reply.substring(reply.indexOf('=') + 1))
+            : -1;
     if (version != 0 && !versions.containsKey(version)) {
       return "wrong";
     }
     long staleNanos =
-        versions.tailMap(version, false).values().stream().filter(Objects::nonNull).findFirst().map(at -> System.nanoTime() - at).orElse(0L);
+        versions.tailMap(version, false).values().stream()
+            .filter(Objects::nonNull)
+            .findFirst()
+            .map(at -> System.nanoTime() - at)
+            .orElse(0L);
     stalestNanos = Math.max(stalestNanos, staleNanos);
     return staleNanos > BOUND_NANOS ? "stale" : "right";
   }

@@ -1,20 +1,23 @@
 package io.tailblame.sources.kafka;
 
-import java.util.ArrayDeque;
+import static io.tailblame.sources.testkit.TestCache.eventually;
+
 import io.tailblame.sources.testkit.Child;
-import java.util.Deque;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.util.HashMap;
+import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.NewTopic;
-import java.nio.file.Path;
-import io.tailblame.sources.testkit.ScratchPostgres;
-import static io.tailblame.sources.testkit.TestCache.eventually;
 
-/** The processes of a {@link KafkaTrial}: PostgreSQL, brokers, a pipeline, two relays and a server. */
+/**
+ * The processes of a {@link KafkaTrial}: PostgreSQL, brokers, a pipeline, two relays and a server.
+ */
 final class TrialRig implements AutoCloseable {
   static final int KEYS = 100_000;
   static final int PARTITIONS = Integer.getInteger("trial.partitions", 12);
@@ -50,8 +53,10 @@ final class TrialRig implements AutoCloseable {
     broker = replicated ? own(controller.join(1, "")) : null;
     brokers = (replicated ? broker.address() + "," : "") + controller.address();
     createTopic(proof.equals("debezium") ? "shop.public.p" : "events", PARTITIONS);
-    createTopic("probes", 1);
-    database.sql("CREATE TABLE p (id int PRIMARY KEY, v int); CREATE TABLE outbox (id bigserial PRIMARY KEY, key int)");
+    Stream.of("probes", "shop.transaction", "shop." + ProbeTable.NAME)
+        .forEach(topic -> createTopic(topic, 1));
+    database.sql(
+        "CREATE TABLE p (id int PRIMARY KEY, v int); CREATE TABLE outbox (id bigserial PRIMARY KEY, key int)");
     database.sql("INSERT INTO p SELECT generate_series(0, %d), 0; ANALYZE".formatted(2 * KEYS));
     database.sql(ProbeTable.sql(ScratchPostgres.USER));
     writer = app(proof);
@@ -61,6 +66,7 @@ final class TrialRig implements AutoCloseable {
           case "outbox" -> app("publisher");
           default -> writer;
         };
+    database.sql("UPDATE p SET v = 0 WHERE id = 0");
     startFleet(proof);
   }
 
@@ -81,16 +87,36 @@ final class TrialRig implements AutoCloseable {
   private void startFleet(String proof) throws IOException {
     String fields =
         switch (proof) {
-          case "debezium" -> "topic_prefix: shop, watch: {p: id}, database: {url: '%s', user: postgres}".formatted(database.url());
+          case "debezium" ->
+              "topic_prefix: shop, watch: {p: id}, database: {url: '%s', user: postgres}"
+                  .formatted(database.url());
           case "outbox" -> "probes: probes, topics: {events: $key}";
           default -> "topics: {events: $key}";
         };
-    String fleet = FLEET.formatted(relays.get(0).port(), relays.get(1).port(), database.url(), brokers, proof, fields);
+    String fleet =
+        FLEET.formatted(
+            relays.get(0).port(), relays.get(1).port(), database.url(), brokers, proof, fields);
     String file = Files.writeString(server.directory().resolve("fleet.yaml"), fleet).toString();
-    String launcher = Path.of(System.getProperty("trial.launcher", "../../tailblame")).toAbsolutePath().toString();
-    relays.forEach(relay -> relay.start(List.of(launcher, "relay", file, "--listen", "" + relay.port())));
-    server.start(List.of(launcher, "server", file, "--listen", "" + server.port(), "--http", "" + httpPort, "--shared-memory", "off"));
-    eventually().atMost(Duration.ofMinutes(2)).until(() -> server.output().lines().anyMatch(line -> line.startsWith("ready")));
+    String launcher =
+        Path.of(System.getProperty("trial.launcher", "../../tailblame"))
+            .toAbsolutePath()
+            .toString();
+    relays.forEach(
+        relay -> relay.start(List.of(launcher, "relay", file, "--listen", "" + relay.port())));
+    server.start(
+        List.of(
+            launcher,
+            "server",
+            file,
+            "--listen",
+            "" + server.port(),
+            "--http",
+            "" + httpPort,
+            "--shared-memory",
+            "off"));
+    eventually()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> server.output().lines().anyMatch(line -> line.startsWith("ready")));
   }
 
   private <T extends AutoCloseable> T own(T process) {
