@@ -72,6 +72,7 @@ public final class ChangeSet {
   }
 
   public List<CarriedValue> values() {
-    return latest.values().stream().filter(Optional::isPresent).map(Optional::get).toList();
+    return PackedValues.pack(
+        latest.values().stream().filter(Optional::isPresent).map(Optional::get).toList());
   }
 }

@@ -117,7 +117,7 @@ public final class NamedLogs implements ChangeFeed, NonBlocking {
         answers.stream().anyMatch(Changes::more),
         "",
         answers.stream().anyMatch(Changes::provisional),
-        answers.stream().flatMap(answer -> answer.values().stream()).toList());
+        PackedValues.join(answers.stream().map(Changes::values).toList()));
   }
 
   @Override

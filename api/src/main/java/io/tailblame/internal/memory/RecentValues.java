@@ -15,6 +15,14 @@ import java.util.function.ToIntFunction;
 public final class RecentValues<V> {
   private static final LogWindow WINDOW = new LogWindow(32 << 20);
 
+  /** Values whose memory several logs may share. */
+  public interface SharedList {
+    /**
+     * Returns how many of its bytes no log has yet been charged for, and counts them as charged.
+     */
+    long charge();
+  }
+
   private record Stamped<V>(List<V> values, long stamp) {}
 
   private final ToIntFunction<V> weight;
@@ -28,9 +36,11 @@ public final class RecentValues<V> {
 
   public void put(long number, List<V> values) {
     if (!values.isEmpty()) {
-      held.put(
-          number,
-          new Stamped<>(values, WINDOW.add(values.stream().mapToLong(weight::applyAsInt).sum())));
+      long bytes =
+          values instanceof SharedList shared
+              ? shared.charge()
+              : values.stream().mapToLong(weight::applyAsInt).sum();
+      held.put(number, new Stamped<>(values, WINDOW.add(bytes)));
       trim();
     }
   }

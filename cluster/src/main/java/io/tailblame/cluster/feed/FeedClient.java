@@ -7,6 +7,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.EventLoop;
 import io.tailblame.cluster.feed.FeedCodec.Answer;
 import io.tailblame.cluster.feed.FeedCodec.Poll;
+import io.tailblame.cluster.feed.FeedCodec.ValueClaim;
 import io.tailblame.cluster.feed.Inquiry.Caller;
 import io.tailblame.cluster.feed.Inquiry.Fallback;
 import io.tailblame.cluster.feed.Inquiry.Subject;
@@ -15,11 +16,13 @@ import io.tailblame.cluster.link.Dialer;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.data.Key;
 import io.tailblame.internal.memory.Allowance;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.NonBlocking;
 import io.tailblame.source.Position;
+import io.tailblame.source.SelectiveFeed;
 import io.tailblame.time.Clock;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
@@ -32,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +84,12 @@ public final class FeedClient implements AutoCloseable {
 
   private record Call(Subject subject, Caller caller) {}
 
-  private record Sent(Inquiry inquiry, long nanos, Parts parts) {}
+  /**
+   * A poll that waits for its answer.
+   *
+   * @param claimedFor if the poll is a claim, the answer that waits for its values
+   */
+  private record Sent(Inquiry inquiry, long nanos, Parts parts, @Nullable Changes claimedFor) {}
 
   private final EventLoop loop;
   private final Dialer dialer;
@@ -108,19 +117,26 @@ public final class FeedClient implements AutoCloseable {
    * dataset, it fails unless the server follows the same.
    */
   public ChangeFeed feed(String backend) {
-    return new Feed(Topic.of(backend, ""));
+    return new Feed(Topic.of(backend, ""), key -> true);
   }
 
-  private final class Feed implements ChangeFeed, NonBlocking {
+  private final class Feed implements SelectiveFeed, NonBlocking {
     private final Topic topic;
+    private final Predicate<Key> wantsValue;
 
-    Feed(Topic topic) {
+    Feed(Topic topic, Predicate<Key> wantsValue) {
       this.topic = topic;
+      this.wantsValue = wantsValue;
+    }
+
+    @Override
+    public ChangeFeed withValuesOnlyFor(Predicate<Key> wanted) {
+      return new Feed(topic, wanted);
     }
 
     @Override
     public CompletableFuture<Changes> changesSince(@Nullable Position since) {
-      Caller caller = new Caller(new CompletableFuture<>(), Clock.SYSTEM.nanos());
+      Caller caller = new Caller(new CompletableFuture<>(), Clock.SYSTEM.nanos(), wantsValue);
       if (loop.isShuttingDown() || !calls.offer(new Call(new Subject(topic, since), caller))) {
         caller.fail("the feed client is closed or too far behind");
       } else if (gathering.compareAndSet(false, true)) {
@@ -131,7 +147,7 @@ public final class FeedClient implements AutoCloseable {
 
     @Override
     public ChangeFeed of(String dataset) {
-      return topic.dataset() == 0 ? new Feed(Topic.of(topic.backend(), dataset)) : this;
+      return topic.dataset() == 0 ? new Feed(Topic.of(topic.backend(), dataset), wantsValue) : this;
     }
   }
 
@@ -163,7 +179,7 @@ public final class FeedClient implements AutoCloseable {
     inquiry.lastPollId = ++lastId;
     inquiry.activeNanos = Clock.SYSTEM.nanos();
     inquiry.firstSentNanos.putIfAbsent(server.link, inquiry.activeNanos);
-    server.waiting.put(lastId, new Sent(inquiry, inquiry.activeNanos, new Parts(allowance)));
+    server.waiting.put(lastId, new Sent(inquiry, inquiry.activeNanos, new Parts(allowance), null));
     server.unsent.add(
         new Poll(lastId, inquiry.subject.topic(), server.sayable(inquiry.subject.since())));
   }
@@ -392,10 +408,36 @@ public final class FeedClient implements AutoCloseable {
       try (Parts parts = sent.parts()) {
         if (changes == null) {
           refused(server, sent.inquiry(), answer.failure());
+        } else if (sent.claimedFor() != null) {
+          answered(server, sent, sent.claimedFor().withValues(changes.values()));
+        } else if (answer.valuesHeld()) {
+          claimValues(server, sent, answer.id(), parts.endWith(changes));
         } else {
           answered(server, sent, parts.endWith(changes));
         }
       }
+    }
+
+    /**
+     * The poll counts as unanswered until its values come, so a slow claim is repeated elsewhere.
+     */
+    private void claimValues(Server server, Sent sent, long pollId, Changes changes) {
+      Inquiry inquiry = sent.inquiry();
+      List<Integer> wanted =
+          changes.keys().stream()
+              .filter(inquiry::wantsValue)
+              .limit(FeedCodec.MAX_CLAIMED)
+              .map(Key::hashCode)
+              .toList();
+      if (wanted.isEmpty()) {
+        answered(server, sent, changes);
+        return;
+      }
+      inquiry.lastPollId = ++lastId;
+      server.waiting.put(lastId, new Sent(inquiry, sent.nanos(), new Parts(allowance), changes));
+      server.unsent.add(
+          new Poll(
+              lastId, inquiry.subject.topic(), changes.from(), new ValueClaim(pollId, wanted)));
     }
 
     @Override

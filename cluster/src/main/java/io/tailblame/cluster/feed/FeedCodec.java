@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * <p>An answer that is too large for a frame is sent as parts, which hold only keys, and then an
  * answer that moves the position. An answer also says if it is provisional.
  *
+ * <p>Each server holds few of the keys that change. So an answer whose values are many comes
+ * without them, and the reader then sends a {@link ValueClaim} for those that it can use.
+ *
  * <p>Format 2 has no positions in several logs, and no carried values. Its readers take a
  * {@linkplain Wildcards wildcard} for a plain key, so they are reset instead.
  */
@@ -58,6 +61,9 @@ final class FeedCodec {
   /** The most that an answer's values may weigh. Further ones are left out. */
   private static final int MAX_VALUES_BYTES = PROTOCOL.maxFrameBytes() / 4;
 
+  /** The most keys in a claim. No more values than this would fit its answer. */
+  static final int MAX_CLAIMED = 1 << 15;
+
   private static final int MAX_REASON_CHARS = Wire.MAX_TEXT_BYTES / 3;
   private static final int ANSWER_OVERHEAD_BYTES = 32;
 
@@ -67,6 +73,9 @@ final class FeedCodec {
   private static final int MOVED = 2;
   private static final int NEW_EPOCH = 3;
   private static final int NEW_LOGS = 4;
+
+  /** Comes before the position, in a poll that is a claim. */
+  private static final int CLAIM = 5;
 
   // The kinds of answer.
   private static final int FAILED = 0;
@@ -82,17 +91,38 @@ final class FeedCodec {
   /** Is added likewise. The values follow the keys. */
   private static final int WITH_VALUES = 16;
 
+  /** Is added likewise. The values may be claimed. */
+  private static final int VALUES_HELD = 32;
+
   /** An age is sent in whole milliseconds, rounded up, and one this great as no evidence. */
   private static final int MAX_AGE_MILLIS = Integer.MAX_VALUE;
 
-  record Poll(long id, Topic topic, @Nullable Position since) {}
+  record Poll(long id, Topic topic, @Nullable Position since, @Nullable ValueClaim claim) {
+    Poll(long id, Topic topic, @Nullable Position since) {
+      this(id, topic, since, null);
+    }
+  }
+
+  /** Asks only for some of the values that were held back from the answer to an earlier poll. */
+  record ValueClaim(long pollId, List<Integer> keyHashes) {}
 
   /**
    * Holds the changes, or else the reason why there are none.
    *
    * @param isPart whether it holds only some of the keys, and the rest of the answer is to follow
+   * @param valuesHeld whether its values wait to be claimed
    */
-  record Answer(long id, @Nullable Changes changes, String failure, boolean isPart) {
+  record Answer(
+      long id, @Nullable Changes changes, String failure, boolean isPart, boolean valuesHeld) {
+    Answer(long id, @Nullable Changes changes, String failure, boolean isPart) {
+      this(id, changes, failure, isPart, false);
+    }
+
+    static Answer withoutValues(Poll poll, Changes changes) {
+      return new Answer(
+          poll.id(), of(poll, changes.withValues(List.of())).changes(), "", false, true);
+    }
+
     /** Returns an answer that fits its poll, or else a reset. */
     static Answer of(Poll poll, Changes changes) {
       Position since = poll.since();
@@ -156,7 +186,7 @@ final class FeedCodec {
       for (PackedKeys some : keys.split()) {
         pieces.add(part(id, requireNonNull(changes.from()), some));
       }
-      pieces.add(whole(id, changes.withKeys(PackedKeys.NONE)));
+      pieces.add(new Answer(id, changes.withKeys(PackedKeys.NONE), "", false, valuesHeld));
       return pieces;
     }
 
@@ -202,6 +232,11 @@ final class FeedCodec {
         slot = addSlot(poll.topic());
         Wire.writeText(out.writeLong(poll.topic().dataset()), poll.topic().backend());
       }
+      ValueClaim claim = poll.claim();
+      if (claim != null) {
+        writeDifference(out.writeByte(CLAIM), poll.id() - claim.pollId());
+        Wire.writeList(out, claim.keyHashes(), ByteBuf::writeInt);
+      }
       writeSince(out, slot.since, poll.since());
       slot.since = poll.since();
     }
@@ -218,10 +253,17 @@ final class FeedCodec {
         addSlot(new Topic(Wire.readText(in), dataset));
       }
       Slot slot = slots.get(number);
+      ValueClaim claim =
+          in.getByte(in.readerIndex()) == CLAIM ? readClaim(in.skipBytes(1), id) : null;
       slot.since = readSince(in, slot.since);
-      polls.add(new Poll(id, slot.topic, slot.since));
+      polls.add(new Poll(id, slot.topic, slot.since, claim));
     }
     return polls;
+  }
+
+  private static ValueClaim readClaim(ByteBuf in, long id) {
+    return new ValueClaim(
+        id - readDifference(in), Wire.readList(in, MAX_CLAIMED, ByteBuf::readInt));
   }
 
   private Slot addSlot(Topic topic) {
@@ -267,12 +309,12 @@ final class FeedCodec {
       } else if (answer.isPart()) {
         writeKeys(out.writeByte(PART), changes.keys());
       } else {
-        writeChanges(out, changes);
+        writeChanges(out, changes, answer.valuesHeld());
       }
     }
   }
 
-  private static void writeChanges(ByteBuf out, Changes changes) {
+  private static void writeChanges(ByteBuf out, Changes changes, boolean valuesHeld) {
     Position from = changes.from();
     if (from == null) {
       writePosition(out.writeByte(changes.to().logs() == 1 ? RESET : RESET_LOGS), changes.to());
@@ -282,6 +324,7 @@ final class FeedCodec {
     out.writeByte(
         (changes.more() ? MORE : CURRENT)
             | (changes.provisional() ? PROVISIONAL : 0)
+            | (valuesHeld ? VALUES_HELD : 0)
             | (changes.values().isEmpty() ? 0 : WITH_VALUES));
     writeMove(out, from, changes.to());
     long ageMillis = changes.ageNanos() == 0 ? 0 : NANOSECONDS.toMillis(changes.ageNanos() - 1) + 1;
@@ -325,7 +368,13 @@ final class FeedCodec {
           switch (kind) {
             case FAILED -> new Answer(id, null, Wire.readText(in), false);
             case PART -> Answer.part(id, known(asked.apply(id)), readKeys(in));
-            default -> Answer.whole(id, readChanges(in, kind, asked.apply(id)));
+            default ->
+                new Answer(
+                    id,
+                    readChanges(in, kind, asked.apply(id)),
+                    "",
+                    false,
+                    (kind & VALUES_HELD) != 0);
           };
       keys += answer.changes() == null ? 0 : answer.changes().keys().size();
       answers.add(answer);
@@ -334,7 +383,7 @@ final class FeedCodec {
   }
 
   private static Changes readChanges(ByteBuf in, int marks, @Nullable Position since) {
-    int kind = marks & ~(PROVISIONAL | WITH_VALUES);
+    int kind = marks & ~(PROVISIONAL | WITH_VALUES | VALUES_HELD);
     if (kind == RESET || kind == RESET_LOGS) {
       int logs = kind == RESET ? 1 : Wire.readCount(in, Position.MAX_LOGS);
       return Changes.startAt(readPosition(in, logs), Wire.readText(in));

@@ -7,13 +7,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.netty.buffer.ByteBuf;
 import io.tailblame.cluster.feed.FeedCodec.Answer;
 import io.tailblame.cluster.feed.FeedCodec.Poll;
+import io.tailblame.cluster.feed.FeedCodec.ValueClaim;
 import io.tailblame.cluster.link.Address;
 import io.tailblame.cluster.link.Link;
 import io.tailblame.cluster.link.LinkHandler;
 import io.tailblame.cluster.link.Listener;
 import io.tailblame.cluster.link.Network;
+import io.tailblame.source.CarriedValue;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
+import io.tailblame.source.PackedValues;
+import io.tailblame.source.Position;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +49,11 @@ public final class FeedServer implements AutoCloseable {
   private static final long MAX_WAIT_SECONDS = 3;
   private static final long DRAIN_MILLIS = 10;
 
+  /** Values that weigh no more go with their keys, which saves a round trip. */
+  private static final int MAX_UNCLAIMED_BYTES = 64 << 10;
+
+  private static final long HOLD_VALUES_SECONDS = 1;
+
   private static final String NOT_OFFERED =
       "no feed is offered for %s. List that backend in the relay's fleet file, with a feed in its"
           + " source, and without 'feed: direct' or 'feed: none'";
@@ -56,6 +65,8 @@ public final class FeedServer implements AutoCloseable {
           + " backend on its own source, such as a RedisBackend's openSource()";
 
   private record Offer(Topic topic, ChangeFeed feed, Semaphore room) {}
+
+  private record HeldValues(long pollId, List<CarriedValue> values) {}
 
   private final Map<String, Offer> offers = new ConcurrentHashMap<>();
   private final Map<Link, Reader> readers = new ConcurrentHashMap<>();
@@ -117,6 +128,10 @@ public final class FeedServer implements AutoCloseable {
     private final FeedCodec codec = new FeedCodec();
     private final Queue<Poll> backlog = new LinkedBlockingQueue<>();
     private final Queue<Answer> unsent = new ConcurrentLinkedQueue<>();
+
+    /** Those of each backend's latest answer, until they are claimed. */
+    private final Map<String, HeldValues> held = new ConcurrentHashMap<>();
+
     private final AtomicBoolean turnTaken = new AtomicBoolean();
     private volatile boolean closed;
 
@@ -125,8 +140,14 @@ public final class FeedServer implements AutoCloseable {
     }
 
     void receive(ByteBuf frame) {
-      backlog.addAll(codec.readPolls(frame));
-      if (backlog.size() > FeedCodec.MAX_POLLS) {
+      for (Poll poll : codec.readPolls(frame)) {
+        if (poll.claim() == null) {
+          backlog.add(poll);
+        } else {
+          reply(release(poll, poll.claim()));
+        }
+      }
+      if (backlog.size() > FeedCodec.MAX_POLLS || unsent.size() > 2 * MAX_WAITING_A_FEED) {
         link.close();
       } else if (claimTurn()) {
         takeTurn();
@@ -222,12 +243,50 @@ public final class FeedServer implements AutoCloseable {
                 takeTurnAfter(0);
               });
     }
+
+    private Answer answer(Poll poll, @Nullable Changes changes, @Nullable Throwable failure) {
+      if (changes == null) {
+        return failed(poll, failure);
+      }
+      if (link.format() == FeedCodec.OLDEST_FORMAT || areFew(changes.values())) {
+        return Answer.of(poll, changes);
+      }
+      String backend = poll.topic().backend();
+      held.put(backend, new HeldValues(poll.id(), changes.values()));
+      Tasks.schedule(loops, HOLD_VALUES_SECONDS, SECONDS, () -> takeHeld(backend, poll.id()));
+      return Answer.withoutValues(poll, changes);
+    }
+
+    /** Answers a claim, with no values if they are gone. Their keys are then plain changes. */
+    private Answer release(Poll poll, ValueClaim claim) {
+      Position since = poll.since();
+      if (since == null) {
+        throw new IllegalArgumentException("a claim has no position");
+      }
+      List<CarriedValue> values =
+          PackedValues.select(takeHeld(poll.topic().backend(), claim.pollId()), claim.keyHashes());
+      return Answer.of(
+          poll,
+          new Changes(since, since, List.of(), Changes.NO_EVIDENCE, false).withValues(values));
+    }
+
+    private List<CarriedValue> takeHeld(String backend, long pollId) {
+      HeldValues latest = held.get(backend);
+      return latest != null && latest.pollId() == pollId && held.remove(backend, latest)
+          ? latest.values()
+          : List.of();
+    }
   }
 
-  private static Answer answer(Poll poll, @Nullable Changes changes, @Nullable Throwable failure) {
-    if (changes != null) {
-      return Answer.of(poll, changes);
+  private static boolean areFew(List<CarriedValue> values) {
+    int bytes = 0;
+    for (int index = 0; index < values.size() && bytes <= MAX_UNCLAIMED_BYTES; index++) {
+      bytes += values.get(index).weight();
     }
+    return bytes <= MAX_UNCLAIMED_BYTES;
+  }
+
+  private static Answer failed(Poll poll, @Nullable Throwable failure) {
     Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
     String reason = cause == null ? null : cause.getMessage();
     return Answer.failed(poll.id(), reason == null ? "the feed did not answer" : reason);

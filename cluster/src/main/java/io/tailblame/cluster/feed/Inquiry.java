@@ -1,6 +1,7 @@
 package io.tailblame.cluster.feed;
 
 import io.tailblame.cluster.link.Link;
+import io.tailblame.data.Key;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inquiry {
   /** One call to a feed. */
-  record Caller(CompletableFuture<Changes> result, long askedNanos) {
+  record Caller(CompletableFuture<Changes> result, long askedNanos, Predicate<Key> wantsValue) {
     void fail(String reason) {
       result.completeExceptionally(new IOException(reason));
     }
@@ -77,6 +79,15 @@ final class Inquiry {
   boolean isWanted() {
     callers.removeIf(caller -> caller.result().isDone());
     return !callers.isEmpty();
+  }
+
+  boolean wantsValue(Key key) {
+    for (Caller caller : callers) {
+      if (caller.wantsValue().test(key)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void answer(Changes changes, long sentNanos) {

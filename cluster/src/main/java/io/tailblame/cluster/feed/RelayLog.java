@@ -5,6 +5,7 @@ import io.tailblame.internal.memory.PackedKeys;
 import io.tailblame.internal.memory.RecentValues;
 import io.tailblame.source.CarriedValue;
 import io.tailblame.source.Changes;
+import io.tailblame.source.PackedValues;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ final class RelayLog {
       long stamp =
           window.add(keys.bytes() + SEGMENT_OVERHEAD_BYTES + (long) BYTES_A_LOG * (to.logs() - 1));
       segments.add(new Segment(to, keys, stamp));
-      values.put(stamp, carried);
+      values.put(stamp, PackedValues.pack(carried));
     }
     head = to;
   }
@@ -110,7 +111,7 @@ final class RelayLog {
 
   private Changes between(Position since, Position head, Clock clock) {
     List<PackedKeys> parts = new ArrayList<>();
-    List<CarriedValue> carried = new ArrayList<>();
+    List<List<CarriedValue>> carried = new ArrayList<>();
     int count = 0;
     long bytes = 0;
     int next = firstNotCoveredBy(since);
@@ -122,13 +123,13 @@ final class RelayLog {
         break;
       }
       parts.add(segment.keys());
-      carried.addAll(values.get(segment.stamp()));
+      carried.add(values.get(segment.stamp()));
     }
     boolean more = next < segments.size();
     Position to = since.furthest(more ? segments.get(next - 1).to() : head);
     PackedKeys keys = parts.isEmpty() ? PackedKeys.NONE : PackedKeys.join(parts);
     return new Changes(since, to, keys, more ? Changes.NO_EVIDENCE : ageNanos(clock), more)
-        .withValues(carried);
+        .withValues(PackedValues.join(carried));
   }
 
   private long ageNanos(Clock clock) {

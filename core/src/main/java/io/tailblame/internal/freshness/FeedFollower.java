@@ -2,15 +2,19 @@ package io.tailblame.internal.freshness;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tailblame.data.Key;
+import io.tailblame.data.ValueSink;
 import io.tailblame.source.ChangeFeed;
 import io.tailblame.source.Changes;
 import io.tailblame.source.Position;
+import io.tailblame.source.SelectiveFeed;
 import io.tailblame.time.Scheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +45,12 @@ public final class FeedFollower {
 
   public FeedFollower(String backend, ChangeFeed feed, Freshness freshness, Scheduler scheduler) {
     this.backend = backend;
-    this.feed = freshness.source().follow(feed);
+    Predicate<Key> held = key -> freshness.peek(key, ValueSink.DISCARD).renewed();
+    this.feed =
+        freshness
+            .source()
+            .follow(
+                feed instanceof SelectiveFeed selective ? selective.withValuesOnlyFor(held) : feed);
     this.freshness = freshness;
     this.scheduler = scheduler;
   }
