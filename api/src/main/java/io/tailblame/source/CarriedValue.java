@@ -11,10 +11,7 @@ import io.tailblame.data.Value;
  * @param value the very bytes that a fetch would give, with their version
  */
 public record CarriedValue(Key key, Value value) {
-  /**
-   * The longest value that a change may carry. Every server is sent it, whether or not it holds the
-   * key.
-   */
+  /** The longest value that a change may carry. */
   public static final int MAX_BYTES = 16 << 10;
 
   public CarriedValue {

@@ -11,10 +11,12 @@ import io.tailblame.sources.kafka.DebeziumFormat.Beat;
 import io.tailblame.sources.kafka.DebeziumFormat.RowEvent;
 import io.tailblame.sources.kafka.DebeziumFormat.TransactionEnd;
 import io.tailblame.sources.kafka.PendingTransactions.Ended;
+import io.tailblame.sources.support.Refusal;
 import io.tailblame.time.Clock;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,12 @@
 package io.tailblame.sources.kafka;
 
+import static io.tailblame.sources.testkit.TestCache.eventually;
+
 import io.tailblame.sources.testkit.Child;
 import io.tailblame.sources.testkit.ScratchPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import org.apache.kafka.connect.cli.ConnectStandalone;
 
 /** Debezium under Kafka Connect, in a process of its own, with the manual's settings. */
