@@ -138,9 +138,8 @@ class CellSimulationTest {
     richFeeds = seed % 2 == 1;
     keepsThePromisesAndRecovers(seed);
 
-    herd("first"); // A home that was late is doubted until it has been in time once.
     long before = fetchesForLookups();
-    herd("second");
+    herd("herd");
     assertThat(fetchesForLookups() - before).isEqualTo(100);
   }
 
@@ -391,7 +390,7 @@ class CellSimulationTest {
       // A peer that is still bypassed is pinged on every tick.
       assertThat(server.lastPingNanos).isLessThan(time.now() - SECOND);
       server.peersAsked.clear();
-      assertThat(origins).allMatch(origin -> server.backend(origin).fetchesInFlight() == 0);
+      assertThat(origins).allMatch(origin -> server.lingeringFetches(origin) == 0);
     }
     for (Server server : cell.servers.values()) {
       for (Origin origin : origins) {

@@ -121,11 +121,13 @@ class FleetHomesTest {
     sickenCellC(late);
     read("[ab]", keys("early"));
 
-    assertThat(read("[ab]", KEYS)).containsOnly("v0");
+    for (int round = 0; round < 80; round++) {
+      assertThat(read("[ab]", keys("round" + round))).containsOnly("v0");
+    }
 
     servers("").forEach(server -> server.fetchReplies.heal());
     servers("").forEach(server -> server.refused = 0);
-    time.pass(31 * SECOND);
+    time.pass(SECOND);
     read("", keys("trial"));
     takeFetches("");
     read("", keys("later"));

@@ -193,6 +193,26 @@ class PeerCasesTest {
   }
 
   @Test
+  void everyMissThatGoesPastASilentHomeCountsAsABypass() {
+    Server asker = start("a");
+    Server home = start("b");
+    start("c");
+    cell.join();
+    missFor(asker, "k", SECOND);
+    long homesKeys =
+        home.engine.measure().backends().get("stock").count(Counter.FIRST_SIGHTING_FETCHES);
+    origin.restart();
+    missFor(asker, "other", 2 * SECOND);
+    home.host.pause();
+
+    missFor(asker, "k", SECOND);
+
+    assertThat(asker.engine.measure().backends().get("stock").count(Counter.PEER_BYPASSES))
+        .isPositive()
+        .isEqualTo(homesKeys);
+  }
+
+  @Test
   void aHomeThatIsCutOffFromTheBackendCostsNoErrors() {
     Server asker = start("a");
     Server home = start("b");

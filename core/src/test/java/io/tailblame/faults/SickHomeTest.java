@@ -126,6 +126,25 @@ class SickHomeTest {
     assertThat(reads.stream().filter(read -> !served(read)).count()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aServerThatHasNeverAskedASickHomeLosesNoLookupToIt(boolean late) {
+    Server newcomer = start("d");
+    Server home = start("b");
+    cell.join();
+    cell.servers.values().forEach(server -> server.fetchReplies.delay(280 * MS, 0));
+    home.fetchReplies.delay((late ? 600 : 280) * MS, 0);
+    home.refused = late ? 0 : 1;
+    readFor(SECOND, step -> "first" + step);
+
+    List<Read> reads =
+        newcomer.send(
+            origin, IntStream.range(0, 50).mapToObj(rank -> "k" + rank).toArray(String[]::new));
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(this::served);
+  }
+
   @Test
   void aBackendWithALongTailIsSeldomAskedTwice() {
     start("b");
@@ -191,7 +210,6 @@ class SickHomeTest {
   }
 
   @Test
-  @ExpectedToFail("When a backend hangs, a key's home, its next home and its asker each fetch it")
   void aBackendThatHangsIsAskedForAKeyByTwoServersAtMost() {
     List.of("b", "d").forEach(this::start);
     cell.join();

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,7 +57,7 @@ class SlowBackendTest {
 
   @ParameterizedTest(name = "pooled: {0}")
   @ValueSource(booleans = {false, true})
-  void aLateJoinerFailsRatherThanTakeAValueThatEndsBeforeItsDeadline(boolean pooled) {
+  void aLateJoinerTakesNoValueThatEndsBeforeItsDeadline(boolean pooled) {
     Server server = cell.start("a", SlowBackendTest::patient);
     Server fetcher = pooled ? cell.start("b", SlowBackendTest::patient) : server;
     cell.join();
@@ -73,7 +74,7 @@ class SlowBackendTest {
     time.pass(1500 * MS);
 
     // Its reply may reach the client as late as now, which is over 2 s after the write.
-    assertThat(joined.content).isEqualTo(Read.FAILED);
+    assertThat(joined.content).isEqualTo(pooled ? "v1" : Read.FAILED);
   }
 
   @Test
@@ -133,11 +134,32 @@ class SlowBackendTest {
 
   /** With no peer it cannot be: promise 5 lets no second fetch end before the lookup's deadline. */
   @Test
-  @ExpectedToFail(
-      "No peer is asked for a second fetch when a plain lookup joins the first too late")
   void aLateJoinerOfAVerySlowFetchWithNoFeedIsServedByAPeer() {
     aLookupThatJoinsAFetchLateIsServedIfTheFeedVouchesOrASecondFetchFits(
         /* pooled= */ true, /* feed= */ false, 1100);
+  }
+
+  @Test
+  @ExpectedToFail("The homes' fetches of a key can fall into step, and leave a gap between them")
+  void lateJoinersAreServedThoughAFetchTakesNearlyTheDeadline() {
+    lateJoinersOnEveryServerAreServedByTheKeysHomes(3, 1300);
+  }
+
+  @ParameterizedTest(name = "{0} servers, {1} ms")
+  @CsvSource({"3, 950", "3, 1100", "8, 1100"})
+  void lateJoinersOnEveryServerAreServedByTheKeysHomes(int servers, int fetchMillis) {
+    IntStream.range(0, servers).forEach(nth -> cell.start("s" + nth, SlowBackendTest::patient));
+    cell.join();
+    cell.servers.values().forEach(each -> each.fetchReplies.delay(fetchMillis * MS, 0));
+    List<Read> reads = new ArrayList<>();
+
+    for (int step = 0; step < 300; step++) {
+      cell.servers.values().forEach(each -> reads.addAll(each.send(origin, KEY)));
+      time.pass(50 * MS);
+    }
+    time.pass(2 * SECOND);
+
+    assertThat(reads.stream().filter(read -> !read.content.equals("v0")).count()).isZero();
   }
 
   private Miss send(Round round, Server server, String key) {

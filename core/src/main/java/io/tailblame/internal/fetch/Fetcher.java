@@ -64,7 +64,7 @@ public final class Fetcher {
   private final Set<Flight> cutOff = new HashSet<>();
 
   private final FetchLimiter limiter;
-  private final BackendReachability reachability = new BackendReachability();
+  private final BackendHealth health = new BackendHealth();
   private final RefillLimiter refill = new RefillLimiter();
   private volatile FetchLimits limits;
   private int fetchesInFlight;
@@ -137,9 +137,7 @@ public final class Fetcher {
       dispatch.fail(waiter, new Failure(Kind.BACKEND, "an earlier fetch of this key was cut off"));
       return;
     }
-    // A repeat's page is slow already, so it must not take the turn of one that could be quick.
-    boolean keepsItsPlace =
-        flight.stage == Stage.QUEUED && (servesOldestFirst() || waiter.repeats(flight.waiters));
+    boolean keepsItsPlace = flight.stage == Stage.QUEUED && servesOldestFirst();
     flight.waiters.add(waiter);
     if (flight.stage == Stage.NEW) {
       flight.cause = waiter.cause();
@@ -156,20 +154,27 @@ public final class Fetcher {
     }
   }
 
-  /** Joins a peer's request, unless the peer would do better to fetch for itself. */
-  public synchronized boolean joinForPeer(Waiter waiter, long nowNanos, Dispatch dispatch) {
+  public BackendHealth health() {
+    return health;
+  }
+
+  /** Joins a peer's request, unless this server is ailing and the peer is not. */
+  public synchronized boolean joinForPeer(Waiter waiter, boolean peerAiling, Dispatch dispatch) {
     if (successor != null) {
       return false; // The successor may read other data than the peer does.
     }
+    long nowNanos = clock.nanos();
     long deadlineNanos = limits.deadlineNanos();
     Flight flight = flights.get(waiter.key);
     boolean slowKey =
-        flight != null && flight.stage == Stage.SENT && maySoonAnswer(nowNanos - flight.sentNanos);
-    if (slowKey || !reachability.lost(deadlineNanos, nowNanos)) {
+        flight != null
+            && flight.stage == Stage.SENT
+            && health.mayYetAnswer(flight.sentNanos, deadlineNanos, nowNanos);
+    if (slowKey || peerAiling || !health.isAiling(nowNanos)) {
       join(waiter, dispatch);
       return true;
     }
-    if (reachability.takeTrial(deadlineNanos, nowNanos)) {
+    if (flight == null && health.takeTrial(deadlineNanos, nowNanos)) {
       startInBackground(waiter.key, dispatch);
     }
     return false;
@@ -180,14 +185,34 @@ public final class Fetcher {
     return flights.containsKey(key);
   }
 
-  /** See {@link BackendReachability#maySoonAnswer}. */
-  public synchronized boolean maySoonAnswer(long outForNanos) {
-    return reachability.maySoonAnswer(outForNanos, limits.deadlineNanos());
+  /** Returns whether the key has a fetch in flight whose value would be new enough. */
+  public synchronized boolean isFetchingFor(Waiter waiter) {
+    Flight flight = flights.get(waiter.key);
+    return flight != null && flight.stage == Stage.SENT && flight.sentNanos >= waiter.oldestNanos;
+  }
+
+  /**
+   * Returns whether the key's fetch in flight began too early for the waiter, and a second one
+   * would be in time only if it began before the first has ended.
+   */
+  public synchronized boolean needsSecondServer(Waiter waiter) {
+    Flight flight = flights.get(waiter.key);
+    if (flight == null || flight.stage != Stage.SENT || flight.sentNanos >= waiter.oldestNanos) {
+      return false;
+    }
+    long nowNanos = clock.nanos();
+    long outNanos = nowNanos - flight.sentNanos;
+    long lastNanos = health.expectedNanos(0);
+    // Only fetches of 60 to 90% of the deadline matter here, so one that runs long may be such.
+    long fetchNanos =
+        outNanos < lastNanos ? lastNanos : Math.max(outNanos, limits.deadlineNanos() * 3 / 4);
+    return flight.sentNanos + 2 * fetchNanos + fetchNanos / 20 > waiter.expiresNanos
+        && nowNanos + Math.max(outNanos, lastNanos) < waiter.expiresNanos;
   }
 
   /** Returns whether a new fetch would go at once and, by the last one, take less than this. */
   public synchronized boolean answersWithin(long nanos) {
-    return !limiter.isOn() && queued.size() == 0 && reachability.expectedNanos(0) < nanos;
+    return !limiter.isOn() && queued.size() == 0 && health.expectedNanos(0) < nanos;
   }
 
   /**
@@ -199,8 +224,7 @@ public final class Fetcher {
     return flight != null
         && flight.stage == Stage.SENT
         && flight.sentNanos < waiter.oldestNanos
-        && isTooLate(
-            waiter, flight.sentNanos + 2 * reachability.expectedNanos(limits.deadlineNanos()));
+        && isTooLate(waiter, flight.sentNanos + 2 * health.expectedNanos(limits.deadlineNanos()));
   }
 
   /** The margin is for a peer, which may wait before it asks and gives up before the deadline. */
@@ -372,7 +396,7 @@ public final class Fetcher {
         recorder.count(
             (flight.cause == null ? freshness.whyMissed(flight.key) : flight.cause).counter());
       }
-      reachability.sent(batch.beganNanos);
+      health.sent(limits.deadlineNanos(), batch.beganNanos);
       openBatches++;
       sent.add(batch);
       batches.add(batch);
@@ -403,9 +427,6 @@ public final class Fetcher {
   synchronized void fetchFailed(
       SourceBatch batch, Flight flight, Failure failure, long tookNanos, Dispatch dispatch) {
     long nowNanos = clock.nanos();
-    if (failure.kind() != Kind.UNREACHED) {
-      reachability.replied(nowNanos, fetchesInFlight > 1);
-    }
     if (failure.kind() == Kind.BACKEND_BUSY) {
       noteLoad(batch, tookNanos, nowNanos);
     }
@@ -474,8 +495,10 @@ public final class Fetcher {
 
   private void refetch(@Nullable Key key, Dispatch dispatch) {
     if (key != null && !flights.containsKey(key)) {
-      recorder.count(Counter.REFETCHES);
       startInBackground(key, dispatch);
+      if (flights.containsKey(key)) {
+        recorder.count(Counter.REFETCHES);
+      }
     }
   }
 
@@ -506,7 +529,7 @@ public final class Fetcher {
     return oldest != null
         && !limiter.isOn()
         && refill.limit() >= limits.maxFetches()
-        && clock.nanos() - oldest.queuedNanos + reachability.expectedNanos(0)
+        && clock.nanos() - oldest.queuedNanos + health.expectedNanos(0)
             < limits.deadlineNanos() * 4 / 5;
   }
 
@@ -559,8 +582,7 @@ public final class Fetcher {
 
   private void noteAnswer(SourceBatch batch, long tookNanos) {
     long nowNanos = clock.nanos();
-    reachability.replied(nowNanos, fetchesInFlight > 1);
-    reachability.took(tookNanos, limits.deadlineNanos(), nowNanos);
+    health.answered(tookNanos, fetchesInFlight > 1, limits.deadlineNanos(), nowNanos);
     noteLoad(batch, tookNanos, nowNanos);
     int before = cutOff.size();
     if (before > 0 && cutOff.removeIf(lost -> lost.sentNanos <= batch.beganNanos)) {

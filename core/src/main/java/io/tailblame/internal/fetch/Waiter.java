@@ -3,7 +3,6 @@ package io.tailblame.internal.fetch;
 import io.tailblame.data.Key;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.stats.FetchCause;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Someone who needs a key's value: a lookup on this server, or a peer. */
@@ -41,11 +40,6 @@ public abstract class Waiter {
   /** Returns whether an answer would still be of use. */
   public boolean waiting(long nowNanos) {
     return expiresNanos > nowNanos;
-  }
-
-  /** Returns whether it may only be asking again for what an earlier waiter asked. */
-  public boolean repeats(List<Waiter> earlier) {
-    return false;
   }
 
   /**

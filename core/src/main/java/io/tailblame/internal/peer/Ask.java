@@ -26,13 +26,11 @@ final class Ask {
 
   int size;
 
+  /** The earliest {@link Search#dueNanos} of its searches. */
+  long dueNanos = Long.MAX_VALUE;
+
   private int unanswered;
-  private long deadlineNanos = Long.MAX_VALUE;
   private boolean repeat = true;
-
-  /** Whether it asks again of a home that has been losing fetches. */
-  private boolean doubted;
-
   private long acknowledgedNanos = NOT_YET;
 
   Ask(long id, MessageKind kind, Peer peer, long sentNanos) {
@@ -49,28 +47,13 @@ final class Ask {
     }
     searches[size++] = search;
     unanswered++;
-    deadlineNanos = Math.min(deadlineNanos, search.pooled.deadlineNanos());
-    if (search.asks++ == 0) {
-      search.firstAskedNanos = sentNanos;
-      repeat = false;
-    } else {
-      doubted |= peer.wasLateLately(search.pooled.id, sentNanos);
-    }
+    dueNanos = Math.min(dueNanos, search.dueNanos());
+    repeat &= search.asked;
+    search.asked = true;
+    search.askId = id;
   }
 
-  /**
-   * Returns when to give it up, even if the peer seems well. That leaves over half of the shortest
-   * deadline for a second try. A repeat that gets no reply at all must leave time for a third, but
-   * is not missed before a healthy peer could have replied. So must one to a home that is in doubt.
-   */
-  long dueNanos(long patienceNanos) {
-    long waitNanos = deadlineNanos * 2 / 5;
-    if (repeat && (doubted || !acknowledged())) {
-      waitNanos = Math.min(waitNanos, Math.max(deadlineNanos / 5, patienceNanos));
-    }
-    return sentNanos + waitNanos;
-  }
-
+  /** Returns whether each of its searches has been in an earlier ask. */
   boolean isRepeat() {
     return repeat && size > 0;
   }
@@ -83,9 +66,10 @@ final class Ask {
     acknowledgedNanos = nowNanos;
   }
 
-  /** Returns how long the peer has been waiting for the backend. */
-  long backendNanos(long nowNanos) {
-    return acknowledged() ? nowNanos - acknowledgedNanos : 0;
+  /** Lets a search go elsewhere. A value that this ask brings will still serve it. */
+  void release(Search search, long nowNanos) {
+    search.askId = ~id;
+    search.peerNanos += (acknowledged() ? acknowledgedNanos : nowNanos) - sentNanos;
   }
 
   /** Removes and returns one search, or returns null if there is none at that index. */
@@ -98,11 +82,16 @@ final class Ask {
     return search;
   }
 
-  /** Returns the searches that it has not answered, and that still need an answer. */
+  /** Returns whether a search still needs an answer, and has gone nowhere else for it. */
+  boolean isAwaitedBy(Search search, long nowNanos) {
+    return search.askId == id && search.waiting(nowNanos);
+  }
+
+  /** Returns those of its unanswered searches that await it. */
   List<Search> waiting(long nowNanos) {
     List<Search> waiting = new ArrayList<>(unanswered);
     for (Search search : searches) {
-      if (search != null && search.waiting(nowNanos)) {
+      if (search != null && isAwaitedBy(search, nowNanos)) {
         waiting.add(search);
       }
     }
@@ -132,8 +121,9 @@ final class Ask {
         (sentNanos - search.oldestNanos) / 101 * 100,
         search.expiresNanos - sentNanos,
         search.isOptional(),
-        search.isFromOtherCell(),
-        !ZstdCompressor.AVAILABLE);
+        !search.asksOtherCells(),
+        !ZstdCompressor.AVAILABLE,
+        search.isAskerAiling(sentNanos));
   }
 
   /**

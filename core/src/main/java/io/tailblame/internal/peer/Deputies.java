@@ -78,7 +78,7 @@ final class Deputies {
   /** Takes the next that are well after this server, by name, so that all share the work. */
   private List<Peer> choose(Section section) {
     return members.peers().stream()
-        .filter(peer -> peer.prompt && peer.phase == Phase.SERVING)
+        .filter(peer -> peer.health.isPrompt() && peer.phase == Phase.SERVING)
         .filter(peer -> !isSilent(peer, section))
         .sorted(comparing(peer -> peer.name.compareTo(members.self.name) < 0))
         .limit(COUNT)

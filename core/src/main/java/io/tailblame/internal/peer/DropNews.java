@@ -145,7 +145,7 @@ final class DropNews {
   /** Probes the peers that owe an answer, and catches up those that have joined. */
   void tick(BackendTable backends, long nowNanos) {
     for (Peer peer : members.peers()) {
-      if (peer.prompt && peer.phase == Phase.SERVING) {
+      if (peer.health.isPrompt() && peer.phase == Phase.SERVING) {
         repeatUnheard(peer, backends, nowNanos);
       }
     }

@@ -12,7 +12,7 @@ final class Errand extends Search {
       new Failure(Failure.Kind.UNREACHED, "this server will not fetch it");
 
   private final Waiter asker;
-  private final boolean background;
+  private final Need need;
   private final boolean fromOtherCell;
   private final Predicate<Dispatch> fetch;
 
@@ -20,27 +20,38 @@ final class Errand extends Search {
   Errand(
       PooledBackend backend,
       Waiter asker,
-      boolean background,
+      Need need,
       boolean fromOtherCell,
       Predicate<Dispatch> fetch) {
     super(backend, asker.key, asker.oldestNanos, asker.expiresNanos);
     this.asker = asker;
-    this.background = background;
+    this.need = need;
     this.fromOtherCell = fromOtherCell;
     this.fetch = fetch;
   }
 
   @Override
   public boolean isOptional() {
-    return background;
+    return need.background();
   }
 
+  /** A peer's ask never goes to another peer, or two could wait for each other. */
   @Override
-  boolean isFromOtherCell() {
+  boolean asksOwnCell() {
     return fromOtherCell;
   }
 
-  /** The server whose page is waiting makes the one second try. */
+  @Override
+  boolean asksOtherCells() {
+    return !fromOtherCell;
+  }
+
+  @Override
+  boolean isAskerAiling(long nowNanos) {
+    return need.askerAiling();
+  }
+
+  /** The server whose page is waiting makes the one retry. */
   @Override
   boolean mayRetry() {
     return false;

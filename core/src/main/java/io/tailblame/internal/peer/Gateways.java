@@ -72,7 +72,7 @@ final class Gateways implements PeerNetwork {
   /** Notes a server's answer to a ping, and returns whether the answer is its cell's. */
   boolean answered(String server) {
     Way way = byServer.get(server);
-    if (way != null && (!way.cell.prompt || way.servers.indexOf(server) == 0)) {
+    if (way != null && (!way.cell.health.isPrompt() || way.servers.indexOf(server) == 0)) {
       way.inUse = server;
     }
     return isInUse(server);
@@ -87,7 +87,7 @@ final class Gateways implements PeerNetwork {
     }
     if (frame.kind().isAnswer()) {
       network.send(to, frame);
-    } else if (way != null && way.cell.prompt) {
+    } else if (way != null && way.cell.health.isPrompt()) {
       network.send(way.inUse, frame);
       if (frame.kind() == MessageKind.PING && awaitsFirst(way.cell)) {
         way.servers.stream().limit(1).forEach(first -> network.send(first, frame));

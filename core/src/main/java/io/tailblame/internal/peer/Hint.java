@@ -75,6 +75,11 @@ record Hint(PooledBackend backend, Key key, int sizeBytes, int uses) {
     }
 
     @Override
+    public boolean isOptional() {
+      return true;
+    }
+
+    @Override
     protected Evidenced keep(Evidenced arrival) {
       pooled.recorder.count(Counter.TAKEN_FROM_PEERS);
       return handedOver

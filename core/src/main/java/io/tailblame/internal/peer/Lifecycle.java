@@ -106,7 +106,7 @@ final class Lifecycle {
     }
     if (gatheringNanos == NOT_YET
         && backendsSeen > 0
-        && members.peers().stream().anyMatch(peer -> peer.prompt)
+        && members.peers().stream().anyMatch(peer -> peer.health.isPrompt())
         && backends.stream().allMatch(backend -> backend.feedIsCurrent(nowNanos))) {
       gatheringNanos = nowNanos;
     }
@@ -123,7 +123,7 @@ final class Lifecycle {
   /** Returns how many peers have entries yet to give it. */
   private long owing() {
     return members.peers().stream()
-        .filter(peer -> peer.prompt && peer.phase == Phase.SERVING && !peer.filledUs)
+        .filter(peer -> peer.health.isPrompt() && peer.phase == Phase.SERVING && !peer.filledUs)
         .count();
   }
 

@@ -2,7 +2,6 @@ package io.tailblame.internal.peer;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.Objects.requireNonNullElseGet;
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import io.tailblame.data.Key;
@@ -27,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * are put on those that will <em>receive</em> them. The two differ while a server fills or leaves.
  */
 final class Members {
-  /** A peer that is silent for this long gives up its place among a key's best few servers. */
-  private static final long UNRANKED_NANOS = SECONDS.toNanos(2);
+  /** A miss that this many homes have declined asks no more. */
+  private static final int HOMES_TRIED = 3;
 
   final Peer self;
   final RoundTrips roundTrips;
@@ -49,6 +48,9 @@ final class Members {
   private volatile Placement holders;
   private Placement receivers;
 
+  /** What {@link #holders} would be if no peer were silent, or null if none is. */
+  private @Nullable Placement withSilent;
+
   Members(
       String name,
       long run,
@@ -62,7 +64,7 @@ final class Members {
     self = new Peer(name);
     self.run = run;
     self.capacityBytes = capacityBytes;
-    self.prompt = true;
+    self.health.assumePrompt();
     ranking = new Ranking(List.of(self));
     holders = new Placement(ranking, server -> false);
     receivers = holders;
@@ -72,6 +74,23 @@ final class Members {
   @Nullable Peer homeOf(Key key) {
     Peer home = holders.first(key);
     return home == self ? null : home;
+  }
+
+  /** Does the same, but passes over those that have declined. */
+  @Nullable Peer homeOf(Key key, List<String> decliners) {
+    if (decliners.isEmpty()) {
+      return homeOf(key);
+    }
+    return holders.homes(key, HOMES_TRIED).stream()
+        .filter(home -> !decliners.contains(home.name))
+        .findFirst()
+        .filter(home -> home != self)
+        .orElse(null);
+  }
+
+  /** Returns whether the key's home is being passed over for its silence, and is not yet gone. */
+  boolean hasSilentHome(Key key) {
+    return withSilent != null && withSilent.first(key) != holders.first(key);
   }
 
   /** Returns whether this server is filling, and will be the key's first home. */
@@ -126,8 +145,7 @@ final class Members {
 
   /** Returns whether a peer has left, or has been silent for too long to wait for. */
   boolean isGone(Peer peer, long nowNanos) {
-    return peers.get(peer.name) != peer
-        || (!peer.prompt && nowNanos - peer.heardNanos >= UNRANKED_NANOS);
+    return peers.get(peer.name) != peer || peer.health.isGone(nowNanos);
   }
 
   /** Replaces the peers. */
@@ -143,7 +161,7 @@ final class Members {
       Peer peer = before.get(name);
       if (peer == null) {
         peer = newcomers.apply(name);
-        peer.prompt = false;
+        peer.health.fellSilent();
         ping(peer, nowNanos);
       }
       peers.put(name, peer);
@@ -189,16 +207,16 @@ final class Members {
     stalls.tick(nowNanos);
     boolean anySilent = false;
     for (Peer peer : peers.values()) {
-      anySilent |= !peer.prompt;
-      if (!peer.prompt) {
+      anySilent |= !peer.health.isPrompt();
+      if (!peer.health.isPrompt()) {
         ping(peer, nowNanos);
-      } else if (peer.pingedNanos != Peer.NO_PING && nowNanos - peer.heardNanos > UNRANKED_NANOS) {
-        setPrompt(peer, false, nowNanos);
+      } else if (peer.health.ignoresUpkeep(nowNanos)) {
+        fellSilent(peer, nowNanos);
       } else if (peer.phase != Phase.SERVING || self.phase == Phase.FILLING) {
         ping(peer, nowNanos);
       } else if (stalls.keepsStalling()) {
         // This asks only for its status: a stalling server cannot time the answer.
-        send(peer.name, MessageKind.PING, Peer.NO_PING, peer.filledRun);
+        send(peer.name, MessageKind.PING, PeerHealth.NO_PING, peer.filledRun);
       }
     }
     if (anySilent) {
@@ -209,7 +227,7 @@ final class Members {
   boolean stallsAlone(long nowNanos) {
     long steady =
         peers.values().stream()
-            .filter(peer -> peer.steadyNanos > nowNanos - UNRANKED_NANOS)
+            .filter(peer -> peer.steadyNanos > nowNanos - PeerHealth.GONE_NANOS)
             .count();
     return stalls.keepsStalling() && 2 * steady > peers.size();
   }
@@ -220,19 +238,19 @@ final class Members {
     peers.values().forEach(this::tell);
   }
 
-  void setPrompt(Peer peer, boolean prompt, long nowNanos) {
-    peer.prompt = prompt;
+  void fellSilent(Peer peer, long nowNanos) {
+    peer.health.fellSilent();
     place(nowNanos);
   }
 
   void ping(Peer peer, long nowNanos) {
-    peer.pingedNanos = nowNanos;
+    peer.health.pinged(nowNanos);
     send(peer.name, MessageKind.PING, nowNanos, peer.filledRun);
   }
 
   /** Tells a peer of a change, without waiting to be pinged. */
   void tell(Peer peer) {
-    send(peer.name, MessageKind.PONG, Peer.NO_PING, peer.filledRun);
+    send(peer.name, MessageKind.PONG, PeerHealth.NO_PING, peer.filledRun);
   }
 
   /**
@@ -256,20 +274,13 @@ final class Members {
     return holders != before || self.phase == Phase.FILLING;
   }
 
-  /** Takes the answer to a ping, whose token is when it was sent. Only the latest ping counts. */
-  private void onPong(Peer peer, long pingedNanos, long nowNanos) {
-    if (pingedNanos == Peer.NO_PING || pingedNanos != peer.pingedNanos) {
+  private void onPong(Peer peer, long token, long nowNanos) {
+    boolean wasPrompt = peer.health.isPrompt();
+    if (!peer.health.ponged(token, roundTrips, nowNanos) || wasPrompt) {
       return;
     }
-    peer.heardNanos = nowNanos;
-    peer.pingedNanos = Peer.NO_PING;
-    if (peer.prompt) {
-      return;
-    }
-    boolean prompt = nowNanos - pingedNanos <= roundTrips.patienceNanos();
-    roundTrips.add(nowNanos - pingedNanos);
-    if (prompt) {
-      setPrompt(peer, true, nowNanos);
+    if (peer.health.isPrompt()) {
+      place(nowNanos);
     } else {
       ping(peer, nowNanos);
     }
@@ -308,14 +319,19 @@ final class Members {
   private void place(long nowNanos) {
     List<Peer> ranked = new ArrayList<>(List.of(self));
     for (Peer peer : peers.values()) {
-      if (peer.prompt || (!isGone(peer, nowNanos) && ranking.servers.contains(peer))) {
+      if (peer.health.isPrompt() || (!isGone(peer, nowNanos) && ranking.servers.contains(peer))) {
         ranked.add(peer);
       }
     }
     if (!ranking.isOf(ranked)) {
       ranking = new Ranking(ranked);
     }
-    receivers = new Placement(ranking, server -> server.prompt && server.phase.receives());
+    receivers =
+        new Placement(ranking, server -> server.health.isPrompt() && server.phase.receives());
     holders = new Placement(ranking, Peer::holdsKeys);
+    withSilent =
+        ranked.stream().allMatch(server -> server.health.isPrompt())
+            ? null
+            : new Placement(ranking, server -> server.phase.holds());
   }
 }

@@ -18,13 +18,16 @@ import java.nio.ByteBuffer;
  * @param background whether no page is waiting for it
  * @param fromOtherCell whether a gateway is passing it on, so that it must not leave this cell
  * @param plainOnly whether the asker cannot unpack values
+ * @param askerAiling whether the backend gives the asker no timely values either. An ailing home
+ *     then fetches all the same, so that a backend in trouble is still asked for each key once.
  */
 record Need(
     long maxAgeNanos,
     long remainingNanos,
     boolean background,
     boolean fromOtherCell,
-    boolean plainOnly) {
+    boolean plainOnly,
+    boolean askerAiling) {
   static final long UNKNOWN = -1;
 
   private static final long MARK = 0b10;
@@ -36,19 +39,21 @@ record Need(
   private static final long REMAINING_STEP_NANOS = 100_000;
   private static final long BACKGROUND = 1L << 56;
   private static final long FROM_OTHER_CELL = 1L << 57;
+  private static final long ASKER_AILING = 1L << 60;
   private static final long PLAIN_ONLY = 1L << 61;
 
   static Need read(ByteBuffer in) {
     long word = in.getLong();
     if (word >>> MARK_SHIFT != MARK) {
-      return new Need(Math.max(0, word), UNKNOWN, false, false, true);
+      return new Need(Math.max(0, word), UNKNOWN, false, false, true, false);
     }
     return new Need(
         (word & MAX_AGE_STEPS) * AGE_STEP_NANOS,
         ((word >>> AGE_BITS) & MAX_REMAINING_STEPS) * REMAINING_STEP_NANOS,
         (word & BACKGROUND) != 0,
         (word & FROM_OTHER_CELL) != 0,
-        (word & PLAIN_ONLY) != 0);
+        (word & PLAIN_ONLY) != 0,
+        (word & ASKER_AILING) != 0);
   }
 
   /** Returns whether the asker can read a reply in format 3. */
@@ -70,6 +75,7 @@ record Need(
         | (background ? BACKGROUND : 0)
         | (fromOtherCell ? FROM_OTHER_CELL : 0)
         | (plainOnly ? PLAIN_ONLY : 0)
+        | (askerAiling ? ASKER_AILING : 0)
         | steps(remainingNanos, REMAINING_STEP_NANOS, MAX_REMAINING_STEPS) << AGE_BITS
         | steps(maxAgeNanos, AGE_STEP_NANOS, MAX_AGE_STEPS);
   }

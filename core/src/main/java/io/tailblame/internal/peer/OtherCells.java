@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
-import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -36,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  * each take the other for the owner cannot wait for each other: they cost one more fetch.
  */
 final class OtherCells {
-  /** Keeps the names of cells apart from those of servers, which are on one line. */
-  private static final String PREFIX = "cell\n";
-
   final String ownName;
   final Gateways gateways;
   final PeerClient client;
@@ -57,22 +53,22 @@ final class OtherCells {
       PeerNetwork network,
       Frame frame,
       LongSupplier lateNanos,
-      LongConsumer watchIn) {
+      LongConsumer watchIn,
+      Setback.Listener setbacks) {
     this.ownName = ownName;
     this.ownCell = ownCell;
     gateways = new Gateways(network);
-    cells = new Members(PREFIX + ownName, run, 1, gateways, frame, new RoundTrips(lateNanos));
+    cells =
+        new Members(Peer.CELL_PREFIX + ownName, run, 1, gateways, frame, new RoundTrips(lateNanos));
     cells.self.phase = Phase.SERVING;
-    client = new PeerClient(cells, gateways, frame, watchIn, search -> null);
-  }
-
-  static boolean isCell(String peerName) {
-    return peerName.startsWith(PREFIX);
+    client = new PeerClient(cells, gateways, frame, watchIn, setbacks);
   }
 
   void set(CellMap map, long nowNanos) {
     cells.set(
-        map.gateways().keySet().stream().map(PREFIX::concat).toList(), ownCell::remember, nowNanos);
+        map.gateways().keySet().stream().map(Peer.CELL_PREFIX::concat).toList(),
+        ownCell::remember,
+        nowNanos);
     ownCell.setOtherCells(cells.peers());
     cells.weigh(cell -> map.weights().getOrDefault(nameOf(cell), 0), nowNanos);
     Map<Peer, List<String>> servers = new HashMap<>();
@@ -85,7 +81,7 @@ final class OtherCells {
   }
 
   private static String nameOf(Peer cell) {
-    return cell.name.substring(PREFIX.length());
+    return cell.name.substring(Peer.CELL_PREFIX.length());
   }
 
   boolean exist() {
@@ -95,21 +91,20 @@ final class OtherCells {
   /** Returns the cell that owns a key, or null if this one does or that one lacks the backend. */
   @Nullable Peer ownerOf(PooledBackend backend, Key key) {
     Peer owner = open && backend.leavesCell(key) ? cells.homeOf(key) : null;
-    return owner != null && Arrays.binarySearch(owner.backendIds, backend.id) >= 0 ? owner : null;
+    return owner != null && has(owner, backend) ? owner : null;
   }
 
-  /** Returns whether the key's home here should ask another cell for it. */
-  boolean shouldAsk(PooledBackend backend, Key key, Clock clock) {
-    Peer owner = ownerOf(backend, key);
-    if (owner == null || owner.isBehindOnDrops(backend.id)) {
-      return false;
+  private static boolean has(Peer cell, PooledBackend backend) {
+    return Arrays.binarySearch(cell.backendIds, backend.id) >= 0;
+  }
+
+  /** Returns the first cell that should be asked for a key and has not declined, if any. */
+  @Nullable Peer cellToAsk(PooledBackend backend, Key key, List<String> decliners) {
+    Peer cell = ownerOf(backend, key);
+    if (cell != null && !decliners.isEmpty()) {
+      cell = cells.homeOf(key, decliners);
     }
-    Letdowns letdowns = owner.letdowns.isEmpty() ? null : owner.letdowns.get(backend.id);
-    // If fetches are slow here too, the backend is in trouble, and more of them would make it
-    // worse.
-    return letdowns == null
-        || !letdowns.areManyAndRecent(clock.nanos())
-        || !backend.fetcher().answersWithin(backend.deadlineNanos() * 7 / 10);
+    return cell != null && has(cell, backend) && !cell.isBehindOnDrops(backend.id) ? cell : null;
   }
 
   /** Takes a ping from any server of another cell, or a pong from a gateway. */
@@ -134,8 +129,8 @@ final class OtherCells {
 
   void unreachable(String server, long nowNanos, Dispatch dispatch) {
     Peer cell = gateways.cellOf(server);
-    if (cell != null && cell.prompt && gateways.isInUse(server)) {
-      cells.setPrompt(cell, false, nowNanos);
+    if (cell != null && cell.health.isPrompt() && gateways.isInUse(server)) {
+      cells.fellSilent(cell, nowNanos);
       cells.ping(cell, nowNanos);
       client.review(nowNanos, dispatch);
     }
@@ -148,9 +143,8 @@ final class OtherCells {
     for (Peer cell : cells.peers()) {
       // With no asks, nothing else would show that a gateway has fallen silent.
       boolean owed =
-          cell.pingedNanos == Peer.NO_PING
-              && cell.drops.values().stream().anyMatch(it -> it.silent);
-      if (cell.prompt && (owed || gateways.awaitsFirst(cell))) {
+          !cell.health.owesPong() && cell.drops.values().stream().anyMatch(it -> it.silent);
+      if (cell.health.isPrompt() && (owed || gateways.awaitsFirst(cell))) {
         cells.ping(cell, nowNanos);
       }
     }

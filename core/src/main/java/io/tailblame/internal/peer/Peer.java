@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** A server of the cell, and what has been heard of it. Guarded by the pool's lock. */
 final class Peer {
-  static final long NO_PING = Long.MIN_VALUE;
+  /** Keeps the names of cells apart from those of servers, which are on one line. */
+  static final String CELL_PREFIX = "cell\n";
 
   final String name;
+  final PeerHealth health = new PeerHealth();
 
   // As it last said.
   long run;
@@ -29,23 +31,8 @@ final class Peer {
   /** The run of it to which this server has given every entry that it should. */
   long filledRun;
 
-  /** Whether it answers promptly. It is home to no key until it has shown that it does. */
-  boolean prompt;
-
-  /** When it last answered. Its own asks do not count: a link can be cut one way. */
-  long heardNanos;
-
   /** When it said that it is not stalling, if that is what it said last. */
   long steadyNanos = Long.MIN_VALUE;
-
-  /** When the ping that it has yet to answer was sent. */
-  long pingedNanos = NO_PING;
-
-  /** By backend id, once it has been too slow to fetch for an ask. */
-  final Map<Long, LateFetches> lateFetches = new HashMap<>();
-
-  /** By backend id, if it is another cell. */
-  final Map<Long, Letdowns> letdowns = new HashMap<>();
 
   /** How far it has heard of the drops that this server has for it. */
   final Map<DropLog.Section, DropLog.Cursor> drops = new HashMap<>();
@@ -65,27 +52,18 @@ final class Peer {
     this.name = name;
   }
 
-  /** Returns whether it stands for one of the {@link OtherCells}, and not for a server. */
-  boolean isCell() {
-    return OtherCells.isCell(name);
+  /** Returns whether a name stands for another cell, and not for a server. */
+  static boolean isCell(String name) {
+    return name.startsWith(CELL_PREFIX);
   }
 
-  /** Notes that its fetch for a search has failed, or is too late. */
-  void letDown(Search search, long nowNanos) {
-    if (isCell()) {
-      letdowns.computeIfAbsent(search.pooled.id, id -> new Letdowns()).add(search.key, nowNanos);
-    }
+  boolean isCell() {
+    return isCell(name);
   }
 
   /** Returns whether misses are sent to it. */
   boolean holdsKeys() {
-    return prompt && phase.holds();
-  }
-
-  /** Returns whether a fetch from this backend that is taking long there may well be lost. */
-  boolean wasLateLately(long backendId, long nowNanos) {
-    LateFetches late = lateFetches.get(backendId);
-    return late != null && late.lately(nowNanos);
+    return health.isPrompt() && phase.holds();
   }
 
   /** Returns whether it is overdue to hear of a drop, so that its values may be from before it. */

@@ -5,46 +5,31 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.tailblame.data.Value;
 import io.tailblame.internal.fetch.Dispatch;
-import io.tailblame.internal.fetch.Failure;
-import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.stats.Counter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The asking half of the pool: it sends misses to their homes, and decides when to stop waiting.
- * Guarded by the pool's lock.
+ * The asking half of the pool. It sends searches to peers, takes their values, and reports each
+ * {@link Setback}. Guarded by the pool's lock.
  *
  * <p>A home replies at once, with its hits and in silence about the keys that it is fetching. That
- * tells a silent peer from one that waits on a slow backend. The first loses its keys to their next
- * homes within a few milliseconds, until it answers a ping promptly. The second is waited for, and
- * pinged meanwhile, since bypassing it would double the load on a backend that is in trouble. An
- * ask that is given up may still be answered first, as its fetch has a head start on any other.
- *
- * <p>A key that its home declines goes to its next home, so that a cell still fetches it about
- * once. A home whose fetches keep ending too late, while this server's do not, has a slow route to
- * the backend: what it lacks is fetched here as well. If only some of them do, so is a key that it
- * takes far longer over than this server would.
+ * tells a silent peer from one that waits on a slow backend. The first loses its keys within a few
+ * milliseconds. The second is waited for, and pinged meanwhile, since bypassing it would double the
+ * load on a backend that is in trouble. An ask that is given up may still be answered first, as its
+ * fetch has a head start on any other.
  */
 final class PeerClient {
   private static final long WATCH_NANOS = MILLISECONDS.toNanos(4);
-
-  /** How many times its patience a peer gets when it has just shown that it is at work. */
-  private static final int BUSY_PEER_FACTOR = 3;
-
-  /** The most peers that are tried for a second fetch of one key. */
-  private static final int MAX_SECOND_ASKS = 4;
 
   private final Members members;
   private final PeerNetwork network;
   private final Frame frame;
   private final LongConsumer watchIn;
-  private final Function<Search, @Nullable PeerClient> beyond;
+  private final Setback.Listener setbacks;
   private final AskTable asks;
   private final List<Ask> forming = new ArrayList<>();
   private final List<Ask> awaited = new ArrayList<>();
@@ -55,19 +40,14 @@ final class PeerClient {
   /** When the latest ask that any peer has acknowledged was sent. */
   private long overtakenNanos;
 
-  /**
-   * Starts with no asks.
-   *
-   * @param watchIn calls {@link #watch} after a delay
-   * @param beyond gives the client that goes on with a search which is at home here, if any does
-   */
+  /** Takes, as {@code watchIn}, what calls {@link #watch} after a delay. */
   PeerClient(
       Members members,
       PeerNetwork network,
       Frame frame,
       LongConsumer watchIn,
-      Function<Search, @Nullable PeerClient> beyond) {
-    this.beyond = beyond;
+      Setback.Listener setbacks) {
+    this.setbacks = setbacks;
     this.members = members;
     this.network = network;
     this.frame = frame;
@@ -75,42 +55,9 @@ final class PeerClient {
     this.asks = new AskTable(members.self.run);
   }
 
-  /** Lines a search up for its key's home, or fetches here if there is no other. */
-  void askHome(Search search, long nowNanos, Dispatch dispatch) {
-    Peer home = members.homeOf(search.key);
-    PeerClient next = home == null ? beyond.apply(search) : null;
-    if (next != null) {
-      next.askHome(search, nowNanos, dispatch);
-    } else if (home == null) {
-      search.fetchHere(dispatch);
-    } else {
-      search.pooled.recorder.count(Counter.PEER_ASKS);
-      ask(MessageKind.ASK, home, search, nowNanos);
-    }
-  }
-
-  /** Lines a search up for the next peer that it has not tried, beside the fetch that it awaits. */
-  void askSecond(Search search, long nowNanos) {
-    List<Peer> others = secondFetchers(search);
-    if (search.asks >= others.size()) {
-      search.declined = true;
-    } else if (search.waiting(nowNanos)) {
-      ask(MessageKind.SECOND_ASK, others.get(search.asks), search, nowNanos);
-    }
-  }
-
-  /** Asks them all once more if all declined, since one may by now be making a new enough fetch. */
-  void askSecondAgain(Search search, long nowNanos) {
-    if (search.declined && search.waiting(nowNanos)) {
-      secondFetchers(search).forEach(peer -> ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
-    }
-  }
-
-  private List<Peer> secondFetchers(Search search) {
-    return members.holders().homes(search.key, MAX_SECOND_ASKS + 1).stream()
-        .filter(peer -> peer != members.self)
-        .limit(MAX_SECOND_ASKS)
-        .toList();
+  void askHome(Peer home, Search search, long nowNanos) {
+    search.pooled.recorder.count(Counter.PEER_ASKS);
+    ask(MessageKind.ASK, home, search, nowNanos);
   }
 
   /** Adds a search to what {@link #send} will ask of a peer. */
@@ -160,8 +107,7 @@ final class PeerClient {
       return;
     }
     if (ask.awaited) {
-      ask.peer.heardNanos = nowNanos;
-      ask.peer.pingedNanos = Peer.NO_PING;
+      ask.peer.health.heard(nowNanos);
     }
     boolean fetched = kind == MessageKind.FETCHED;
     long backendNanos = fetched ? Math.max(0, Math.min(in.getLong(), nowNanos - ask.sentNanos)) : 0;
@@ -176,48 +122,23 @@ final class PeerClient {
     while (in.hasRemaining()) {
       Outcome outcome = Outcome.read(in);
       Search search = ask.take(outcome.index());
-      if (search != null && fetched && wasFetchedInTime(search, outcome, backendNanos)) {
-        LateFetches late = ask.peer.lateFetches.get(search.pooled.id);
-        if (late != null) {
-          late.inTime();
-        }
-        if (outcome.ageNanos() < backendNanos && !ask.peer.letdowns.isEmpty()) {
-          ask.peer.letdowns.remove(search.pooled.id); // An older value came from memory.
-        }
+      if (search == null) {
+        continue;
       }
-      if (search != null && !takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
-        goWithout(ask, search, outcome, nowNanos, dispatch);
-      } else if (search != null && !fetched && ask.kind == MessageKind.ASK) {
-        search.pooled.recorder.count(Counter.PEER_HITS);
+      if (takeValue(ask, search, outcome, backendNanos, nowNanos, dispatch)) {
+        if (!fetched && ask.kind == MessageKind.ASK) {
+          search.pooled.recorder.count(Counter.PEER_HITS);
+        }
+      } else if (ask.isAwaitedBy(search, nowNanos)) {
+        search.homesError = outcome.failure();
+        Setback setback = outcome.failure() == null ? Setback.DECLINED : Setback.FAILED;
+        leave(ask, search, setback, nowNanos, dispatch);
       }
-    }
-    if (first && ask.awaited && !ask.peer.lateFetches.isEmpty()) {
-      fetchBesideSlowHome(ask, nowNanos, dispatch);
     }
     if (ask.answered()) {
       ask.awaited = false;
       asks.remove(ask);
     }
-  }
-
-  private static void fetchBesideSlowHome(Ask ask, long nowNanos, Dispatch dispatch) {
-    for (Search search : ask.waiting(nowNanos)) {
-      LateFetches late = ask.peer.lateFetches.get(search.pooled.id);
-      long inTimeNanos = search.pooled.deadlineNanos() * 7 / 10;
-      if (late != null && late.always() && search.pooled.fetcher().answersWithin(inTimeNanos)) {
-        bypass(ask, search, nowNanos, dispatch);
-      }
-    }
-  }
-
-  /** An ask may have joined its fetch late, so the value's age counts as well as the wait. */
-  private static boolean wasFetchedInTime(Search search, Outcome outcome, long backendNanos) {
-    return outcome.value() != null && outcome.ageNanos() < lateNanos(search) - backendNanos;
-  }
-
-  /** A search that has waited for this long is about to fail. Its second repeat is then due. */
-  private static long lateNanos(Search search) {
-    return search.pooled.deadlineNanos() * 4 / 5;
   }
 
   /** Stores a peer's value, and returns whether it is of use to the search. */
@@ -248,51 +169,18 @@ final class PeerClient {
     return true;
   }
 
-  private void goWithout(
-      Ask ask, Search search, Outcome outcome, long nowNanos, Dispatch dispatch) {
-    Failure failure = outcome.failure();
-    if (failure != null && failure.kind() == Failure.Kind.BACKEND) {
-      ask.peer.letDown(search, nowNanos);
-    }
-    if (!search.waiting(nowNanos) || search.isOptional()) {
-      return;
-    }
-    if (ask.kind == MessageKind.SECOND_ASK && failure == null) {
-      askSecond(search, nowNanos);
-    } else if (ask.awaited && failure == null) {
-      afterDecline(ask, search, nowNanos, dispatch);
-    } else if (ask.awaited && failure != null) {
-      search.pooled.retries.afterRefusal(search, failure, nowNanos, dispatch);
-    }
+  private void leave(Ask ask, Search search, Setback setback, long nowNanos, Dispatch dispatch) {
+    ask.release(search, nowNanos);
+    setbacks.after(setback, search, ask.peer, nowNanos, dispatch);
   }
 
-  private void afterDecline(Ask ask, Search search, long nowNanos, Dispatch dispatch) {
-    List<Peer> homes = members.holders().homes(search.key, 2);
-    homes.remove(ask.peer);
-    if (search.declined || homes.isEmpty() || homes.get(0) == members.self) {
-      bypass(ask, search, nowNanos, dispatch);
-    } else {
-      search.declined = true;
-      search.peerNanos += nowNanos - ask.sentNanos;
-      ask(MessageKind.ASK, homes.get(0), search, nowNanos);
-    }
-  }
-
-  private static void bypass(Ask ask, Search search, long nowNanos, Dispatch dispatch) {
-    if (search.isOptional()) {
-      return;
-    }
-    search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
-    search.pooled.recorder.count(Counter.PEER_BYPASSES);
-    search.fetchHere(dispatch);
-  }
-
-  /** Stops waiting for any peer. */
+  /** Stops waiting for any peer, and turns to the backends. */
   void bypassAll(long nowNanos, Dispatch dispatch) {
     for (Ask ask : awaited) {
-      if (ask.awaited) {
-        ask.awaited = false;
-        ask.waiting(nowNanos).forEach(search -> bypass(ask, search, nowNanos, dispatch));
+      ask.awaited = false;
+      for (Search search : ask.waiting(nowNanos)) {
+        ask.release(search, nowNanos);
+        search.fetchHere(dispatch);
       }
     }
   }
@@ -301,7 +189,7 @@ final class PeerClient {
     asks.sweep(nowNanos);
   }
 
-  /** Looks for peers that have fallen silent, and for asks that have waited long enough. */
+  /** Looks for peers that have fallen silent, and for searches that are overdue. */
   void watch(long nowNanos, Dispatch dispatch) {
     watching = false;
     if (nowNanos - watchDueNanos > WATCH_NANOS) {
@@ -313,98 +201,64 @@ final class PeerClient {
       if (!ask.awaited) {
         continue;
       }
-      boolean silent = ask.peer.prompt && seemsSilent(ask, nowNanos);
+      boolean silent = ask.peer.health.isPrompt() && seemsSilent(ask, nowNanos);
       if (network.rerouted(ask.peer.name, nowNanos - ask.sentNanos, silent, ask.acknowledged())) {
-        ask.peer.pingedNanos = Peer.NO_PING;
-        giveUp(ask, true, nowNanos, dispatch);
+        ask.peer.health.excusePing();
+        giveUp(ask, Setback.REROUTED, nowNanos, dispatch);
       } else if (silent) {
-        members.setPrompt(ask.peer, false, nowNanos);
+        members.fellSilent(ask.peer, nowNanos);
         members.ping(ask.peer, nowNanos);
+      } else if (nowNanos >= ask.dueNanos) {
+        reportOverdue(ask, nowNanos, dispatch);
       }
     }
     review(nowNanos, dispatch);
   }
 
-  /** Gives up the asks to peers that are not prompt, and those that are due to be repeated. */
+  /** Gives up the asks to peers that are not prompt. */
   void review(long nowNanos, Dispatch dispatch) {
-    int kept = 0;
     for (int i = 0; i < awaited.size(); i++) {
       Ask ask = awaited.get(i);
-      if (!ask.awaited) {
-        continue;
-      }
-      if (!ask.peer.prompt) {
-        giveUp(ask, false, nowNanos, dispatch);
-      } else if (nowNanos >= ask.dueNanos(members.roundTrips.patienceNanos())) {
-        giveUp(ask, ask.acknowledged(), nowNanos, dispatch);
-      } else {
-        awaited.set(kept++, ask);
+      if (ask.awaited && !ask.peer.health.isPrompt()) {
+        giveUp(ask, Setback.SILENT, nowNanos, dispatch);
       }
     }
-    awaited.subList(kept, awaited.size()).clear();
+    awaited.removeIf(ask -> !ask.awaited);
   }
 
-  /** Repeats an ask in case it or its answer was lost, or turns to the next home or the backend. */
-  private void giveUp(Ask ask, boolean repeat, long nowNanos, Dispatch dispatch) {
+  private void giveUp(Ask ask, Setback setback, long nowNanos, Dispatch dispatch) {
     ask.awaited = false;
-    for (Search search : ask.waiting(nowNanos)) {
-      if (ask.acknowledged() && nowNanos - search.firstAskedNanos >= lateNanos(search)) {
-        ask.peer.letDown(search, nowNanos);
-      }
-      boolean overdue = ask.acknowledged() && judgeOverdue(ask.peer, search, nowNanos);
-      boolean early = nowNanos - search.firstAskedNanos < search.pooled.deadlineNanos() / 4;
-      if (!overdue && (repeat || (early && !ask.peer.prompt))) {
-        search.peerNanos += nowNanos - ask.sentNanos - ask.backendNanos(nowNanos);
-        if (search.declined && ask.peer.prompt) {
-          ask(MessageKind.ASK, ask.peer, search, nowNanos); // Its first home would decline again.
-        } else {
-          askHome(search, nowNanos, dispatch);
-        }
-      } else {
-        bypass(ask, search, nowNanos, dispatch);
-      }
-    }
+    ask.waiting(nowNanos).forEach(search -> leave(ask, search, setback, nowNanos, dispatch));
   }
 
-  /**
-   * Notes a home's fetch that is late, and returns whether one here would do better. A home that
-   * has been late is not waited for as long again. If some keys take as long here, it is waited for
-   * until a fetch here would soon be too late.
-   */
-  private static boolean judgeOverdue(Peer home, Search search, long nowNanos) {
-    long waitedNanos = nowNanos - search.firstAskedNanos;
-    long quickNanos = Math.min(waitedNanos / 2, search.pooled.deadlineNanos() / 5);
-    Fetcher fetcher = search.pooled.fetcher();
-    long leftAtNextLookNanos = search.expiresNanos - nowNanos - search.pooled.deadlineNanos() / 5;
-    boolean lastChance = leftAtNextLookNanos > 0 && !fetcher.answersWithin(leftAtNextLookNanos / 2);
-    boolean quickHere =
-        fetcher.answersWithin(quickNanos) && (lastChance || !fetcher.maySoonAnswer(waitedNanos));
-    if (waitedNanos >= lateNanos(search)
-        || (quickHere && home.wasLateLately(search.pooled.id, nowNanos))) {
-      home.lateFetches.computeIfAbsent(search.pooled.id, id -> new LateFetches()).late(nowNanos);
-      return quickHere;
+  /** An overdue search goes on waiting for its peer, whatever else it does. */
+  private void reportOverdue(Ask ask, long nowNanos, Dispatch dispatch) {
+    List<Search> waiting = ask.waiting(nowNanos);
+    ask.awaited = !waiting.isEmpty();
+    ask.dueNanos = Long.MAX_VALUE;
+    for (Search search : waiting) {
+      if (nowNanos >= search.dueNanos()) {
+        search.overdue = true;
+        setbacks.after(Setback.OVERDUE, search, ask.peer, nowNanos, dispatch);
+      }
+      ask.dueNanos = Math.min(ask.dueNanos, search.dueNanos());
     }
-    return false;
   }
 
   /** Judges a peer by one of its asks, and pings it if there is nothing to judge by. */
   private boolean seemsSilent(Ask ask, long nowNanos) {
-    Peer peer = ask.peer;
+    PeerHealth health = ask.peer.health;
     long patienceNanos = members.roundTrips.patienceNanos();
     if (!ask.acknowledged()) {
       // Replies to later asks show how long it has waited, however often this process stalls.
       long waitedNanos =
           Math.max(
               nowNanos - Math.max(ask.sentNanos, stalledNanos), overtakenNanos - ask.sentNanos);
-      return waitedNanos > patienceNanos * BUSY_PEER_FACTOR
-          || Math.min(waitedNanos, nowNanos - peer.heardNanos) > patienceNanos;
+      return health.ignoresAsk(waitedNanos, patienceNanos, nowNanos);
     }
-    if (peer.pingedNanos != Peer.NO_PING) {
-      return nowNanos - Math.max(peer.pingedNanos, stalledNanos) > patienceNanos;
+    if (health.needsPing(patienceNanos, nowNanos)) {
+      members.ping(ask.peer, nowNanos);
     }
-    if (nowNanos - peer.heardNanos > patienceNanos * BUSY_PEER_FACTOR) {
-      members.ping(peer, nowNanos);
-    }
-    return false;
+    return health.ignoresPing(stalledNanos, patienceNanos, nowNanos);
   }
 }

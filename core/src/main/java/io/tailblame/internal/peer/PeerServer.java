@@ -10,7 +10,6 @@ import io.tailblame.internal.freshness.Reading;
 import io.tailblame.source.Position;
 import io.tailblame.time.Clock;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -31,13 +30,6 @@ final class PeerServer {
   /** The ask that is being answered. */
   private record Request(String from, long id, MessageKind kind, long arrivedNanos) {}
 
-  /** Says where an ask goes next. */
-  @FunctionalInterface
-  interface Onward {
-    /** Returns the client that would pass it on, or null if this server would fetch. */
-    @Nullable PeerClient of(PooledBackend backend, Key key);
-  }
-
   private final Object lock;
   private final Clock clock;
   private final PeerNetwork network;
@@ -45,7 +37,7 @@ final class PeerServer {
   private final Outcome.Writer out;
   private final Spares spares;
   private final boolean gateway;
-  private final Onward onward;
+  private final MissPath path;
 
   /** Until then, a peer may be waiting for a fetch that this server has taken on. */
   private long owingUntilNanos;
@@ -60,7 +52,7 @@ final class PeerServer {
       Frame frame,
       Spares spares,
       boolean gateway,
-      Onward onward) {
+      MissPath path) {
     this.lock = lock;
     this.clock = clock;
     this.network = network;
@@ -68,7 +60,7 @@ final class PeerServer {
     this.out = new Outcome.Writer(frame);
     this.spares = spares;
     this.gateway = gateway;
-    this.onward = onward;
+    this.path = path;
   }
 
   /** Starts no more fetches for peers, and returns when the last will have been answered. */
@@ -119,12 +111,12 @@ final class PeerServer {
       long oldestNanos,
       Dispatch dispatch) {
     long nowNanos = request.arrivedNanos();
-    PeerClient next =
-        request.kind() == MessageKind.ASK && !need.fromOtherCell() ? onward.of(backend, key) : null;
-    boolean passing = gateway && next != null;
-    if (!passing
-        && answerFromStore(
-            request, backend, key, need, oldestNanos, /* cellCopy= */ next != null)) {
+    boolean passedOn =
+        request.kind() == MessageKind.ASK
+            && !need.fromOtherCell()
+            && path.leadsOn(backend, key, gateway);
+    if (!(gateway && passedOn)
+        && answerFromStore(request, backend, key, need, oldestNanos, /* cellCopy= */ passedOn)) {
       return;
     }
 
@@ -133,14 +125,15 @@ final class PeerServer {
     boolean leftToPeer = stopping && !backend.fetcher().isFetching(key);
     Predicate<Dispatch> fetch =
         to ->
-            (!need.background() || backend.fetcher().refresh(key, to))
-                && backend.fetcher().joinForPeer(waiter, clock.nanos(), to);
+            (need.background()
+                    ? backend.fetcher().refresh(key, to)
+                    : !backend.isTooLateFor(waiter, clock.nanos()))
+                && backend.fetcher().joinForPeer(waiter, need.askerAiling(), to);
     boolean refused = stuck || leftToPeer;
-    if (!refused && next != null) {
-      next.askHome(
-          new Errand(backend, waiter, need.background(), gateway, fetch), nowNanos, dispatch);
+    if (!refused && passedOn) {
+      path.seek(new Errand(backend, waiter, need, gateway, fetch), nowNanos, dispatch);
     }
-    if (!refused && (next != null || fetch.test(dispatch))) {
+    if (!refused && (passedOn || fetch.test(dispatch))) {
       owingUntilNanos = stopping ? owingUntilNanos : Math.max(owingUntilNanos, waiter.expiresNanos);
       out.omit();
     } else {
@@ -228,19 +221,6 @@ final class PeerServer {
     @Override
     public boolean skipsCaches() {
       return request.kind() == MessageKind.SECOND_ASK;
-    }
-
-    /** A peer asks again after two fifths of the deadline. Anything much sooner is a new page. */
-    @Override
-    public boolean repeats(List<Waiter> earlier) {
-      return earlier.stream().anyMatch(this::repeats);
-    }
-
-    private boolean repeats(Waiter earlier) {
-
-      return earlier instanceof PeerWaiter other
-          && other.request.from().equals(request.from())
-          && request.arrivedNanos() - other.request.arrivedNanos() > deadlineNanos / 4;
     }
 
     @Override

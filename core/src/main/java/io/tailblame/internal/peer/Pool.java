@@ -15,7 +15,6 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A server's part in its cell's pooled memory. Each key has ranked homes, and a local miss asks the
@@ -39,6 +38,7 @@ public final class Pool {
   private final Object lock = new Object();
   private final Scheduler scheduler;
   private final Members members;
+  private final MissPath path;
   private final PeerClient client;
   private final PeerServer server;
   private final Spares spares;
@@ -72,34 +72,31 @@ public final class Pool {
     this.lateNanos = lateNanos;
     members =
         new Members(self, run, store.capacityBytes(), network, frame, new RoundTrips(lateNanos));
-    client =
-        new PeerClient(
+    path =
+        new MissPath(
             members,
-            network,
-            frame,
-            delay -> scheduler.schedule(delay, this::watch),
-            search -> search.isFromOtherCell() ? null : beyondCell(search.pooled, search.key));
+            setbacks ->
+                new PeerClient(
+                    members,
+                    network,
+                    frame,
+                    delay -> scheduler.schedule(delay, this::watch),
+                    setbacks),
+            this::otherCells);
+    client = path.client;
     runs = new SplittableRandom(run);
     otherCells = newOtherCells("");
     PeerNetwork toListeners =
-        (name, sent) -> (OtherCells.isCell(name) ? otherCells.gateways : network).send(name, sent);
+        (name, sent) -> (Peer.isCell(name) ? otherCells.gateways : network).send(name, sent);
     spares = new Spares(members, network);
     news = new SpotCheckNews(members, toListeners, frame);
     drops =
         new DropNews(
             members, toListeners, frame, delay -> scheduler.schedule(delay, this::flushDrops));
-    server =
-        new PeerServer(
-            lock, scheduler, network, frame, spares, /* gateway= */ false, this::beyondCell);
+    server = new PeerServer(lock, scheduler, network, frame, spares, /* gateway= */ false, path);
     gatewayServer =
         new PeerServer(
-            lock,
-            scheduler,
-            new BetweenCells(),
-            frame,
-            spares,
-            /* gateway= */ true,
-            (backend, key) -> isHome(key) ? null : client);
+            lock, scheduler, new BetweenCells(), frame, spares, /* gateway= */ true, path);
     rebalancer = new Rebalancer(members, store, network, frame);
     lifecycle = new Lifecycle(members, rebalancer, warm, scheduler.nanos());
   }
@@ -116,11 +113,12 @@ public final class Pool {
         delay ->
             scheduler.schedule(
                 delay,
-                () -> owned((nowNanos, dispatch) -> otherCells.client.watch(nowNanos, dispatch))));
+                () -> owned((nowNanos, dispatch) -> otherCells.client.watch(nowNanos, dispatch))),
+        path);
   }
 
-  private @Nullable PeerClient beyondCell(PooledBackend backend, Key key) {
-    return otherCells.shouldAsk(backend, key, scheduler) ? otherCells.client : null;
+  private OtherCells otherCells() {
+    return otherCells;
   }
 
   /** Starts its timers. */
@@ -221,7 +219,7 @@ public final class Pool {
     synchronized (lock) {
       long nowNanos = scheduler.nanos();
       for (int i = 0; i < searches.size(); i++) {
-        client.askHome(searches.get(i), nowNanos, dispatch);
+        path.seek(searches.get(i), nowNanos, dispatch);
       }
       sendAsks(nowNanos);
     }
@@ -241,13 +239,13 @@ public final class Pool {
         search.pooled.fetcher().nanosToSecondAsk(search.key),
         () -> {
           if (search.pooled.fetcher().isStuck(search)) {
-            owned((nowNanos, dispatch) -> client.askSecond(search, nowNanos));
+            owned((nowNanos, dispatch) -> path.freshReads.askNext(search, nowNanos));
           }
         });
     // A fetch that takes over half its time, and can still serve it, is in flight at half time.
     scheduler.schedule(
         Math.max(0, search.expiresNanos - scheduler.nanos()) / 2,
-        () -> owned((nowNanos, dispatch) -> client.askSecondAgain(search, nowNanos)));
+        () -> owned((nowNanos, dispatch) -> path.freshReads.askAgain(search, nowNanos)));
   }
 
   /**
@@ -324,8 +322,8 @@ public final class Pool {
     owned(
         (nowNanos, dispatch) -> {
           Peer peer = members.get(name);
-          if (peer != null && peer.prompt) {
-            members.setPrompt(peer, false, nowNanos);
+          if (peer != null && peer.health.isPrompt()) {
+            members.fellSilent(peer, nowNanos);
             client.review(nowNanos, dispatch);
           }
         });

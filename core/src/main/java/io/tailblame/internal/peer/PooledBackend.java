@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Fetcher;
 import io.tailblame.internal.fetch.KeyHomes;
+import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Freshness;
 import io.tailblame.internal.freshness.Lease;
 import io.tailblame.internal.stats.BackendRecorder;
@@ -36,7 +37,7 @@ public final class PooledBackend implements KeyHomes {
   final long id;
 
   final boolean hasFeed;
-  final RetryGate retries = new RetryGate();
+  final RetryBudget retries = new RetryBudget();
   final Redundancy redundancy;
 
   /** The pool that last named it to peers, even if its misses do not go through that. */
@@ -176,6 +177,14 @@ public final class PooledBackend implements KeyHomes {
 
   public long deadlineNanos() {
     return fetcher.limits().deadlineNanos();
+  }
+
+  /**
+   * Returns whether only another server could serve a lookup: the key's fetch here began too early
+   * for it, no feed will vouch for that value, and the next fetch here would end too late.
+   */
+  boolean isTooLateFor(Waiter lookup, long nowNanos) {
+    return !(hasFeed && feedIsCurrent(nowNanos)) && fetcher.needsSecondServer(lookup);
   }
 
   /** Returns whether it can vouch for entries, or never will. */

@@ -2,10 +2,14 @@ package io.tailblame.internal.peer;
 
 import io.tailblame.data.Key;
 import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Failure;
 import io.tailblame.internal.fetch.Waiter;
 import io.tailblame.internal.freshness.Evidenced;
 import io.tailblame.internal.freshness.Lease;
+import io.tailblame.internal.stats.Counter;
 import io.tailblame.internal.stats.FetchCause;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,14 +22,16 @@ public abstract class Search extends Waiter {
   /** The time that it has spent on peers, less what they spent on the backend. */
   protected long peerNanos;
 
-  /** When it was first sent to a peer. */
-  long firstAskedNanos;
+  /** The id of the latest ask that it is in. Only that ask's setbacks move it on. */
+  long askId;
 
-  /** How many times it has been sent to a peer. */
-  int asks;
+  boolean asked;
+  boolean overdue;
+  boolean retried;
+  @Nullable Failure homesError;
 
-  /** Whether a home has declined it or, if it skips caches, every peer has. */
-  boolean declined;
+  private List<String> decliners = List.of();
+  private boolean bypassed;
 
   protected Search(PooledBackend pooled, Key key, long oldestNanos, long expiresNanos) {
     super(key, oldestNanos, expiresNanos);
@@ -39,17 +45,58 @@ public abstract class Search extends Waiter {
 
   @Override
   public @Nullable FetchCause cause() {
-    return asks > 0 && !skipsCaches() ? FetchCause.RETRY : super.cause();
+    return asked && !skipsCaches() ? FetchCause.RETRY : super.cause();
   }
 
-  /** Returns whether another cell has asked for it, so that it must not leave this cell. */
-  boolean isFromOtherCell() {
-    return false;
+  /** Returns whether its list begins with its homes in this cell. */
+  boolean asksOwnCell() {
+    return true;
   }
 
-  /** Returns whether it may be fetched here after the backend has refused it to a peer. */
+  /** Returns whether it may leave this cell. */
+  boolean asksOtherCells() {
+    return true;
+  }
+
+  /** Returns whether it may be fetched here after a peer's fetch has failed or is overdue. */
   boolean mayRetry() {
     return true;
+  }
+
+  /** See {@link Need#askerAiling}. */
+  boolean isAskerAiling(long nowNanos) {
+    return pooled.fetcher().health().isAiling(nowNanos);
+  }
+
+  /**
+   * Returns when its wait for a peer next needs a look. That is when it becomes overdue, with a
+   * quarter of the deadline left, and after that when it expires. Its page is slow long before
+   * either, so the timeout is as late as it can be.
+   */
+  final long dueNanos() {
+    return expiresNanos - (overdue ? 0 : pooled.deadlineNanos() / 4);
+  }
+
+  /** Returns how quick fetches must be here for one to be worth making when it is overdue. */
+  final long quickNanos() {
+    return pooled.deadlineNanos() / 5;
+  }
+
+  /** Returns the names of the servers and cells that have declined it. */
+  final List<String> decliners() {
+    return decliners;
+  }
+
+  final void declinedBy(String name) {
+    decliners = Stream.concat(decliners.stream(), Stream.of(name)).toList();
+  }
+
+  /** Counts it, once, as a miss that went past a home. */
+  final void bypassed() {
+    if (!bypassed && !isOptional() && !skipsCaches()) {
+      bypassed = true;
+      pooled.recorder.count(Counter.PEER_BYPASSES);
+    }
   }
 
   /** Turns to the backend, as no peer will answer. */

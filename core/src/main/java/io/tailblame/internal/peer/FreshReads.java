@@ -1,0 +1,43 @@
+package io.tailblame.internal.peer;
+
+import java.util.List;
+
+/**
+ * Finds a peer to fetch for a search that skips caches, while this server's own fetch of the key
+ * began too early for it. Guarded by the pool's lock.
+ */
+final class FreshReads {
+  /** The most peers that are tried for one search. */
+  private static final int MAX_PEERS = 4;
+
+  private final Members members;
+  private final PeerClient client;
+
+  FreshReads(Members members, PeerClient client) {
+    this.members = members;
+    this.client = client;
+  }
+
+  /** Asks the first peer that has not declined the search. */
+  void askNext(Search search, long nowNanos) {
+    peersFor(search).stream()
+        .filter(peer -> search.waiting(nowNanos) && !search.decliners().contains(peer.name))
+        .findFirst()
+        .ifPresent(peer -> client.ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
+  }
+
+  /** Asks them all once more if all declined, since one may by now be making a new enough fetch. */
+  void askAgain(Search search, long nowNanos) {
+    List<Peer> peers = peersFor(search);
+    if (search.waiting(nowNanos) && search.decliners().size() >= peers.size()) {
+      peers.forEach(peer -> client.ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
+    }
+  }
+
+  private List<Peer> peersFor(Search search) {
+    return members.holders().homes(search.key, MAX_PEERS + 1).stream()
+        .filter(peer -> peer != members.self)
+        .limit(MAX_PEERS)
+        .toList();
+  }
+}

@@ -1,0 +1,128 @@
+package io.tailblame.internal.peer;
+
+import static java.util.Objects.requireNonNull;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Dispatch;
+import io.tailblame.internal.fetch.Fetcher;
+import io.tailblame.internal.fetch.Waiter;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a miss goes. Guarded by the pool's lock.
+ *
+ * <pre>
+ * its homes, in order  -->  the cell that owns it, and the next cells  -->  the backend
+ * </pre>
+ *
+ * <p>Each part of that list ends early at this server, or this cell. A place that declines or is
+ * silent has cost the backend nothing, so the miss moves to the next, where the rest of the fleet's
+ * misses of the key meet it again. A place whose fetch fails or is overdue has cost a fetch
+ * already. The miss then skips to the backend, once, if the {@link RetryBudget} allows. Whichever
+ * place first gives a value that is fresh enough ends the miss, even one that it has left.
+ */
+final class MissPath implements Setback.Listener {
+  final PeerClient client;
+  final FreshReads freshReads;
+
+  private final Members cell;
+  private final Supplier<OtherCells> fleet;
+
+  /** Takes what makes the client for its own cell, which reports back to this object. */
+  MissPath(
+      Members cell, Function<Setback.Listener, PeerClient> client, Supplier<OtherCells> fleet) {
+    this.cell = cell;
+    this.fleet = fleet;
+    this.client = client.apply(this);
+    this.freshReads = new FreshReads(cell, this.client);
+  }
+
+  /** Sends a search to the first place on its list that is prompt and has not declined it. */
+  void seek(Search search, long nowNanos, Dispatch dispatch) {
+    Peer home = search.asksOwnCell() ? homeFor(search, nowNanos) : null;
+    if (home != null) {
+      client.askHome(home, search, nowNanos);
+      return;
+    }
+    Peer owner =
+        search.asksOtherCells()
+            ? fleet.get().cellToAsk(search.pooled, search.key, search.decliners())
+            : null;
+    if (owner != null) {
+      fleet.get().client.askHome(owner, search, nowNanos);
+      return;
+    }
+    search.fetchHere(dispatch);
+  }
+
+  @Override
+  public void after(Setback setback, Search search, Peer peer, long nowNanos, Dispatch dispatch) {
+    if (search.isOptional() && setback != Setback.SILENT && setback != Setback.REROUTED) {
+      return;
+    }
+    Fetcher here = search.pooled.fetcher();
+    switch (setback) {
+      case REROUTED -> seek(search, nowNanos, dispatch);
+      case SILENT -> {
+        search.bypassed();
+        seek(search, nowNanos, dispatch);
+      }
+      case DECLINED -> {
+        search.bypassed();
+        search.declinedBy(peer.name);
+        if (search.skipsCaches()) {
+          freshReads.askNext(search, nowNanos);
+        } else if (here.isFetchingFor(search)) {
+          search.fetchHere(dispatch);
+        } else {
+          seek(search, nowNanos, dispatch);
+        }
+      }
+      case FAILED -> {
+        if (!retry(search, nowNanos, dispatch)) {
+          dispatch.fail(search, requireNonNull(search.homesError));
+        }
+      }
+      case OVERDUE -> {
+        // If fetches are slow here too, the trouble is the backend's, and more would add to it.
+        if (!here.health().isAiling(nowNanos) && here.answersWithin(search.quickNanos())) {
+          var unused = retry(search, nowNanos, dispatch);
+        }
+      }
+    }
+  }
+
+  /** Returns whether an ask from a peer, or else from another cell, would be passed on. */
+  boolean leadsOn(PooledBackend backend, Key key, boolean fromOtherCell) {
+    return (fromOtherCell ? cell.homeOf(key) : fleet.get().cellToAsk(backend, key, List.of()))
+        != null;
+  }
+
+  private @Nullable Peer homeFor(Search search, long nowNanos) {
+    if (cell.hasSilentHome(search.key)) {
+      search.bypassed();
+    }
+    Peer home = cell.homeOf(search.key, search.decliners());
+    if (home == null && !search.isOptional() && search.pooled.isTooLateFor(search, nowNanos)) {
+      search.declinedBy(cell.self.name);
+      return cell.homeOf(search.key, search.decliners());
+    }
+    return home;
+  }
+
+  /** Returns whether the search is now waiting for a retry. */
+  private static boolean retry(Search search, long nowNanos, Dispatch dispatch) {
+    if (search.mayRetry() && !search.retried) {
+      Waiter retry = search.pooled.retries.spend(search, search.homesError != null, nowNanos);
+      if (retry != null) {
+        search.retried = true;
+        search.bypassed();
+        search.pooled.fetcher().join(retry, dispatch);
+      }
+    }
+    return search.retried;
+  }
+}

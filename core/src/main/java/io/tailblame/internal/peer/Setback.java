@@ -1,0 +1,27 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.internal.fetch.Dispatch;
+
+/** Why the peer that a search was waiting for has given it no value. */
+enum Setback {
+  /** The peer has none that will do, and will not fetch. */
+  DECLINED,
+
+  /** The peer has stopped answering. */
+  SILENT,
+
+  /** The ask or its reply took a route that has since been given up. */
+  REROUTED,
+
+  /** The backend gave the peer an error, which is now the search's {@link Search#homesError}. */
+  FAILED,
+
+  /** The search has only just time left for a fetch of its own. */
+  OVERDUE;
+
+  /** Decides what a search does next. */
+  @FunctionalInterface
+  interface Listener {
+    void after(Setback setback, Search search, Peer peer, long nowNanos, Dispatch dispatch);
+  }
+}
