@@ -2,11 +2,13 @@ package io.tailblame.faults;
 
 import static io.tailblame.faults.Time.MS;
 import static io.tailblame.faults.Time.SECOND;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
 import io.tailblame.internal.stats.Counter;
+import io.tailblame.source.Changes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -210,6 +212,26 @@ class PeerCasesTest {
     assertThat(asker.engine.measure().backends().get("stock").count(Counter.PEER_BYPASSES))
         .isPositive()
         .isEqualTo(homesKeys);
+  }
+
+  @Test
+  void aServerSoonTakesItsKeysThoughOneFeedVouchesForNothing() {
+    start("a");
+    cell.join();
+    time.pass(5 * SECOND);
+    Server newcomer = start("b");
+    newcomer.feeds =
+        of ->
+            since ->
+                since == null
+                    ? of.log().changesSince(null)
+                    : completedFuture(
+                        new Changes(since, since, List.of(), Changes.NO_EVIDENCE, false));
+
+    cell.join();
+    time.pass(SECOND);
+
+    assertThat(newcomer.pool.serving()).isCompleted();
   }
 
   @Test

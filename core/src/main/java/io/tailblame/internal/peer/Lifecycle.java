@@ -107,12 +107,22 @@ final class Lifecycle {
     if (gatheringNanos == NOT_YET
         && backendsSeen > 0
         && members.peers().stream().anyMatch(peer -> peer.health.isPrompt())
-        && backends.stream().allMatch(backend -> backend.feedIsCurrent(nowNanos))) {
+        && backends.stream().noneMatch(backend -> awaitsFeed(backend, nowNanos))) {
       gatheringNanos = nowNanos;
     }
     return gatheringNanos != NOT_YET
         && nowNanos - gatheringNanos >= GATHER_NANOS
         && backends.stream().allMatch(backend -> renewsWhatItPulls(backend, nowNanos));
+  }
+
+  /**
+   * A run that began in this process has no backlog. If that gives no evidence, as for a while
+   * after a service's deploy, then the peers have no entries to give either.
+   */
+  private static boolean awaitsFeed(PooledBackend backend, long nowNanos) {
+    return !backend.feedIsCurrent(nowNanos)
+        && (keptItsEntries(backend)
+            || backend.freshness.feed().firstNanos() > nowNanos - Lease.NANOS / 2);
   }
 
   /** A feed's run may have begun again meanwhile, and renews nothing with evidence from before. */
