@@ -3,6 +3,7 @@ package io.tailblame.lab.chaos;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.groupingBy;
 
 import io.netty.channel.Channel;
 import io.tailblame.lab.check.FaultLog;
@@ -20,6 +21,7 @@ import io.tailblame.time.Clock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
@@ -102,22 +104,35 @@ public final class Chaos implements Disturbance {
     }
     if (dealing) {
       long endNanos = Math.max(scenario.endNanos() - CALM_NANOS, scenario.endNanos() / 2);
-      all.addAll(new Deck(faults, clocks, scenario.seed()).deal(endNanos));
+      all.addAll(new Deck(faults, zones(fleet), clocks, scenario.seed()).deal(endNanos));
     }
     for (Fault.Timed timed : all) {
       after(timed.atNanos() - run.elapsedNanos(), () -> play(timed, run.checker().faults(), watch));
     }
   }
 
+  private Collection<List<Node>> zones(Fleet fleet) {
+    return scenario.zones() == 1
+        ? List.of()
+        : fleet.nodes(Role.SERVER).stream()
+            .collect(groupingBy(server -> scenario.zoneOf(server.index())))
+            .values();
+  }
+
   private void play(Fault.Timed timed, FaultLog log, PolicyWatch watch) {
     Fault fault = timed.fault();
-    Node server =
-        fault.hit().stream().filter(node -> node.role() == Role.SERVER).findAny().orElse(null);
     long nowNanos = Clock.SYSTEM.nanos();
-    FaultLog.Entry entry =
-        server == null
-            ? log.note(fault.what(), nowNanos)
-            : log.hit(server.index(), fault.what(), nowNanos);
+    List<Runnable> endings = new ArrayList<>();
+    for (Node node : fault.hit()) {
+      if (node.role() == Role.SERVER) {
+        FaultLog.Entry entry = log.hit(node.index(), fault.what(), nowNanos);
+        endings.add(() -> endOnceBack(entry, node, watch, Clock.SYSTEM.nanos()));
+      }
+    }
+    if (endings.isEmpty()) {
+      FaultLog.Entry entry = log.note(fault.what(), nowNanos);
+      endings.add(() -> entry.end(Clock.SYSTEM.nanos()));
+    }
     System.out.printf("  fault: %s, for %.1f s%n", fault.what(), timed.lengthNanos() / 1e9);
     fault.begin().run();
     played.incrementAndGet();
@@ -125,14 +140,13 @@ public final class Chaos implements Disturbance {
         timed.lengthNanos(),
         () -> {
           fault.end().run();
-          endOnceBack(entry, server, watch, Clock.SYSTEM.nanos());
+          endings.forEach(Runnable::run);
         });
   }
 
   /** A fault that hit a server lasts until that server has answered again. */
-  private void endOnceBack(
-      FaultLog.Entry entry, @Nullable Node server, PolicyWatch watch, long healedNanos) {
-    if (server == null || watch.answeredSince(server.index(), healedNanos)) {
+  private void endOnceBack(FaultLog.Entry entry, Node server, PolicyWatch watch, long healedNanos) {
+    if (watch.answeredSince(server.index(), healedNanos)) {
       entry.end(Clock.SYSTEM.nanos());
     } else {
       after(POLL_NANOS, () -> endOnceBack(entry, server, watch, healedNanos));

@@ -6,6 +6,7 @@ import io.tailblame.lab.fleet.Link;
 import io.tailblame.lab.fleet.Node;
 import io.tailblame.lab.fleet.Role;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -33,7 +34,8 @@ final class Deck {
   private final Random random;
   private final List<LongFunction<Fault.Timed>> cards = new ArrayList<>();
 
-  Deck(Faults faults, @Nullable WallClocks clocks, long seed) {
+  /** Takes each zone's servers, or no zones if the fleet has only one. */
+  Deck(Faults faults, Collection<List<Node>> zones, @Nullable WallClocks clocks, long seed) {
     this.faults = faults;
     this.random = new Random(seed);
     for (Role role : ROLES) {
@@ -66,6 +68,9 @@ final class Deck {
       addLinkCards(link -> link.kind() == kind && link.to().role() != Role.RELAY);
     }
     addLinkCards(link -> link.to().role() == Role.RELAY);
+    if (!zones.isEmpty()) {
+      addZoneCards(List.copyOf(zones));
+    }
   }
 
   /** Returns faults in order of their start, all over by {@code endNanos}. */
@@ -98,6 +103,29 @@ final class Deck {
     cards.add(at -> faults.kill(List.of(any(nodes)), Disk.Fate.KEPT).at(at, either()));
     cards.add(at -> faults.pause(List.of(any(nodes))).at(at, shorter()));
     cards.add(at -> faults.pause(List.of(any(nodes))).at(at, longer()));
+  }
+
+  private void addZoneCards(List<List<Node>> zones) {
+    cards.add(at -> faults.kill(any(zones), Disk.Fate.KEPT).at(at, longer()));
+    cards.add(at -> faults.pause(any(zones)).at(at, shorter()));
+    cards.add(at -> faults.pause(any(zones)).at(at, longer()));
+    cards.add(at -> cutOff(any(zones)).at(at, shorter()));
+    cards.add(at -> cutOff(any(zones)).at(at, longer()));
+    cards.add(at -> spoilFetches(any(zones), Effect.CUT, 0).at(at, longer()));
+    cards.add(at -> spoilFetches(any(zones), Effect.DELAY, delay()).at(at, longer()));
+  }
+
+  private Fault cutOff(List<Node> zone) {
+    return faults.split("the zone of " + zone, zone::contains);
+  }
+
+  private Fault spoilFetches(List<Node> zone, Effect effect, long delayNanos) {
+    List<Link> links =
+        faults.links().stream()
+            .filter(link -> link.kind() == Link.Kind.FETCH && zone.contains(link.from()))
+            .toList();
+    Impairment impairment = new Impairment(effect, anyWay(), delayNanos, 1);
+    return faults.impair("fetch links from the zone of " + zone, links, impairment);
   }
 
   private void addLinkCards(Predicate<Link> kind) {

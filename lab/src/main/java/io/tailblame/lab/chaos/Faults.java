@@ -104,13 +104,17 @@ final class Faults {
     return cacheFiles;
   }
 
-  /**
-   * Silences the links between the first so many servers and the rest. Controllers and relays take
-   * sides in turn, and all reach the backends.
-   */
   Fault split(int servers) {
+    return split("the first " + servers + " servers", server -> server.index() < servers);
+  }
+
+  /**
+   * Silences the links between some servers and the rest. Controllers and relays take sides in
+   * turn, and all reach the backends.
+   */
+  Fault split(String which, Predicate<Node> servers) {
     Predicate<Node> onFirstSide =
-        node -> node.role() == Role.SERVER ? node.index() < servers : node.index() % 2 == 0;
+        node -> node.role() == Role.SERVER ? servers.test(node) : node.index() % 2 == 0;
     Map<LinkState, Impairment> cuts = new LinkedHashMap<>();
     for (Link link : links()) {
       if (isWithinCache(link)) {
@@ -124,7 +128,7 @@ final class Faults {
       }
     }
     return new Fault(
-        "split the first " + servers + " servers from the rest",
+        "split " + which + " from the rest",
         List.of(),
         () -> cuts.forEach(LinkState::impair),
         () -> cuts.forEach(LinkState::heal));

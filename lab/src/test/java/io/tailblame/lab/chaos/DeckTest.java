@@ -57,6 +57,15 @@ class DeckTest {
   }
 
   @Test
+  void aFleetWithZonesAlsoLosesWholeZones() {
+    List<Node> zone = List.of(Node.server(2), Node.server(3));
+
+    assertThat(deal(1, List.of(zone)).stream().map(timed -> timed.fault().what()))
+        .contains("kill " + zone, "pause " + zone, "split the zone of " + zone + " from the rest")
+        .anyMatch(what -> what.endsWith("fetch links from the zone of " + zone));
+  }
+
+  @Test
   void everyFaultIsOverInTime() {
     assertThat(deal(1)).allMatch(timed -> timed.endNanos() <= RUN_NANOS);
   }
@@ -83,8 +92,12 @@ class DeckTest {
         .toList();
   }
 
-  /** Deals for a fleet that has two processes of each role, none of which is ever started. */
   private List<Fault.Timed> deal(long seed) {
+    return deal(seed, List.of());
+  }
+
+  /** Deals for a fleet that has two processes of each role, none of which is ever started. */
+  private List<Fault.Timed> deal(long seed, List<List<Node>> zones) {
     Fleet fleet =
         (Fleet)
             Proxy.newProxyInstance(
@@ -106,7 +119,7 @@ class DeckTest {
         network.route(link, new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
       }
       Faults faults = new Faults(fleet, network, new Checker(List.of(), 0, 0), rate -> {}, seed);
-      return new Deck(faults, null, seed).deal(RUN_NANOS);
+      return new Deck(faults, zones, null, seed).deal(RUN_NANOS);
     }
   }
 }
