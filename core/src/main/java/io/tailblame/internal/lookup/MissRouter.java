@@ -2,8 +2,8 @@ package io.tailblame.internal.lookup;
 
 import io.tailblame.internal.fetch.Dispatch;
 import io.tailblame.internal.fetch.Fetcher;
-import io.tailblame.internal.peer.Pool;
 import io.tailblame.internal.peer.PooledBackend;
+import io.tailblame.internal.peer.Pooling;
 import io.tailblame.internal.peer.Search;
 import io.tailblame.time.Tasks;
 import java.util.ArrayList;
@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
 public final class MissRouter {
   private final Dispatch dispatch = new Dispatch();
   private final List<Search> forHomes = new ArrayList<>(16);
-  private @Nullable Pool pool;
+  private @Nullable Pooling pool;
 
   /** Routes a miss to its key's home, or to the backend if the key is not pooled. */
   public void viaHome(PooledBackend backend, Search search) {
-    Pool through = backend.poolFor(search.key);
+    Pooling through = backend.poolFor(search.key);
     if (through == null) {
       search.fetchHere(dispatch);
     } else {
@@ -37,7 +37,7 @@ public final class MissRouter {
    */
   public boolean direct(PooledBackend backend, Search search) {
     Fetcher fetcher = backend.fetcher();
-    Pool through = backend.pool();
+    Pooling through = backend.pool();
     boolean stuck = fetcher.isStuck(search);
     fetcher.join(search, dispatch);
     if (stuck && through != null) {
@@ -52,7 +52,7 @@ public final class MissRouter {
   }
 
   public void run() {
-    Pool through = pool;
+    Pooling through = pool;
     if (through != null) {
       Tasks.runLogged(() -> through.ask(forHomes, dispatch));
     }

@@ -21,6 +21,8 @@ final class Ask {
   /** Whether something must be done if it goes unanswered. If not, an answer is still used. */
   boolean awaited;
 
+  boolean sent;
+
   /** The place of each is cleared when it is answered. */
   @Nullable Search[] searches = new Search[2];
 

@@ -2,7 +2,6 @@ package io.tailblame.internal.peer;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** A server of the cell, and what has been heard of it. Guarded by the pool's lock. */
 final class Peer {
@@ -45,8 +44,8 @@ final class Peer {
 
   long stoppedNanos;
 
-  /** The ask that is being put together for it. */
-  @Nullable Ask forming;
+  /** The id of the last ask that was begun for it. */
+  long latestAskId;
 
   Peer(String name) {
     this.name = name;

@@ -66,10 +66,14 @@ final class PeerClient {
   }
 
   Ask form(MessageKind kind, Peer peer, long nowNanos) {
-    Ask ask = peer.forming;
-    if (ask == null || ask.kind != kind || ask.size == Frame.MAX_KEYS) {
+    Ask ask = asks.get(peer.latestAskId);
+    if (ask == null
+        || ask.sent
+        || ask.peer != peer
+        || ask.kind != kind
+        || ask.size == Frame.MAX_KEYS) {
       ask = asks.open(kind, peer, nowNanos);
-      peer.forming = ask;
+      peer.latestAskId = ask.id;
       forming.add(ask);
     }
     return ask;
@@ -79,7 +83,7 @@ final class PeerClient {
   void send(long nowNanos) {
     for (int i = 0; i < forming.size(); i++) {
       Ask ask = forming.get(i);
-      ask.peer.forming = null;
+      ask.sent = true;
       frame.begin(ask.kind).putLong(ask.id);
       frame.setRepeat(ask.isRepeat());
       for (int index = 0; index < ask.size; index++) {

@@ -25,11 +25,10 @@ import java.util.function.LongSupplier;
  * for all of a page's misses and once for a frame. It is taken before a fetcher's, never after, and
  * waiters are answered outside it.
  */
-public final class Pool {
+public final class Pool implements Pooling {
   /** The most servers in one cell. */
   public static final int MAX_MEMBERS = Ranking.MAX_SERVERS;
 
-  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
   private static final long STEP_NANOS = MILLISECONDS.toNanos(2);
 
   /** Moving entries rests this many times as long as it works, so a busy server moves fewer. */
@@ -123,7 +122,7 @@ public final class Pool {
 
   /** Starts its timers. */
   public void start() {
-    scheduler.schedule(TICK_NANOS, () -> owned(this::tick));
+    scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
   }
 
   /** Names the backends whose keys and values may go to peers. */
@@ -199,12 +198,12 @@ public final class Pool {
     }
   }
 
-  /** Returns whether another cell fetches a key for the fleet. It takes no lock. */
-  boolean isOwnedElsewhere(PooledBackend backend, Key key) {
+  @Override
+  public boolean isOwnedElsewhere(PooledBackend backend, Key key) {
     return otherCells.ownerOf(backend, key) != null;
   }
 
-  /** Returns whether this server keeps a key for its cell. It takes no lock. */
+  @Override
   public boolean isHome(Key key) {
     return members.homeOf(key) == null;
   }
@@ -214,7 +213,7 @@ public final class Pool {
     members.holders().warm(keys, count);
   }
 
-  /** Sends searches to their keys' homes, as one frame for each. */
+  @Override
   public void ask(List<Search> searches, Dispatch dispatch) {
     synchronized (lock) {
       long nowNanos = scheduler.nanos();
@@ -230,10 +229,7 @@ public final class Pool {
     otherCells.client.send(nowNanos);
   }
 
-  /**
-   * Has a peer make a second fetch for a search that is already waiting for one here. It first
-   * waits a little for others, since one fetch can serve all that came before it began.
-   */
+  @Override
   public void askSecond(Search search) {
     scheduler.schedule(
         search.pooled.fetcher().nanosToSecondAsk(search.key),
@@ -379,8 +375,8 @@ public final class Pool {
     dispatch.later(() -> lifecycle.handedOver.complete(null));
   }
 
-  /** Tells the cell that a key was dropped here. */
-  void dropped(PooledBackend backend, Key key) {
+  @Override
+  public void dropped(PooledBackend backend, Key key) {
     synchronized (lock) {
       if (backends.get(backend.id) != null) {
         drops.dropped(backend, key, scheduler.nanos());
@@ -388,7 +384,8 @@ public final class Pool {
     }
   }
 
-  void shareSpotChecks(PooledBackend backend) {
+  @Override
+  public void shareSpotChecks(PooledBackend backend) {
     synchronized (lock) {
       if (backends.get(backend.id) == backend) {
         news.send(backend, scheduler.nanos());
@@ -396,7 +393,8 @@ public final class Pool {
     }
   }
 
-  void fetched(PooledBackend backend, Key key, int sizeBytes) {
+  @Override
+  public void fetched(PooledBackend backend, Key key, int sizeBytes) {
     synchronized (lock) {
       spares.fetched(backend, key, sizeBytes);
     }
@@ -406,7 +404,7 @@ public final class Pool {
     if (closed) {
       return;
     }
-    scheduler.schedule(TICK_NANOS, () -> owned(this::tick));
+    scheduler.schedule(StallHistory.TICK_NANOS, () -> owned(this::tick));
     members.tick(nowNanos);
     client.tick(nowNanos);
     otherCells.tick(nowNanos);

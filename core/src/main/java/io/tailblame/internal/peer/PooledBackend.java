@@ -41,7 +41,7 @@ public final class PooledBackend implements KeyHomes {
   final Redundancy redundancy;
 
   /** The pool that last named it to peers, even if its misses do not go through that. */
-  volatile @Nullable Pool cell;
+  volatile @Nullable Pooling cell;
 
   /** Names its entries, here and in each process that keeps them. Guarded by the pool's lock. */
   long cacheId;
@@ -53,7 +53,7 @@ public final class PooledBackend implements KeyHomes {
   private int cellCopyUses;
 
   private final Fetcher fetcher;
-  private volatile @Nullable Pool pool;
+  private volatile @Nullable Pooling pool;
   private volatile Reach reach = Reach.FLEET;
   private volatile long reachSetNanos;
 
@@ -83,16 +83,16 @@ public final class PooledBackend implements KeyHomes {
   }
 
   /** Returns the pool through which its misses go, if any. */
-  public @Nullable Pool pool() {
+  public @Nullable Pooling pool() {
     return pool;
   }
 
-  public void poolThrough(@Nullable Pool next) {
+  public void poolThrough(@Nullable Pooling next) {
     pool = next;
   }
 
   /** Returns the pool through which a key's misses go, if any. */
-  public @Nullable Pool poolFor(Key key) {
+  public @Nullable Pooling poolFor(Key key) {
     return reach.leavesServer(key) ? pool : null;
   }
 
@@ -115,19 +115,19 @@ public final class PooledBackend implements KeyHomes {
 
   @Override
   public Tier tierOf(Key key) {
-    Pool current = poolFor(key);
+    Pooling current = poolFor(key);
     return current == null || current.isHome(key) ? Tier.HOME : Tier.COPY;
   }
 
   @Override
   public boolean isFleetHome(Key key) {
-    Pool current = poolFor(key);
+    Pooling current = poolFor(key);
     return current == null || (current.isHome(key) && !current.isOwnedElsewhere(this, key));
   }
 
   @Override
   public void fetched(Key key, int sizeBytes) {
-    Pool current = poolFor(key);
+    Pooling current = poolFor(key);
     if (current != null && hasFeed) {
       current.fetched(this, key, sizeBytes);
     }
@@ -152,7 +152,7 @@ public final class PooledBackend implements KeyHomes {
   /** Forgets a key here, and soon on every server of the cell. */
   public void drop(Key key) {
     freshness.drop(key);
-    Pool current = cell;
+    Pooling current = cell;
     if (current != null && key.length() <= Key.MAX_BYTES) {
       current.dropped(this, key);
     }
@@ -169,7 +169,7 @@ public final class PooledBackend implements KeyHomes {
 
   /** Tells the cell at once of a check that has just begun, before any peer makes its own. */
   public void shareSpotChecks() {
-    Pool current = cell;
+    Pooling current = cell;
     if (current != null && hasFeed) {
       current.shareSpotChecks(this);
     }

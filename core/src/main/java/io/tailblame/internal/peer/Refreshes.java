@@ -106,7 +106,7 @@ public final class Refreshes {
 
   private void start(List<Refresh> due, Dispatch dispatch) {
     due.removeIf(it -> !it.isNeeded());
-    Pool pool = backend.pool();
+    Pooling pool = backend.pool();
     List<Search> forHomes = new ArrayList<>();
     for (Refresh refresh : due) {
       if (pool == null || backend.poolFor(refresh.key) == null) {

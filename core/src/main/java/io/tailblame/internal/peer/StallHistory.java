@@ -8,6 +8,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
  * not. Guarded by the pool's lock.
  */
 final class StallHistory {
+  static final long TICK_NANOS = MILLISECONDS.toNanos(250);
+
   /** A server that is only overloaded refuses pages long before its loop is this late. */
   private static final long STALL_NANOS = MILLISECONDS.toNanos(50);
 
@@ -22,7 +24,7 @@ final class StallHistory {
 
   void tick(long nowNanos) {
     lateTicks = (lateTicks << 1) | (nowNanos - STALL_NANOS > dueNanos ? 1 : 0);
-    dueNanos = nowNanos + Pool.TICK_NANOS;
+    dueNanos = nowNanos + TICK_NANOS;
     stalling = Integer.bitCount(lateTicks) >= (stalling ? MANY / 2 : MANY);
   }
 

@@ -1,0 +1,32 @@
+package io.tailblame.internal.peer;
+
+import io.tailblame.data.Key;
+import io.tailblame.internal.fetch.Dispatch;
+import java.util.List;
+
+/** What a {@link PooledBackend} and its lookups need of the pool. Any thread may call it. */
+public interface Pooling {
+  /** Returns whether this server keeps a key for its cell. It takes no lock. */
+  boolean isHome(Key key);
+
+  /** Returns whether another cell fetches a key for the fleet. It takes no lock. */
+  boolean isOwnedElsewhere(PooledBackend backend, Key key);
+
+  /** Sends searches to their keys' homes, as one frame for each. */
+  void ask(List<Search> searches, Dispatch dispatch);
+
+  /**
+   * Has a peer make a second fetch for a search that is already waiting for one here. It first
+   * waits a little for others, since one fetch can serve all that came before it began.
+   */
+  void askSecond(Search search);
+
+  /** Notes that the backend's answer has been stored here. */
+  void fetched(PooledBackend backend, Key key, int sizeBytes);
+
+  /** Tells the cell that a key was dropped here. */
+  void dropped(PooledBackend backend, Key key);
+
+  /** Tells the cell of a backend's spot checks. */
+  void shareSpotChecks(PooledBackend backend);
+}
