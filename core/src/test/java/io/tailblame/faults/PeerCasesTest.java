@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tailblame.engine.BackendSettings;
 import io.tailblame.faults.Server.Read;
+import io.tailblame.internal.peer.MessageKind;
 import io.tailblame.internal.stats.Counter;
 import io.tailblame.source.Changes;
 import java.util.ArrayList;
@@ -232,6 +233,26 @@ class PeerCasesTest {
     time.pass(SECOND);
 
     assertThat(newcomer.pool.serving()).isCompleted();
+  }
+
+  @Test
+  void aHomeThatOnlyAHubCanReachIsSoonPassedOver() {
+    Server asker = start("a");
+    Server home = start("b");
+    cell.join();
+    home.lostFrames.add(MessageKind.FETCHED);
+    asker.lostFrames.add(MessageKind.PING);
+    asker.losesRepeats = true;
+    List<Read> reads = new ArrayList<>();
+
+    for (int key = 0; key < 3000; key++) {
+      reads.addAll(asker.send(origin, "k" + key));
+      time.pass(MS);
+    }
+    time.pass(SECOND);
+
+    assertThat(reads).allMatch(read -> read.content.equals("v0"));
+    assertThat(reads.stream().skip(400).filter(read -> read.tookNanos > 5 * MS).count()).isZero();
   }
 
   @Test

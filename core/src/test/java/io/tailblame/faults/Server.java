@@ -100,6 +100,9 @@ final class Server {
   /** The kinds of frame that are lost, whichever peer it sends them to. */
   final Set<MessageKind> lostFrames = EnumSet.noneOf(MessageKind.class);
 
+  /** Whether the frames that ask to bypass a hub are lost too. */
+  boolean losesRepeats;
+
   int fetches;
 
   int asksSent;
@@ -405,7 +408,7 @@ final class Server {
   }
 
   private void sendToPeer(String peer, Frame frame) {
-    if (lostFrames.contains(frame.kind())) {
+    if (lostFrames.contains(frame.kind()) || (losesRepeats && frame.isRepeat())) {
       return;
     }
     byte[] message = Arrays.copyOf(frame.array(), frame.length());

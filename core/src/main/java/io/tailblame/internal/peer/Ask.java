@@ -57,7 +57,7 @@ final class Ask {
 
   /** Returns whether each of its searches has been in an earlier ask. */
   boolean isRepeat() {
-    return repeat && size > 0;
+    return repeat && kind != MessageKind.PULL;
   }
 
   boolean acknowledged() {

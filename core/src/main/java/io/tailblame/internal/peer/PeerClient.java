@@ -235,7 +235,10 @@ final class PeerClient {
     ask.waiting(nowNanos).forEach(search -> leave(ask, search, setback, nowNanos, dispatch));
   }
 
-  /** An overdue search goes on waiting for its peer, whatever else it does. */
+  /**
+   * An overdue search goes on waiting for its peer, whatever else it does. The peer gets an empty
+   * ask by the way that fetched values take, which shows whether that way is cut.
+   */
   private void reportOverdue(Ask ask, long nowNanos, Dispatch dispatch) {
     List<Search> waiting = ask.waiting(nowNanos);
     ask.awaited = !waiting.isEmpty();
@@ -243,6 +246,7 @@ final class PeerClient {
     for (Search search : waiting) {
       if (nowNanos >= search.dueNanos()) {
         search.overdue = true;
+        form(MessageKind.ASK, ask.peer, nowNanos);
         setbacks.after(Setback.OVERDUE, search, ask.peer, nowNanos, dispatch);
       }
       ask.dueNanos = Math.min(ask.dueNanos, search.dueNanos());
