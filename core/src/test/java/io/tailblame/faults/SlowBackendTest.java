@@ -244,6 +244,24 @@ class SlowBackendTest {
     assertThat(fresh.content).isEqualTo("v0");
   }
 
+  @Test
+  void aFreshReadWhosePeerGetsAnErrorWaitsForItsOwnFetch() {
+    UnaryOperator<BackendSettings> longer = settings -> settings.withDeadlineNanos(1500 * MS);
+    Server server = cell.start("a", longer);
+    cell.start("b", longer).refused = 1;
+    cell.join();
+    server.fetchReplies.delay(600 * MS, 0);
+    server.sendFresh(origin, KEY);
+    time.pass(10 * MS);
+    origin.writeUnannounced(KEY);
+    time.pass(MS);
+
+    Read fresh = server.sendFresh(origin, KEY);
+    time.pass(1500 * MS);
+
+    assertThat(fresh.content).isEqualTo("v1");
+  }
+
   /** Each server is always fetching the key, and one of them starts anew every 70 ms. */
   @Test
   void freshReadsOfAHotKeyTakeWhicheverServersFetchBeginsNext() {

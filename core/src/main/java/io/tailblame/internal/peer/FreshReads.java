@@ -26,6 +26,14 @@ final class FreshReads {
         .ifPresent(peer -> client.ask(MessageKind.SECOND_ASK, peer, search, nowNanos));
   }
 
+  /** Only a decline moves it on. Whatever else befalls a peer, its own fetch is still to come. */
+  void after(Setback setback, Search search, Peer peer, long nowNanos) {
+    if (setback == Setback.DECLINED) {
+      search.declinedBy(peer.name);
+      askNext(search, nowNanos);
+    }
+  }
+
   /** Asks them all once more if all declined, since one may by now be making a new enough fetch. */
   void askAgain(Search search, long nowNanos) {
     List<Peer> peers = peersFor(search);

@@ -60,6 +60,10 @@ final class MissPath implements Setback.Listener {
 
   @Override
   public void after(Setback setback, Search search, Peer peer, long nowNanos, Dispatch dispatch) {
+    if (search.skipsCaches()) {
+      freshReads.after(setback, search, peer, nowNanos);
+      return;
+    }
     if (search.isOptional() && setback != Setback.SILENT && setback != Setback.REROUTED) {
       return;
     }
@@ -73,9 +77,7 @@ final class MissPath implements Setback.Listener {
       case DECLINED -> {
         search.bypassed();
         search.declinedBy(peer.name);
-        if (search.skipsCaches()) {
-          freshReads.askNext(search, nowNanos);
-        } else if (here.isFetchingFor(search)) {
+        if (here.isFetchingFor(search)) {
           search.fetchHere(dispatch);
         } else {
           seek(search, nowNanos, dispatch);

@@ -71,6 +71,11 @@ final class RetryBudget {
     }
 
     @Override
+    public boolean skipsCaches() {
+      return waiter.skipsCaches();
+    }
+
+    @Override
     public FetchCause cause() {
       return FetchCause.RETRY;
     }

@@ -93,7 +93,7 @@ public abstract class Search extends Waiter {
 
   /** Counts it, once, as a miss that went past a home. */
   final void bypassed() {
-    if (!bypassed && !isOptional() && !skipsCaches()) {
+    if (!bypassed && !isOptional()) {
       bypassed = true;
       pooled.recorder.count(Counter.PEER_BYPASSES);
     }

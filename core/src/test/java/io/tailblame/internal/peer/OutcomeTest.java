@@ -51,7 +51,8 @@ class OutcomeTest {
   void formatTwoCarriesOnlyTheAgeAndTheBytes() {
     Outcome outcome = replyTo(sentTo(2), VALUE);
 
-    assertThat(sentTo(2)).isEqualTo(new Need(NEED.maxAgeNanos(), Need.UNKNOWN, false, false, true, false));
+    assertThat(sentTo(2))
+        .isEqualTo(new Need(NEED.maxAgeNanos(), Need.UNKNOWN, false, false, true, false));
     assertThat(outcome.value()).usingRecursiveComparison().isEqualTo(Value.wrap(VALUE.bytes()));
     assertThat(outcome.goodAt()).isNull();
   }
