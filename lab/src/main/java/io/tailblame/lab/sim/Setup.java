@@ -1,8 +1,10 @@
 package io.tailblame.lab.sim;
 
 import io.tailblame.allocator.plan.AllocatorSettings;
+import io.tailblame.engine.BackendSettings;
 import io.tailblame.internal.store.Store;
 import java.util.function.LongFunction;
+import java.util.function.UnaryOperator;
 
 /**
  * The system that a simulation puts into a scenario's world.
@@ -11,8 +13,8 @@ import java.util.function.LongFunction;
  * @param allocator its settings, which also say whether servers pool their memory
  * @param cycleSeconds how often a controller decides
  * @param stores makes a server's store from its capacity
- * @param refresh whether servers fetch changed hot keys in the background
- * @param prefetch whether they also fetch changed keys that they do not hold
+ * @param backends changes each backend's settings, as by turning its refresh off
+ * @param prefetch whether servers fetch changed keys that they do not hold
  * @param stepNanos how old a view of a backend's queue its fetches get. See {@link VirtualTime}.
  */
 public record Setup(
@@ -20,6 +22,6 @@ public record Setup(
     AllocatorSettings allocator,
     int cycleSeconds,
     LongFunction<Store> stores,
-    boolean refresh,
+    UnaryOperator<BackendSettings> backends,
     Prefetch prefetch,
     long stepNanos) {}

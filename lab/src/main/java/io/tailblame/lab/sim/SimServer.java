@@ -275,10 +275,13 @@ final class SimServer {
 
   private BackendSettings settings(Host host, SimBackend backend, SplittableRandom service) {
     SimSource source = new SimSource(this, host, backend, service);
-    return BackendSettings.of(backend.spec.name(), source)
-        .withFeed(backend.spec.feed() ? source : null)
-        .withDeadlineNanos(world.scenario.deadlineNanos())
-        .withRefresh(world.setup.refresh());
+    return world
+        .setup
+        .backends()
+        .apply(
+            BackendSettings.of(backend.spec.name(), source)
+                .withFeed(backend.spec.feed() ? source : null)
+                .withDeadlineNanos(world.scenario.deadlineNanos()));
   }
 
   private void kill() {

@@ -16,6 +16,7 @@ import io.tailblame.lab.scenario.ScenarioReader;
 import io.tailblame.lab.scenario.Timeline;
 import io.tailblame.lab.score.Summary;
 import io.tailblame.lab.score.Window;
+import io.tailblame.lab.traces.Traces;
 import io.tailblame.lab.traffic.PageGenerator;
 import io.tailblame.lab.traffic.PageLog;
 import io.tailblame.lab.traffic.Workload;
@@ -63,8 +64,11 @@ public final class SimulateCommand implements Callable<Integer> {
     LRU
   }
 
-  @Parameters(paramLabel = "SCENARIO", description = "A scenario file.")
-  private Path file;
+  @Parameters(
+      paramLabel = "SCENARIO",
+      arity = "0..1",
+      description = "A scenario file. Traces need none.")
+  private @Nullable Path file;
 
   @Mixin private RunFlags flags;
 
@@ -95,8 +99,10 @@ public final class SimulateCommand implements Callable<Integer> {
   @Option(
       names = "--replay",
       paramLabel = "FILE",
-      description = "Takes the pages from this JSON Lines log.")
+      description = "Takes the pages from OpenTelemetry traces, or a log of pages.")
   private @Nullable Path replay;
+
+  @Mixin private PresentCache present;
 
   @Option(
       names = "--servers",
@@ -143,19 +149,22 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    Scenario scenario = resized(flags.applyTo(ScenarioReader.read(file)));
+    Traces traces = replay == null ? null : Traces.read(replay);
+    Scenario scenario = resized(flags.applyTo(scenario(traces)));
     Setup setup = setup(scenario);
+    Setup theirs = present.beside(setup, scenario);
     if (trace != null) {
       RunFlags.checkWritable("--trace", trace);
     }
-    PageLog log = replay == null ? null : PageLog.read(replay, scenario);
+    PageLog log =
+        traces != null
+            ? traces.pagesFor(scenario)
+            : replay == null ? null : PageLog.read(replay, scenario);
     if (log != null) {
       scenario = log.fit(scenario);
     }
-    Timeline timeline = new Timeline(scenario);
-    Workload workload =
-        log == null ? new PageGenerator(scenario, timeline, 0, 1) : log.replay(scenario, timeline);
-    Simulation simulation = new Simulation(scenario, timeline, workload, setup, threads(scenario));
+    Summary before = theirs == null ? null : simulation(scenario, log, theirs).run(window -> {});
+    Simulation simulation = simulation(scenario, log, setup);
     try (PrintWriter traced =
         trace == null ? null : new PrintWriter(trace.toFile(), StandardCharsets.UTF_8)) {
       if (traced != null) {
@@ -164,8 +173,30 @@ public final class SimulateCommand implements Callable<Integer> {
       Optional.ofNullable(flags.report()).ifPresent(simulation::reportTo);
       System.out.println(Window.HEADER);
       Summary summary = simulation.run(window -> System.out.println(window.line()));
-      return finish(scenario, summary, simulation.healthyServers());
+      return finish(scenario, summary, simulation.healthyServers(), before);
     }
+  }
+
+  private Scenario scenario(@Nullable Traces traces) {
+    if (traces != null) {
+      traces.caveats().forEach(caveat -> System.out.println("# " + caveat));
+    }
+    if (file != null) {
+      return ScenarioReader.read(file);
+    }
+    if (traces == null) {
+      throw new ConfigException("give a SCENARIO file, or --replay with OpenTelemetry traces");
+    }
+    String text = traces.scenario();
+    System.out.println(text);
+    return ScenarioReader.read("the scenario above", text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private Simulation simulation(Scenario scenario, @Nullable PageLog log, Setup setup) {
+    Timeline timeline = new Timeline(scenario);
+    Workload workload =
+        log == null ? new PageGenerator(scenario, timeline, 0, 1) : log.replay(scenario, timeline);
+    return new Simulation(scenario, timeline, workload, setup, threads(scenario));
   }
 
   private int threads(Scenario scenario) {
@@ -176,15 +207,24 @@ public final class SimulateCommand implements Callable<Integer> {
     return Math.min(threads == null ? useful : threads, Runtime.getRuntime().availableProcessors());
   }
 
-  private int finish(Scenario scenario, Summary all, @Nullable Summary healthy) throws IOException {
-    if (healthy == null) {
-      return flags.finish(scenario, all, Map.of());
+  private int finish(
+      Scenario scenario, Summary all, @Nullable Summary healthy, @Nullable Summary before)
+      throws IOException {
+    Map<String, Object> extra = new LinkedHashMap<>();
+    if (healthy != null) {
+      System.out.printf(
+          "%nCounting only the pages of healthy servers, %s%% of windows were over the goal.%n",
+          Summary.rounded(100 * healthy.windowsOverGoal()));
+      extra.put("healthy_windows_over_goal", healthy.windowsOverGoal());
     }
-    System.out.printf(
-        "%nCounting only the pages of healthy servers, %s%% of windows were over the goal.%n",
-        Summary.rounded(100 * healthy.windowsOverGoal()));
-    return flags.finish(
-        scenario, all, Map.of("healthy_windows_over_goal", healthy.windowsOverGoal()));
+    if (before != null) {
+      extra.put("present", PresentCache.figuresOf(before));
+    }
+    int exitCode = flags.finish(scenario, all, extra);
+    if (before != null) {
+      System.out.printf("%n%s", PresentCache.compare(before, all));
+    }
+    return exitCode;
   }
 
   private Scenario resized(Scenario scenario) {
@@ -221,7 +261,7 @@ public final class SimulateCommand implements Callable<Integer> {
         allocatorSettings(scenario).withPacing(pacing == null ? ours : pacing == Switch.ON),
         (int) (cycleNanos / SECOND_NANOS),
         ours ? ArenaStore::sizesOnly : rival,
-        refreshes,
+        each -> each.withRefresh(refreshes),
         prefetch,
         stepNanos(scenario));
   }
@@ -242,7 +282,7 @@ public final class SimulateCommand implements Callable<Integer> {
   private AllocatorSettings allocatorSettings(Scenario scenario) {
     for (String backend : shares.keySet()) {
       if (scenario.backendIndex(backend) < 0) {
-        throw new ConfigException("--shares: " + file + " has no backend named '" + backend + "'");
+        throw new ConfigException("--shares: the scenario has no backend named '" + backend + "'");
       }
     }
     try {

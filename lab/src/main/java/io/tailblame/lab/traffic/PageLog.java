@@ -22,7 +22,7 @@ public final class PageLog {
   private final List<List<Integer>> sizes;
 
   /** Takes pages in order of time, on any clock and with no server, and sizes by id less one. */
-  PageLog(Path file, List<PageRequest> pages, List<List<Integer>> sizes) {
+  public PageLog(Path file, List<PageRequest> pages, List<List<Integer>> sizes) {
     this.file = file;
     this.pages = pages;
     this.sizes = sizes;

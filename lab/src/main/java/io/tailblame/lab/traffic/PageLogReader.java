@@ -1,21 +1,11 @@
 package io.tailblame.lab.traffic;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.tailblame.data.Key;
 import io.tailblame.data.Value;
 import io.tailblame.lab.scenario.Scenario;
 import io.tailblame.server.config.ConfigException;
-import java.io.IOException;
-import java.io.InputStream;
 import java.math.BigDecimal;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -40,11 +30,6 @@ final class PageLogReader {
   /** The year 2223. Milliseconds since 1970 are far beyond it, and so cannot pass for seconds. */
   private static final BigDecimal MAX_SECONDS = BigDecimal.valueOf(8_000_000_000L);
 
-  private static final ObjectMapper JSON =
-      new ObjectMapper(
-              JsonFactory.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build())
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS);
-
   private static final DateTimeFormatter TIME =
       new DateTimeFormatterBuilder()
           .append(DateTimeFormatter.ISO_LOCAL_DATE_TIME)
@@ -53,15 +38,16 @@ final class PageLogReader {
           .toFormatter(Locale.ROOT);
 
   private final Path file;
+  private final JsonLines lines;
   private final List<String> backends;
   private final List<Map<String, Integer>> ids = new ArrayList<>();
   private final List<List<Integer>> sizes = new ArrayList<>();
   private long lookups;
   private long keys;
-  private int line;
 
   PageLogReader(Path file, Scenario scenario) {
     this.file = file;
+    lines = new JsonLines(file);
     backends = scenario.backends().stream().map(spec -> fold(spec.name())).toList();
     for (int backend = 0; backend < backends.size(); backend++) {
       ids.add(new HashMap<>());
@@ -71,25 +57,7 @@ final class PageLogReader {
 
   PageLog read() {
     List<PageRequest> pages = new ArrayList<>();
-    try (InputStream in = Files.newInputStream(file);
-        JsonParser parser = JSON.createParser(in)) {
-      while (parser.nextToken() != null) {
-        line = parser.currentTokenLocation().getLineNr();
-        if (!parser.isExpectedStartObjectToken()) {
-          throw error("expected one JSON object on each line, with no array around them");
-        }
-        pages.add(page(JSON.readTree(parser)));
-      }
-    } catch (JsonProcessingException e) {
-      line = e.getLocation() == null ? line : e.getLocation().getLineNr();
-      throw error("this is not valid JSON in UTF-8: " + e.getOriginalMessage());
-    } catch (NumberFormatException e) {
-      throw error("a number's exponent is out of range");
-    } catch (NoSuchFileException e) {
-      throw new ConfigException(file + ": there is no such file");
-    } catch (IOException e) {
-      throw new ConfigException(file + ": cannot read it (" + e + ")");
-    }
+    lines.readWhile(page -> pages.add(page(page)));
     if (pages.isEmpty()) {
       throw new ConfigException(file + ": the log has no pages");
     }
@@ -177,6 +145,6 @@ final class PageLogReader {
   }
 
   private ConfigException error(String problem) {
-    return new ConfigException(file + ":" + line + ": " + problem);
+    return lines.error(problem);
   }
 }

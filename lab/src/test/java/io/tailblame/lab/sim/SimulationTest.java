@@ -60,7 +60,7 @@ class SimulationTest {
 
   private Setup setup(Scenario scenario, boolean pooled, LongFunction<Store> stores) {
     AllocatorSettings settings = AllocatorSettings.of(scenario.goalNanos()).withPooling(pooled);
-    return new Setup("tail-blame", settings, 1, stores, true, Prefetch.POLICY, stepNanos);
+    return new Setup("tail-blame", settings, 1, stores, each -> each, Prefetch.POLICY, stepNanos);
   }
 
   private Simulation simulation(
