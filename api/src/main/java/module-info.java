@@ -19,6 +19,7 @@ module tailblame.api {
       tailblame.core,
       tailblame.server,
       tailblame.source.http,
+      tailblame.source.mysql,
       tailblame.source.postgres,
       tailblame.source.redis,
       tailblame.source.support;

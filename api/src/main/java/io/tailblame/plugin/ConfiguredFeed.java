@@ -11,12 +11,22 @@ import java.util.function.Function;
  * @param needsRelay whether only relays may read it, as when each reader costs the backend a slot
  * @param opener opens it on a relay or a server. It neither waits for the backend, nor fails
  *     because that is down.
+ * @param growsUnread whether it is a change table, which grows while nobody reads it
  */
 public record ConfiguredFeed(
-    String dataset, boolean needsRelay, Function<PluginContext, ChangeFeed> opener) {
+    String dataset,
+    boolean needsRelay,
+    Function<PluginContext, ChangeFeed> opener,
+    boolean growsUnread) {
   public ConfiguredFeed {
     if (dataset.isBlank()) {
       throw new IllegalArgumentException("a feed must name the dataset that it follows");
     }
+  }
+
+  /** Describes a feed that costs nothing while it is not read. */
+  public ConfiguredFeed(
+      String dataset, boolean needsRelay, Function<PluginContext, ChangeFeed> opener) {
+    this(dataset, needsRelay, opener, false);
   }
 }

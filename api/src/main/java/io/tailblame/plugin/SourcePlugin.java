@@ -10,4 +10,11 @@ public interface SourcePlugin {
    * not ask for is refused.
    */
   ConfiguredSource configure(Setting section);
+
+  /**
+   * Returns the SQL that prepares a database for this source, for {@code tailblame sql}, if any.
+   */
+  default String setupSql(Setting section) {
+    return "";
+  }
 }

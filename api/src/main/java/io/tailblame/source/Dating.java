@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * }
  * }</pre>
  *
- * @param ageNanos the value misses no write that was acknowledged this long before its fetch began
+ * @param ageNanos the value is as fresh as if its fetch had begun this much earlier. It misses no
+ *     write that was acknowledged by then, and no change that the feed had published.
  * @param goodAt the value reflects every change up to this position of the backend's feed. If it is
- *     null, a value of age 0 is good at {@link Batch#notBefore}, and an older one is never renewed.
+ *     null, the value is renewed only if the feed has not named its key within that age.
  * @param validForNanos the value may end by itself, with no word from the feed, this long after its
  *     fetch began. That end is treated as a write. It is the largest long if there is no such end.
  */

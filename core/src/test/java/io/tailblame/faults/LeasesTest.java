@@ -120,7 +120,8 @@ class LeasesTest {
           boolean willDo = batch.maxAgeNanos() >= SECOND;
           batch.answer(0, origin.value(KEY), willDo ? Dating.behind(SECOND, null) : Dating.CURRENT);
         };
-    Server server = cell.start("a", each -> each.withSource(replica).withRefresh(false));
+    Server server =
+        cell.start("a", each -> each.withSource(replica).withFeed(null).withRefresh(false));
     time.pass(5 * SECOND);
 
     assertThat(server.read(origin, KEY).content).isEqualTo("v0");
@@ -132,8 +133,9 @@ class LeasesTest {
     assertThat(maxAgesMillis).containsExactly(1490L, 0L);
   }
 
-  @Test
-  void aReplicasValueIsRenewedOnlyIfItsKeyHasNotChangedSinceItsPosition() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReplicasValueIsRenewedOnlyIfItsKeyHasNotChangedSinceItsPositionOrAge(boolean hasPosition) {
     AtomicReference<Position> replicated = new AtomicReference<>();
     Map<String, Value> rows =
         Map.of("still", origin.value("still"), "changed", origin.value("changed"));
@@ -142,7 +144,7 @@ class LeasesTest {
             batch.answer(
                 0,
                 rows.get(batch.keys().get(0).toString()),
-                Dating.behind(SECOND, replicated.get()));
+                Dating.behind(SECOND, hasPosition ? replicated.get() : null));
     Server server = cell.start("a", each -> each.withSource(replica).withRefresh(false));
     time.pass(5 * SECOND);
     replicated.set(origin.log().head());

@@ -183,11 +183,14 @@ public final class Freshness {
    */
   public Evidenced date(
       Key key, Value value, Dating dating, long beganNanos, @Nullable Position notBefore) {
-    if (dating.ageNanos() > 0 || dating.goodAt() != null) {
-      long asOfNanos = Math.max(Lease.NO_EVIDENCE, beganNanos - dating.ageNanos());
+    boolean dated = dating.ageNanos() > 0 || dating.goodAt() != null;
+    long asOfNanos =
+        Math.max(
+            Lease.NO_EVIDENCE,
+            dated ? beganNanos - dating.ageNanos() : source.asOfNanos(beganNanos));
+    if (dating.goodAt() != null) {
       return Evidenced.fetched(value, asOfNanos, dating.goodAt());
     }
-    long asOfNanos = Math.max(Lease.NO_EVIDENCE, source.asOfNanos(beganNanos));
     if (asOfNanos >= beganNanos) {
       unlaggedNanos.accumulateAndGet(beganNanos, Math::max);
       return Evidenced.fetched(value, beganNanos, notBefore);
